@@ -20,6 +20,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Join;
@@ -87,6 +88,40 @@ class ExchangesTest {
         }
       }
     }
+  }
+
+  /**
+   * The groups are few enough for the gateway, but their pairs with the draws must go back to the
+   * workers.
+   */
+  @Test
+  void whatTheGatewayDrewIsNotDrawnAgainForALostFile() {
+    List<Object[]> ids = LongStream.range(0, 300).mapToObj(id -> new Object[] {id, id}).toList();
+    Plan numbers = new Values(TYPES, Batch.ofRows(TYPES, ids));
+    Plan draws = new Project(numbers, List.of(Expressions.call("random"), column(numbers, 0)));
+    try (var cluster =
+        new SimulatedCluster(directory, AMPLE).withFaults().with(9, ExchangeLimits.ofRows(40))) {
+      Plan groups = counts(table(cluster, 1, id -> id % 2), 0);
+      Plan pairs =
+          new Union(
+              List.of(
+                  new Join(JoinKind.INNER, groups, draws, Expr.TRUE),
+                  padded(table(cluster, 9, id -> id))));
+      Plan byDraw = new Aggregate(pairs, List.of(2, 3), List.of(call(pairs, "count")));
+      for (int run = 0; run < 20; run++) {
+        assertThat(cluster.run(byDraw)).hasSize(ids.size() + 9 * ROWS_A_WORKER);
+      }
+    }
+  }
+
+  private static Plan padded(Plan rows) {
+    return new Project(
+        rows,
+        List.of(
+            column(rows, 0),
+            column(rows, 0),
+            new Expr.Constant(null, Type.DOUBLE),
+            column(rows, 1)));
   }
 
   /** Two columns of numbers, whatever the steps. */

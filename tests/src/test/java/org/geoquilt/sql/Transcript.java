@@ -29,6 +29,7 @@ record Transcript(List<Exchange> exchanges) {
           "grouping",
           "spellings",
           "scopes",
+          "draws",
           "clocks",
           "subqueries",
           "predicates",

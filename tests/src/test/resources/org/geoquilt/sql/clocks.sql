@@ -26,3 +26,7 @@ SELECT t AT TIME ZONE 'Europe/Oslo' FROM unnest(ARRAY[timestamp '1961-03-19 02:3
   -- (timezone timestamptz) [1961-03-19 01:30:00+00, 1961-06-30 22:00:00+00, 1961-09-17 01:30:00+00]
 SELECT '1962-07-01 12:00 Europe/Oslo'::timestamptz, date_trunc('day', timestamptz '1962-07-01 22:30Z', 'Europe/Oslo')
   -- (timestamptz timestamptz, date_trunc timestamptz) [1962-07-01 10:00:00+00|1962-07-01 22:00:00+00]
+SELECT '1 hour30'::interval
+  -- error 22007
+SELECT '5 ago'::interval
+  -- error 22007

@@ -28,6 +28,10 @@ SELECT p.id, fee, term, count(*) FROM permit p JOIN zones z USING (id) JOIN spot
   -- (id int4, fee numeric, term interval, count int8) [1|2.5|2 mons|4, 2|2.50|60 days|2, 3|2.500|1440:00:00|1]
 SELECT id, (SELECT DISTINCT fee FROM permit q WHERE q.id = p.id) FROM permit p
   -- (id int4, fee numeric) [1|2.5, 2|2.50, 3|2.500]
+SELECT id, u FROM permit p, LATERAL (SELECT concat(p.code, '|') AS u UNION ALL SELECT concat(p.code, p.code)) l
+  -- (id int4, u text) [1|aa, 1|a|, 2|a a , 2|a |, 3|a  a  , 3|a  |]
+SELECT id, u FROM (SELECT id, ROW(fee) AS r FROM permit) p, LATERAL (SELECT r::text AS u UNION ALL SELECT concat(r, '.')) l
+  -- (id int4, u text) [1|(2.5), 1|(2.5)., 2|(2.50), 2|(2.50)., 3|(2.500), 3|(2.500).]
 SELECT DISTINCT depth FROM permit WHERE id = 2
   -- (depth float8) [-0]
 SELECT concat_ws('-'::char(4), 'x'::char(2), 'y'), concat_ws(s::char(3), id, k) FROM a

@@ -36,7 +36,7 @@ final class IntervalText {
           """
           \\s* (?: (?<sign>[+-]?) (?<clock> \\d++ (?: :[0-5]?\\d )? :(?:[0-5]?\\d|60) (?:\\.\\d++)? ) (?![\\d:.])
                 | (?<years>[+-]?\\d{1,9}) - (?<months>1[01]|0?\\d) (?![\\d:.-])
-                | (?<amount>NUMBER) (?: \\s*+ (?<unit>[a-z]++) (?![.-]) | (?![:.a-z-]) ) ) [\\s,]*
+                | (?<amount>NUMBER) (?: \\s*+ (?<unit> (?:[dhmsy]|mon) (?![a-z]) | [a-z]++ (?![\\d+]) ) (?![.-]) | (?![:.a-z-]) ) ) [\\s,]*
           """
               .replace("NUMBER", NUMBER),
           Pattern.COMMENTS);
@@ -77,24 +77,24 @@ final class IntervalText {
     Interval sum = Interval.ZERO;
     Set<CalendarUnit> seen = EnumSet.noneOf(CalendarUnit.class);
     int at = text.startsWith("@") ? 1 : 0;
-    boolean afterBareDays = false;
+    boolean afterBareNumber = false;
     do {
       Map<CalendarUnit, String> amounts =
           term.region(at, end).lookingAt() ? amounts(term, term.end() == end) : Map.of();
       if (amounts.isEmpty()
           || !Collections.disjoint(seen, amounts.keySet())
-          || (afterBareDays && !amounts.containsKey(HOUR))) {
+          || (afterBareNumber && !amounts.containsKey(HOUR))) {
         return null;
       }
       // A number without a unit counts days only before hours.
-      afterBareDays = term.group("amount") != null && term.group("unit") == null;
+      afterBareNumber = term.group("amount") != null && term.group("unit") == null;
       seen.addAll(amounts.keySet());
       for (Map.Entry<CalendarUnit, String> each : amounts.entrySet()) {
         sum = sum.plus(amount(each.getValue(), each.getKey()));
       }
       at = term.end();
     } while (at < end);
-    return ago ? sum.negated() : sum;
+    return !ago ? sum : afterBareNumber ? null : sum.negated();
   }
 
   /** How many of each unit a term names. None if there is no such unit. */

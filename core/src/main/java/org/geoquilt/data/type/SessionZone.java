@@ -78,9 +78,6 @@ public final class SessionZone {
 
   /** East of Greenwich. */
   public static int offsetSeconds(long instant) {
-    ZoneId zone = current();
-    return zone instanceof ZoneOffset fixed
-        ? fixed.getTotalSeconds()
-        : Times.offsetSeconds(instant, zone);
+    return Times.offsetSeconds(instant, current());
   }
 }

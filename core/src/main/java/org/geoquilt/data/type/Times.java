@@ -72,9 +72,11 @@ public final class Times {
 
   /** How far east of Greenwich a zone's clocks are at an instant. */
   public static int offsetSeconds(long instant, ZoneId zone) {
-    return ZoneHistory.rulesAt(instant, zone)
-        .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND)))
-        .getTotalSeconds();
+    return zone instanceof ZoneOffset fixed
+        ? fixed.getTotalSeconds()
+        : ZoneHistory.rulesAt(instant, zone)
+            .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND)))
+            .getTotalSeconds();
   }
 
   /** A zone by its name in the time zone database, or by a common abbreviation, in any case. */

@@ -17,6 +17,7 @@ import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Partitioning;
@@ -204,8 +205,10 @@ final class StageLauncher implements AutoCloseable {
       }
     }
     for (Plan plan : written.local()) {
+      // A join at the gateway runs its broadcast side in place, and a lost file must not draw it
+      // anew.
       Plan rows =
-          needsGateway(plan)
+          needsGateway(plan) || !Determinism.isDeterministic(plan)
               ? collect(plan.types(), List.of(new PlanFragment.AtGateway(plan)))
               : plan;
       writers.add(writer(written, rows, rows, hosts.get(writers.size() % hosts.size())));

@@ -46,7 +46,11 @@ final class FrameBound {
 
   int at(int row) {
     partitions.at(row);
-    if (offset == WindowCall.UNBOUNDED_PRECEDING || offset == WindowCall.UNBOUNDED_FOLLOWING) {
+    // No frame starts at UNBOUNDED FOLLOWING: there, that number is the greatest real offset.
+    boolean unbounded =
+        offset == WindowCall.UNBOUNDED_PRECEDING
+            || (offset == WindowCall.UNBOUNDED_FOLLOWING && beyond == 1);
+    if (unbounded) {
       return offset < 0 ? partitions.start() : partitions.end();
     }
     long steps = offset + beyond;

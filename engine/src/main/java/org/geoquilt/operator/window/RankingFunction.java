@@ -5,6 +5,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.AggregateCall;
 
@@ -17,6 +18,15 @@ final class RankingFunction implements WindowFunction {
 
   /** Follows the partitions' first rows. */
   private final RunCursor firstPeers;
+
+  /**
+   * The first row of the partition that ntile is in; its buckets, once known; and the rows before
+   * that.
+   */
+  private int bucketedPartition = -1;
+
+  private long buckets;
+  private long rowsWithoutBucket;
 
   RankingFunction(AggregateCall call, SortedPartitions source) {
     this.call = call;
@@ -59,27 +69,38 @@ final class RankingFunction implements WindowFunction {
     return source.sizeOf(partitions);
   }
 
-  /** Buckets differ in size by at most one row, and the larger come first. */
+  /**
+   * Buckets differ in size by at most one row, and the larger come first. As in PostgreSQL, they
+   * begin at the partition's first row that says how many there are.
+   */
   private Vector buckets(int from, int to) {
-    int[] firstRows = new int[to - from];
-    long[] sizes = new long[to - from];
+    LongVector counts =
+        (LongVector) source.rows.take(call.arguments().getFirst(), RowNumbers.range(from, to));
     long[] results = new long[to - from];
+    boolean[] nulls = new boolean[to - from];
     for (int i = 0; i < results.length; i++) {
-      results[i] = position(from + i, from + i);
-      firstRows[i] = partitions.start();
-      sizes[i] = size();
+      long position = position(from + i, from + i);
+      if (partitions.start() != bucketedPartition) {
+        bucketedPartition = partitions.start();
+        buckets = 0;
+        rowsWithoutBucket = 0;
+      }
+      if (buckets == 0 && counts.isNull(i)) {
+        nulls[i] = true;
+        rowsWithoutBucket++;
+      } else {
+        buckets = buckets == 0 ? WindowFunction.positive(counts.values()[i], call) : buckets;
+        results[i] = bucketOf(position - rowsWithoutBucket);
+      }
     }
-    LongVector counts = (LongVector) source.rows.take(call.arguments().getFirst(), firstRows);
-    for (int i = 0; i < results.length; i++) {
-      long buckets = counts.isNull(i) ? 1 : WindowFunction.positive(counts.values()[i], call);
-      long smaller = sizes[i] / buckets;
-      long largerCount = sizes[i] % buckets;
-      long inLarger = largerCount * (smaller + 1);
-      long row = results[i];
-      results[i] =
-          1 + (row < inLarger ? row / (smaller + 1) : largerCount + (row - inLarger) / smaller);
-    }
-    return new LongVector(results, counts.nulls());
+    return new LongVector(results, nulls);
+  }
+
+  private long bucketOf(long row) {
+    long smaller = size() / buckets;
+    long largerCount = size() % buckets;
+    long inLarger = largerCount * (smaller + 1);
+    return 1 + (row < inLarger ? row / (smaller + 1) : largerCount + (row - inLarger) / smaller);
   }
 
   private static Vector longs(int from, int to, IntToLongFunction ofRow) {

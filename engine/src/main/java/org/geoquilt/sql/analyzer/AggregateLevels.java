@@ -3,10 +3,12 @@ package org.geoquilt.sql.analyzer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,12 +50,16 @@ final class AggregateLevels {
    * A query.
    *
    * @param relations the names of the columns in its FROM clause, by alias
+   * @param unaliased the tables there that go by their own names, and so may have a schema before
+   *     them
    * @param received the aggregates that its current subquery has given up, by number
    */
-  private record Level(Map<String, List<String>> relations, Map<Integer, SqlNode> received) {
+  private record Level(
+      Map<String, List<String>> relations, Set<String> unaliased, Map<Integer, SqlNode> received) {
     boolean binds(SqlIdentifier name) {
       String first = name.names.getFirst();
       return relations.containsKey(first)
+          || unaliased.contains(TableName.ofKey(first).name())
           || (name.isSimple()
               && relations.values().stream().anyMatch(columns -> columns.contains(first)));
     }
@@ -89,7 +95,7 @@ final class AggregateLevels {
   }
 
   private void visitSelect(SqlSelect select, BitSet read) {
-    Level level = new Level(new LinkedHashMap<>(), new HashMap<>());
+    Level level = new Level(new LinkedHashMap<>(), new HashSet<>(), new HashMap<>());
     levels.add(level);
     visitFrom(select.getFrom(), level, read);
     select.setWhere(visit(select.getWhere(), read));
@@ -115,6 +121,9 @@ final class AggregateLevels {
         levels.add(level);
       }
       level.relations.putAll(relations(from));
+      if (nodes.isUnaliased(from)) {
+        level.unaliased.add(aliased.<SqlIdentifier>operand(1).getSimple());
+      }
     }
     if (!level.received.isEmpty()) {
       throw new SqlException(

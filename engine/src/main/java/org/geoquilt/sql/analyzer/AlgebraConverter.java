@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.prepare.Prepare;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.JoinRelType;
@@ -25,7 +26,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
-import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.validate.SqlQualified;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
@@ -59,13 +60,25 @@ final class AlgebraConverter extends SqlToRelConverter {
   private final IdentityHashMap<SqlNode, RelNode> converted = new IdentityHashMap<>();
   private final IdentityHashMap<RelNode, RexNode> lateralClosures = new IdentityHashMap<>();
   private final IdentityHashMap<SqlWithItem, Integer> uses = new IdentityHashMap<>();
+
+  /** How many subqueries lie around the definition of each WITH query. */
+  private final IdentityHashMap<SqlNode, Integer> depths = new IdentityHashMap<>();
+
   private final Map<Integer, Hoisted> hoisted = new HashMap<>();
   private int relations;
   private int closures;
   private int volatileCalls;
 
   /** A query around the one being converted, and those of its values that the inner one reads. */
-  private record Enclosing(Blackboard query, List<RexNode> captures) {}
+  private static final class Enclosing {
+    final Blackboard query;
+    final List<RexNode> captures = new ArrayList<>();
+    int reads;
+
+    Enclosing(Blackboard query) {
+      this.query = query;
+    }
+  }
 
   /** An aggregate that a subquery reads, and the query that it belongs to. */
   private record Hoisted(Blackboard query, RexNode value) {}
@@ -84,8 +97,10 @@ final class AlgebraConverter extends SqlToRelConverter {
     if (node instanceof SqlIdentifier column) {
       return outerColumn(column, query);
     }
-    if (SqlUtil.isCallTo(node, OuterColumn.OPERATOR)) {
-      return query.convertExpression(((SqlCall) node).operand(0));
+    if (node instanceof SqlCall call && call.getOperator() instanceof OuterColumn column) {
+      return column.isAmong(query.scope)
+          ? query.convertExpression(column.column())
+          : captured(node);
     }
     if (node.getKind() == SqlKind.EXISTS) {
       return closure(query, () -> convert(((SqlCall) node).operand(0)));
@@ -133,6 +148,7 @@ final class AlgebraConverter extends SqlToRelConverter {
     Enclosing nearest = enclosing.pop();
     RexNode value = nearest.query.convertExpression(column);
     enclosing.push(nearest);
+    nearest.reads++;
     if (!nearest.captures.contains(value)) {
       nearest.captures.add(value);
     }
@@ -142,7 +158,7 @@ final class AlgebraConverter extends SqlToRelConverter {
   }
 
   private RexNode closure(Blackboard query, Supplier<RelNode> conversion) {
-    enclosing.push(new Enclosing(query, new ArrayList<>()));
+    enclosing.push(new Enclosing(query));
     CallMeaning closure = new CallMeaning.Closure(conversion.get());
     return call(
         new OpaqueOperator.Scalar("closure" + closures++, closure), enclosing.pop().captures);
@@ -161,7 +177,11 @@ final class AlgebraConverter extends SqlToRelConverter {
     if (from instanceof LateralJoin join) {
       lateralSides.put(join.getRight(), join);
     }
+    if (from instanceof SqlWith with) {
+      noteDepth(with);
+    }
     int volatileBefore = volatileCalls;
+    int readsBefore = outerReads();
     LateralJoin join = lateralSides.get(from);
     if (join == null) {
       super.convertFrom(query, from, names);
@@ -169,18 +189,32 @@ final class AlgebraConverter extends SqlToRelConverter {
       convertLateralSide(query, join, names);
     }
     if (from instanceof SqlWithItem item) {
-      markUse(query, item);
+      markUse(query, item, volatileCalls > volatileBefore, outerReads() > readsBefore);
     }
-    boolean again = converted.put(from, query.root) != null;
-    if (again && volatileCalls > volatileBefore) {
-      throw SqlException.unsupported(
-          "using twice a WITH query that calls a function like random()");
-    }
+    converted.put(from, query.root);
   }
 
-  private void markUse(Blackboard query, SqlWithItem item) {
+  @Override
+  public RelRoot convertWith(SqlWith with, boolean top) {
+    noteDepth(with);
+    return super.convertWith(with, top);
+  }
+
+  private void noteDepth(SqlWith with) {
+    with.withList.forEach(item -> depths.put(item, enclosing.size()));
+  }
+
+  private int outerReads() {
+    return enclosing.isEmpty() ? 0 : enclosing.peek().reads;
+  }
+
+  private void markUse(Blackboard query, SqlWithItem item, boolean isVolatile, boolean correlated) {
+    if (isVolatile && correlated && enclosing.size() > depths.get(item)) {
+      throw SqlException.unsupported(
+          "reading from a subquery a correlated WITH query that calls a function like random()");
+    }
     uses.merge(item, 1, Integer::sum);
-    CallMeaning use = new CallMeaning.WithUse(() -> uses.get(item) > 1);
+    CallMeaning use = new CallMeaning.WithUse(() -> uses.get(item) > 1, isVolatile && !correlated);
     RexNode mark = call(new OpaqueOperator.Scalar("with" + relations, use), List.of());
     query.setRoot(LogicalFilter.create(query.root, mark), true);
   }

@@ -85,7 +85,7 @@ final class FromColumns {
     } else {
       join.setOperand(
           CONDITION,
-          both.spellOut(join.getCondition(), new OuterNames(validator.getJoinScope(join))));
+          both.spellOut(join.getCondition(), new OuterNames(validator.getJoinScope(join), nodes)));
     }
   }
 

@@ -70,7 +70,9 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
 
   private static Stream<List<String>> unaggregatedColumns(SqlNode node) {
     return switch (node) {
-      case SqlIdentifier column -> Stream.of(column.names);
+      case SqlIdentifier column when column.names.size() == 2 ->
+          Stream.of(
+              List.of(TableName.ofKey(column.names.getFirst()).name(), column.names.getLast()));
       case SqlNodeList list -> list.stream().flatMap(FunctionalDependency::unaggregatedColumns);
       case SqlCall call when !(call.getOperator() instanceof OpaqueOperator.Aggregator) ->
           call.getOperandList().stream().flatMap(FunctionalDependency::unaggregatedColumns);

@@ -9,24 +9,56 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlVisitor;
+import org.apache.calcite.sql.validate.ListScope;
 import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
- * Wraps a column of an enclosing query. In a subquery that is a constant, but Calcite's check of
- * GROUP BY would ask for it to be grouped, so it is hidden from such walks.
+ * Wraps a column of an enclosing query. It is bound to its relation where it is written, since a
+ * WITH query is expanded in other places, where the same name may mean another. In a subquery it is
+ * a constant, but Calcite's check of GROUP BY would ask for it to be grouped, so it is hidden from
+ * such walks.
  */
 final class OuterColumn extends SqlFunction {
-  static final OuterColumn OPERATOR = new OuterColumn();
+  /**
+   * Null if the name means no one column. It is then the operand, for Calcite to say what is wrong.
+   */
+  private final SqlValidatorNamespace relation;
 
-  private OuterColumn() {
-    super("outer", SqlKind.OTHER_FUNCTION, null, null, null, SqlFunctionCategory.SYSTEM);
+  private final SqlIdentifier column;
+
+  private OuterColumn(String name, SqlValidatorNamespace relation, SqlIdentifier column) {
+    super(name, SqlKind.OTHER_FUNCTION, null, null, null, SqlFunctionCategory.SYSTEM);
+    this.relation = relation;
+    this.column = column;
   }
 
-  static SqlNode of(SqlIdentifier column) {
-    return OPERATOR.createCall(NodeFactory.NOWHERE, column);
+  /**
+   * Calcite takes operators to be the same if their names are, in any case. So these have numbers.
+   */
+  static SqlNode of(OuterNames.Relation relation, String column) {
+    String name =
+        "outer%d.%d.%d".formatted(relation.depth(), relation.position(), relation.indexOf(column));
+    return new OuterColumn(name, relation.namespace(), NodeFactory.name(relation.alias(), column))
+        .createCall(NodeFactory.NOWHERE);
+  }
+
+  static SqlNode unresolved(SqlIdentifier column) {
+    return new OuterColumn("outer", null, column).createCall(NodeFactory.NOWHERE, column);
+  }
+
+  /** Its name in the query that it belongs to. */
+  SqlIdentifier column() {
+    return column;
+  }
+
+  /** Whether that name is to be looked up in this scope, and not in one further out. */
+  boolean isAmong(SqlValidatorScope scope) {
+    return relation == null
+        || (scope instanceof ListScope list && list.getChildren().contains(relation));
   }
 
   @Override

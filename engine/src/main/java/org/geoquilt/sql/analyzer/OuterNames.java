@@ -1,23 +1,89 @@
 package org.geoquilt.sql.analyzer;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.calcite.runtime.CalciteException;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
-import org.apache.calcite.sql.validate.SqlNameMatchers;
+import org.apache.calcite.sql.validate.DelegatingScope;
+import org.apache.calcite.sql.validate.ListScope;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.geoquilt.sql.tree.ColumnAliases;
 import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
 
 /**
- * Resolution of correlated names: Calcite's look-up of names, which goes on from a query to those
- * around it.
+ * Resolution of correlated names: a look-up that goes on from a query to those around it. A
+ * qualifier is an alias, or the {@link TableName#key} of a table with its schema.
  */
-record OuterNames(SqlValidatorScope scope) {
+record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
+  /** An item of FROM, so many scopes further out, and at a position there. */
+  record Relation(SqlValidatorNamespace namespace, int depth, int position) {
+    String alias() {
+      return SqlValidatorUtil.alias(namespace.getEnclosingNode());
+    }
+
+    boolean has(String column) {
+      return indexOf(column) >= 0;
+    }
+
+    int indexOf(String column) {
+      return namespace.getRowType().getFieldNames().indexOf(column);
+    }
+  }
+
+  /** A column that is not the query's own. */
+  SqlNode column(SqlIdentifier name) {
+    String column = name.names.getLast();
+    List<Relation> found =
+        name.isSimple()
+            ? nearest(relation -> relation.has(column))
+            : nearest(relation -> isCalled(relation, name.names.getFirst()));
+    return found.size() == 1 && found.getFirst().has(column)
+        ? OuterColumn.of(found.getFirst(), column)
+        : OuterColumn.unresolved(name);
+  }
+
+  /** The qualifier without its schema, unless a nearer relation has that alias. */
+  String shortened(String qualifier) {
+    String alias = TableName.ofKey(qualifier).name();
+    return relation(qualifier).isEmpty() || relation(qualifier).equals(relation(alias))
+        ? alias
+        : qualifier;
+  }
+
+  private boolean isCalled(Relation relation, String qualifier) {
+    TableName name = TableName.ofKey(qualifier);
+    return name.name().equals(relation.alias())
+        && (name.schema() == null
+            || (nodes.isUnaliased(relation.namespace.getEnclosingNode())
+                && relation.namespace.getTable() != null));
+  }
+
+  /** Those that are wanted, of the innermost query that has any. */
+  private List<Relation> nearest(Predicate<Relation> wanted) {
+    List<Relation> found = new ArrayList<>();
+    SqlValidatorScope level = scope;
+    for (int depth = 0; found.isEmpty() && level instanceof DelegatingScope inner; depth++) {
+      if (inner instanceof ListScope list) {
+        List<SqlValidatorNamespace> children = list.getChildren();
+        for (int position = 0; position < children.size(); position++) {
+          Optional.of(new Relation(children.get(position), depth, position))
+              .filter(wanted)
+              .ifPresent(found::add);
+        }
+      }
+      level = inner.getParent();
+    }
+    return found;
+  }
+
   /** Those of the nearest relation of this name, hidden ones included; none if there is no such. */
   List<String> columnsOf(String alias) {
     return relation(alias).map(found -> found.getRowType().getFieldNames()).orElse(List.of());
@@ -40,17 +106,12 @@ record OuterNames(SqlValidatorScope scope) {
         .map(table -> table.getRowType().getFieldNames());
   }
 
-  private Optional<SqlValidatorNamespace> relation(String alias) {
-    SqlValidatorScope.ResolvedImpl found = new SqlValidatorScope.ResolvedImpl();
-    scope.resolve(List.of(alias), SqlNameMatchers.withCaseSensitive(true), false, found);
-    return found.count() == 1 ? Optional.of(found.only().namespace) : Optional.empty();
+  private Optional<SqlValidatorNamespace> relation(String qualifier) {
+    List<Relation> found = nearest(relation -> isCalled(relation, qualifier));
+    return found.size() == 1 ? Optional.of(found.getFirst().namespace) : Optional.empty();
   }
 
   boolean hasColumn(SqlIdentifier name) {
-    try {
-      return scope.fullyQualify(name).identifier.names.size() > 1;
-    } catch (CalciteException _) {
-      return false;
-    }
+    return !nearest(relation -> relation.has(name.getSimple())).isEmpty();
   }
 }

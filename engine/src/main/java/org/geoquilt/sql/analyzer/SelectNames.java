@@ -1,5 +1,6 @@
 package org.geoquilt.sql.analyzer;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.util.Litmus;
 import org.geoquilt.data.type.Type;
@@ -43,16 +45,20 @@ final class SelectNames {
           SqlKind.GROUPING_SETS,
           SqlKind.ROW);
 
-  private static final Set<SqlKind> SETS =
-      Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS);
+  static final Set<SqlKind> SETS = Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS);
 
   private final SqlSelect select;
   private final VisibleColumns inputs;
   private final OuterNames outer;
   private final List<Named> outputs = new ArrayList<>();
 
+  /** The outputs' values before any was wrapped. */
+  private final List<SqlNode> written = new ArrayList<>();
+
   /** The positions of the outputs that GROUP BY has named. */
   private final Set<Integer> grouped = new HashSet<>();
+
+  private final Set<Integer> distinguished = new HashSet<>();
 
   SelectNames(SqlSelect select, VisibleColumns inputs, OuterNames outer) {
     this.outer = outer;
@@ -84,12 +90,17 @@ final class SelectNames {
       outputs.add(
           new Named(ColumnNames.PLACEHOLDER, SqlLiteral.createBoolean(true, NodeFactory.NOWHERE)));
     }
-    select.setGroupBy((SqlNodeList) mapKeys(select.getGroup(), this::groupKey));
+    outputs.forEach(output -> written.add(output.value()));
+    select.setGroupBy(SetExpansion.of((SqlNodeList) mapKeys(select.getGroup(), this::groupKey)));
+    if (select.getOrderList() != null) {
+      select.getOrderList().forEach(this::shareWithDistinctOn);
+    }
+    SqlNodeList order = (SqlNodeList) mapKeys(select.getOrderList(), this::orderKey);
     replaceSelectList();
     select.setWhere(expand(select.getWhere()));
     select.setHaving(expand(select.getHaving()));
 
-    select.setOrderBy((SqlNodeList) mapKeys(select.getOrderList(), this::orderKey));
+    select.setOrderBy(order);
   }
 
   private SqlNode expand(SqlNode expression) {
@@ -134,10 +145,11 @@ final class SelectNames {
       return NodeFactory.list(list.stream().map(item -> mapKeys(item, rewrite)).toList());
     }
     if (node instanceof SqlCall call
-        && (AROUND_KEYS.contains(call.getKind())
-            || OpaqueOperator.meaningOf(call) instanceof CallMeaning.DistinctOn)) {
+        && (AROUND_KEYS.contains(call.getKind()) || isDistinctOn(call))) {
       List<SqlNode> keys = call.getOperandList().stream().map(k -> mapKeys(k, rewrite)).toList();
-      return call.getOperator().createCall(NodeFactory.NOWHERE, keys);
+      return isDistinctOn(call) && isDistinctOn(keys.getFirst())
+          ? keys.getFirst()
+          : call.getOperator().createCall(NodeFactory.NOWHERE, keys);
     }
     return node == null ? null : rewrite.apply(node);
   }
@@ -152,22 +164,81 @@ final class SelectNames {
       return VisibleColumns.unmerged(expand(key));
     }
     // Two outputs are two keys even if they are equal, and a grouping set may have only one.
-    Named output = outputs.get(position);
     boolean hasSets = select.getGroup().stream().anyMatch(each -> each.isA(SETS));
     if (hasSets
         && grouped.add(position)
         && grouped.stream().anyMatch(other -> other != position && areEqual(other, position))) {
-      OpaqueOperator.Scalar copy =
-          new OpaqueOperator.Scalar("copy" + position, new CallMeaning.Function("coalesce"));
-      outputs.set(
-          position, new Named(output.name(), copy.createCall(NodeFactory.NOWHERE, output.value())));
+      distinguish(position);
     }
-    return VisibleColumns.unmerged(outputs.get(position).value());
+    return VisibleColumns.unmerged(ownValue(position));
   }
 
   private SqlNode orderKey(SqlNode key) {
+    int position = orderedOutput(key);
+    return position < 0 ? expand(key) : ownValue(position);
+  }
+
+  /** The output that a key names or numbers, or else the first that is the same volatile call. */
+  private int orderedOutput(SqlNode key) {
     int position = outputPosition(key, "ORDER BY");
-    return position < 0 ? expand(key) : outputs.get(position).value();
+    if (position >= 0 || !isVolatile(key)) {
+      return position;
+    }
+    SqlNode value = expand(key);
+    return Iterables.indexOf(written, output -> output.equalsDeep(value, Litmus.IGNORE));
+  }
+
+  /**
+   * A key of DISTINCT ON is computed apart from the outputs, unless it is one. Chance would show
+   * that.
+   */
+  private void shareWithDistinctOn(SqlNode key) {
+    int position = isDistinctOn(key) ? orderedOutput(((SqlCall) key).operand(0)) : -1;
+    if (position >= 0 && isVolatile(written.get(position)) && !isDistinctOn(ownValue(position))) {
+      wrap(position, ((SqlCall) key).getOperator());
+    }
+  }
+
+  /**
+   * Calcite takes a key for the first output that equals it, which chance may make another value.
+   */
+  private SqlNode ownValue(int position) {
+    if (isVolatile(written.get(position))
+        && IntStream.range(0, position).anyMatch(earlier -> areEqual(earlier, position))) {
+      distinguish(position);
+    }
+    return outputs.get(position).value();
+  }
+
+  /** Makes an output equal no other, unless that has been done. */
+  private void distinguish(int position) {
+    if (distinguished.add(position)) {
+      wrap(
+          position,
+          new OpaqueOperator.Scalar("copy" + position, new CallMeaning.Function("coalesce")));
+    }
+  }
+
+  private void wrap(int position, SqlOperator operator) {
+    Named output = outputs.get(position);
+    outputs.set(
+        position,
+        new Named(output.name(), operator.createCall(NodeFactory.NOWHERE, output.value())));
+  }
+
+  private static boolean isDistinctOn(SqlNode node) {
+    return OpaqueOperator.meaningOf(node) instanceof CallMeaning.DistinctOn;
+  }
+
+  private static boolean isVolatile(SqlNode node) {
+    return switch (node) {
+      case SqlNodeList list -> list.stream().anyMatch(SelectNames::isVolatile);
+      case SqlCall call ->
+          (OpaqueOperator.meaningOf(call) instanceof CallMeaning.Function function
+                  && function.isVolatile())
+              || call.getOperandList().stream().anyMatch(SelectNames::isVolatile);
+      case null, default -> false;
+    };
   }
 
   /** Of the output that a key names or numbers; -1 if it does neither. */
@@ -193,7 +264,7 @@ final class SelectNames {
   }
 
   private boolean areEqual(int output, int other) {
-    return outputs.get(output).value().equalsDeep(outputs.get(other).value(), Litmus.IGNORE);
+    return written.get(output).equalsDeep(written.get(other), Litmus.IGNORE);
   }
 
   private int numbered(long position, String clause) {

@@ -29,6 +29,7 @@ final class Validator extends SqlValidatorImpl {
           .withTypeCoercionEnabled(false)
           .withConformance(new NoShorthand());
 
+  private final NodeFactory nodes;
   private final FromColumns columns;
   private final FunctionalDependency keys;
 
@@ -38,6 +39,7 @@ final class Validator extends SqlValidatorImpl {
       NodeFactory nodes,
       Map<TableName, SourceTable> tables) {
     super(SqlStdOperatorTable.instance(), catalog, types, CONFIG);
+    this.nodes = nodes;
     columns = new FromColumns(this, nodes);
     keys = new FunctionalDependency(this, tables);
   }
@@ -57,7 +59,8 @@ final class Validator extends SqlValidatorImpl {
   /** This is the first step after the FROM clause. */
   @Override
   protected void validateWhereClause(SqlSelect select) {
-    new SelectNames(select, columns.of(select.getFrom()), new OuterNames(getWhereScope(select)))
+    new SelectNames(
+            select, columns.of(select.getFrom()), new OuterNames(getWhereScope(select), nodes))
         .spellOut();
     keys.addDependentColumns(select);
     super.validateWhereClause(select);

@@ -45,7 +45,7 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
     if (star.names.size() == 1) {
       return unqualified;
     }
-    String alias = star.names.getFirst();
+    String alias = outer.shortened(star.names.getFirst());
     if (!columnsOf(alias).isEmpty()) {
       return columnsOf(alias);
     } else if (outer.columnsOf(alias).isEmpty()) {
@@ -55,8 +55,7 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
     return outer.columnsOf(alias).stream()
         .filter(name -> !ColumnNames.isHidden(name))
         .map(
-            name ->
-                new Named(ColumnNames.shown(name), OuterColumn.of(NodeFactory.name(alias, name))))
+            name -> new Named(ColumnNames.shown(name), outer.column(NodeFactory.name(alias, name))))
         .toList();
   }
 
@@ -98,20 +97,22 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
     @Override
     public SqlNode visit(SqlIdentifier identifier) {
       if (identifier.isStar() || namesRelation(identifier)) {
-        return wholeRow(identifier.names.getFirst());
+        return wholeRow(outer.shortened(identifier.names.getFirst()));
       }
       if (identifier.isSimple()) {
-        return find(identifier.getSimple()).map(Named::value).orElse(OuterColumn.of(identifier));
+        return find(identifier.getSimple())
+            .map(Named::value)
+            .orElseGet(() -> outer.column(identifier));
       }
-      return columnsOf(identifier.names.getFirst()).isEmpty()
-          ? OuterColumn.of(identifier)
-          : identifier;
+      String alias = outer.shortened(identifier.names.getFirst());
+      SqlIdentifier column = NodeFactory.name(alias, identifier.names.getLast());
+      return columnsOf(alias).isEmpty() ? outer.column(column) : column;
     }
 
     @Override
     public SqlNode visit(SqlCall call) {
       if (countsWholeRows(call)) {
-        String alias = call.<SqlIdentifier>operand(0).names.getFirst();
+        String alias = outer.shortened(call.<SqlIdentifier>operand(0).names.getFirst());
         return call.getOperator()
             .createCall(NodeFactory.NOWHERE, NodeFactory.name(alias, ColumnNames.ROW_ID));
       }
@@ -165,7 +166,7 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
               .equals(OpaqueOperator.meaningOf(call))
           && call.operand(0) instanceof SqlIdentifier row
           && (row.isStar() || namesRelation(row))
-          && optional.contains(row.names.getFirst());
+          && optional.contains(outer.shortened(row.names.getFirst()));
     }
 
     /** A column of any query goes before a relation of the same name. */

@@ -13,8 +13,15 @@ import org.geoquilt.plan.PlanLimits;
  * Correlation variables: the values that a subquery may read from the query around it, as
  * expressions over that query's row. Inside the subquery, value i is the column with index {@code
  * -1 - i}.
+ *
+ * @param repeatable whether the limits in that query take the same rows whenever it runs
  */
-public record Correlation(List<Expr> values) {
+public record Correlation(List<Expr> values, boolean repeatable) {
+  /** With other values of the same query. */
+  Correlation with(List<Expr> others) {
+    return new Correlation(others, repeatable);
+  }
+
   /** How the subquery refers to each value. */
   public List<Expr> references() {
     return IntStream.range(0, values.size())
@@ -33,8 +40,7 @@ public record Correlation(List<Expr> values) {
             .noneMatch(term -> Expressions.mayFail(term) && !relatesShapes(term))) {
       return this;
     }
-    return new Correlation(
-        values.stream().map(value -> Expressions.call("case", guard, value)).toList());
+    return with(values.stream().map(value -> Expressions.call("case", guard, value)).toList());
   }
 
   /** Such a condition is searched by, which takes its shapes as they are stored. */

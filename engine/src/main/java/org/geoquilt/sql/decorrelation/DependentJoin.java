@@ -3,6 +3,8 @@ package org.geoquilt.sql.decorrelation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Expressions;
@@ -43,20 +45,28 @@ final class DependentJoin {
     this.original = original;
     this.inner = inner;
     List<Integer> read = Correlation.readBy(inner);
+    List<Expr> given = read.stream().map(original.correlation().values()::get).toList();
     values =
-        read.stream().map(original.correlation().values()::get).map(DependentJoin::asKey).toList();
+        Stream.concat(
+                given.stream().map(DependentJoin::asKey),
+                given.stream().flatMap(DependentJoin::furtherKey))
+            .toList();
     width = values.size();
     Plan source = source(PlanLimits.checked(original.outer()), values);
     if (!Determinism.isDeterministic(inner) || !Determinism.isDeterministic(source)) {
       throw SqlException.unsupported("this kind of correlated subquery beside random()");
     }
+    if (!original.correlation().repeatable() && !Determinism.isRepeatable(source)) {
+      throw new UnrepeatableOuterException();
+    }
     Plan distinct = new Aggregate(source, PlanBuilder.positions(0, width), List.of());
     List<Expr> captured = new ArrayList<>(original.correlation().values());
-    for (int i = 0; i < width; i++) {
+    for (int i = 0; i < read.size(); i++) {
       Type type = captured.get(read.get(i)).type();
       captured.set(read.get(i), Expressions.cast(new Expr.Input(i, values.get(i).type()), type));
     }
-    domain = new LateralDecorrelator(JoinKind.INNER, distinct, new Correlation(captured));
+    domain =
+        new LateralDecorrelator(JoinKind.INNER, distinct, original.correlation().with(captured));
   }
 
   /** The values, from below the steps that only add other columns, such as earlier subqueries. */
@@ -176,6 +186,16 @@ final class DependentJoin {
       case REAL, DOUBLE, NUMERIC, INTERVAL, JSON, JSONB -> Expressions.cast(value, Type.TEXT);
       default -> value;
     };
+  }
+
+  /**
+   * The text of a value that {@link #asKey} leaves too coarse, since text cannot be cast back to
+   * it.
+   */
+  private static Stream<Expr> furtherKey(Expr value) {
+    return Spelling.varies(asKey(value).type())
+        ? Stream.of(Expressions.call("concat", value))
+        : Stream.empty();
   }
 
   private static Expr sameValues(List<Expr> values, int start) {

@@ -134,7 +134,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     JoinedSubquery left = attach(join.left());
     int known = correlation.values().size();
     int width = left.columns().size();
-    Correlation wider = new Correlation(PlanBuilder.concat(correlation.values(), left.columns()));
+    Correlation wider = correlation.with(PlanBuilder.concat(correlation.values(), left.columns()));
     Expr condition =
         join.condition().renumber(i -> i < 0 ? i : i < width ? -1 - known - i : i - width);
     Plan matches = PlanBuilder.filter(join.right(), condition);

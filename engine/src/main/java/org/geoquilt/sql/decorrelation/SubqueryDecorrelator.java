@@ -7,6 +7,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -130,8 +131,10 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
     return keepsSomeRow ? existence(plan.inputs().getFirst()) : plan;
   }
 
+  /** The plans for this run the subquery twice, so it must not call a function like random(). */
   private boolean isUncorrelatedEquality(Expr comparison) {
     return !Correlation.isCorrelated(inner)
+        && Determinism.isDeterministic(inner)
         && comparison instanceof Expr.Call call
         && call.function().equals("=");
   }

@@ -199,10 +199,19 @@ final class CallGrammar {
     }
     if (call.distinct()
         || call.operandCount() > call.argumentCount()
-        || call.name().matches(OTHER_AGGREGATES)) {
+        || call.name().matches(OTHER_AGGREGATES)
+        || unitesOnAGrid(call, operands)) {
       throw SqlException.unsupported(call.name() + "() as an aggregate");
     }
     return nodes.function(call.name(), operands);
+  }
+
+  /** Of a shape and a number, ST_Union is an aggregate. */
+  private static boolean unitesOnAGrid(Aggregation call, List<SqlNode> operands) {
+    return call.name().equals("st_union")
+        && operands.size() == 2
+        && OpaqueOperator.meaningOf(operands.getLast()) instanceof CallMeaning.Literal size
+        && size.value().value() instanceof Number;
   }
 
   private static SqlException syntaxError(String message) {

@@ -191,7 +191,11 @@ final class FromGrammar {
 
   SqlNode table() {
     TableName table = TableName.parse(tokens);
+    boolean named = atAlias();
     SqlNode relation = aliased(nodes.table(table), table.name(), false);
+    if (!named) {
+      nodes.noteUnaliased(relation);
+    }
     tokens.refuse("tablesample");
     return relation;
   }

@@ -2,7 +2,6 @@ package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -13,6 +12,7 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Use;
 import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
@@ -113,14 +113,21 @@ final class OperandGrammar {
     while (tokens.accept(".")) {
       if (tokens.accept("*")) {
         nodes.noteAllColumns();
-        return NodeFactory.name(parts.getLast()).plusStar();
+        return NodeFactory.name(qualifier(parts)).plusStar();
       }
       parts.add(tokens.label());
     }
     nodes.columnPositions().add(tokens.position() - 1);
-    // Every table has an alias, by default its own name, so a schema before that adds nothing.
-    List<String> column = parts.subList(Math.max(0, parts.size() - 2), parts.size());
-    return nodes.headed(parts.getLast(), new SqlIdentifier(column, NodeFactory.NOWHERE));
+    String column = parts.removeLast();
+    return nodes.headed(
+        column,
+        parts.isEmpty() ? NodeFactory.name(column) : NodeFactory.name(qualifier(parts), column));
+  }
+
+  /** With a schema it means a table, and no relation that merely has such an alias. */
+  private static String qualifier(List<String> parts) {
+    return new TableName(parts.size() > 1 ? parts.get(parts.size() - 2) : null, parts.getLast())
+        .key();
   }
 
   private boolean atTypedLiteral() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -15,16 +16,14 @@ import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.ColumnModifiers;
-import org.geoquilt.sql.tree.NodeFactory;
-import org.geoquilt.sql.tree.TableName;
 
 /**
  * Iteration with a working table, for WITH RECURSIVE at the start of a statement. Each step is a
@@ -53,33 +52,48 @@ final class RecursiveQuery {
       return query;
     }
     RecursiveQuery recursion = new RecursiveQuery(queries);
-    do {
-      recursion.item(tokens);
-    } while (tokens.accept(","));
+    List<WithItem> items = WithItem.parseAll(tokens);
+    Set<String> repeated = new HashSet<>();
+    for (WithItem item : items.reversed()) {
+      if (item.isRecursive() || repeated.contains(item.name())) {
+        repeated.addAll(item.reads());
+      }
+    }
+    if (!repeated.isEmpty()) {
+      queries.bindings().noteIteration();
+    }
+    for (WithItem item : items) {
+      if (item.isRecursive()) {
+        recursion.evaluate(item.name(), item.columns(), item.body());
+      } else if (!repeated.contains(item.name()) || !recursion.drawOnce(item)) {
+        recursion.ordinary.addAll(afterComma(item));
+      }
+    }
     return recursion.inScope(tokens.rest());
   }
 
-  private void item(Tokens tokens) {
-    List<Token> start = tokens.rest();
-    String name = tokens.name();
-    List<String> columns = tokens.optionalNames();
-    while (!tokens.at("(")) {
-      tokens.next();
-    }
-    List<Token> bracketed = tokens.consumedBy(tokens::skip);
-    List<Token> body = bracketed.subList(1, bracketed.size() - 1);
-    if (uses(body, name)) {
-      evaluate(name, columns, body);
-    } else {
-      ordinary.addAll(Lexer.tokens(","));
-      ordinary.addAll(start.subList(0, start.size() - tokens.rest().size()));
-    }
+  private static List<Token> afterComma(WithItem item) {
+    return PlanBuilder.concat(Lexer.tokens(","), item.text());
   }
 
-  private static boolean uses(List<Token> query, String name) {
-    NodeFactory nodes = new NodeFactory();
-    new QueryGrammar(new Tokens(query), nodes).query();
-    return nodes.tables().contains(new TableName(null, name));
+  /**
+   * Binds the rows of an item that each step would draw anew. False if chance has no part in it.
+   */
+  private boolean drawOnce(WithItem item) {
+    int before = ordinary.size();
+    ordinary.addAll(afterComma(item));
+    PlannedQuery rows = queries.shown(inScope(Lexer.tokens("TABLE " + Quoting.name(item.name()))));
+    ordinary.subList(before, ordinary.size()).clear();
+    if (Determinism.isDeterministic(rows.plan())) {
+      return false;
+    }
+    queries
+        .bindings()
+        .bind(
+            item.name(),
+            QueryPlanner.renamed(rows, List.of()).columns(),
+            newRows(rows.plan(), null));
+    return true;
   }
 
   private Statement.Query inScope(List<Token> query) {
@@ -96,10 +110,18 @@ final class RecursiveQuery {
     Tokens tokens = new Tokens(body);
     int union = 0;
     while (!tokens.atEnd()) {
-      union = tokens.at("union") ? body.size() - tokens.rest().size() : union;
+      if (tokens.acceptAny("as", ".")) {
+        // What follows is a label, whatever word it is.
+        tokens.skip();
+        continue;
+      } else if (tokens.atAny("order", "limit", "offset", "fetch")) {
+        throw SqlException.unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+      }
+      union =
+          tokens.at("union") ? body.size() - tokens.rest().size() : tokens.at("except") ? 0 : union;
       tokens.skip();
     }
-    if (union == 0 || uses(body.subList(0, union), name)) {
+    if (union == 0 || WithItem.readBy(body.subList(0, union)).contains(name)) {
       throw new SqlException(
           SqlState.INVALID_RECURSION,
           "recursive query \"%s\" does not have the form non-recursive-term UNION [ALL] recursive-term"

@@ -51,6 +51,7 @@ final class StatementBindings implements Bindings {
   private final Map<TableName, List<String>> keys = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
   private int viewDepth;
+  private boolean iterates;
 
   /** The levels of nesting in all the views that lead here. */
   private int viewLevels;
@@ -89,6 +90,15 @@ final class StatementBindings implements Bindings {
     views.remove(table);
     relations.put(table, held(columns, () -> Batch.concat(typesOf(columns), rows)));
     return rows(table);
+  }
+
+  void noteIteration() {
+    iterates = true;
+  }
+
+  @Override
+  public boolean iterates() {
+    return iterates;
   }
 
   /** False if the statement is only being described. */

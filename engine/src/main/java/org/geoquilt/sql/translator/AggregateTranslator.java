@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -48,7 +49,8 @@ record AggregateTranslator(RowScope row) {
       calls.add(new AggregateTranslator(row).call(meaning(call), operands, input.order()));
     }
     List<Plan> sets = new ArrayList<>();
-    for (ImmutableBitSet keys : node.written()) {
+    for (ImmutableBitSet set : node.written()) {
+      ImmutableBitSet keys = withIdleCasts(set, node, input.plan());
       Plan groups = groupedBy(keys, node, new Aggregate(row.plan(), keys.asList(), calls));
       sets.add(
           ordered && readsTwice
@@ -64,6 +66,32 @@ record AggregateTranslator(RowScope row) {
         readsTwice ? new Union(sets) : sets.getFirst(),
         width,
         SortKey.ascending(ordered ? order : List.of()));
+  }
+
+  /**
+   * A cast that changes nothing is the same key as its operand, so a set with one has the other.
+   */
+  private static ImmutableBitSet withIdleCasts(ImmutableBitSet set, GroupingSets node, Plan input) {
+    if (!(node.getInput() instanceof LogicalProject written && input instanceof Project project)) {
+      return set;
+    }
+    ImmutableBitSet.Builder keys = set.rebuild();
+    for (int key : node.getGroupSet()) {
+      for (int present : set) {
+        if (uncast(written.getProjects().get(key))
+                .equals(uncast(written.getProjects().get(present)))
+            && project.expressions().get(key).equals(project.expressions().get(present))) {
+          keys.set(key);
+        }
+      }
+    }
+    return keys.build();
+  }
+
+  private static RexNode uncast(RexNode value) {
+    return OpaqueCalls.meaning(value) instanceof CallMeaning.Cast
+        ? uncast(OpaqueCalls.operands(value).getFirst())
+        : value;
   }
 
   /** Calcite has put the keys and all the operands into one projection. */

@@ -18,6 +18,9 @@ public interface Bindings {
 
   Optional<ViewQuery> view(TableName table);
 
+  /** Whether it has a recursive query, each of whose steps runs the other WITH queries again. */
+  boolean iterates();
+
   /** A constant; or a placeholder, if the statement is only being described. */
   Expr parameter(int number);
 

@@ -86,7 +86,9 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
                 .translate(readByRight(node))
             : relations.captured();
     OrderedPlan right =
-        relations.capturing(new Correlation(read).references()).typed(node.getRight(), ordered);
+        relations
+            .capturing(relations.correlation(read).references())
+            .typed(node.getRight(), ordered);
     boolean lateral =
         isCorrelated(node)
             || (kind() != JoinKind.INNER && OpaqueCalls.hasSubquery(on()))
@@ -147,7 +149,7 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
     }
     int leftEnd = read.size() + left.width();
     Correlation correlation =
-        new Correlation(
+        relations.correlation(
             PlanBuilder.concat(PlanBuilder.concat(read, left.columns()), relations.captured()));
     List<Expr> references = correlation.references();
     RowScope row =

@@ -17,12 +17,15 @@ import org.apache.calcite.rex.RexNode;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.analyzer.GroupingSets;
+import org.geoquilt.sql.decorrelation.Correlation;
+import org.geoquilt.sql.decorrelation.UnrepeatableOuterException;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
 
@@ -96,6 +99,11 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
     return new RelationTranslator(bindings, references, repeatable);
   }
 
+  /** Values of this query's row, for a subquery to read. */
+  Correlation correlation(List<Expr> values) {
+    return new Correlation(values, repeatable);
+  }
+
   RelationTranslator repeatableIf(boolean runsTwice) {
     return new RelationTranslator(bindings, captured, repeatable || runsTwice);
   }
@@ -106,6 +114,14 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
 
   /** The relation; and its logical order, if {@code ordered} asks for it. */
   OrderedPlan translate(RelNode node, boolean ordered) {
+    try {
+      return operator(node, ordered);
+    } catch (UnrepeatableOuterException _) {
+      return repeatableIf(true).operator(node, ordered);
+    }
+  }
+
+  private OrderedPlan operator(RelNode node, boolean ordered) {
     return switch (node) {
       case TableScan scan -> table(nameOf(scan), ordered);
       case LogicalValues _ -> OrderedPlan.unordered(ValuesTranslator.ONE_EMPTY_ROW);
@@ -113,11 +129,8 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
           values(project).withCommonTypes(ordered);
       case LogicalProject project -> SelectList.over(this, project, ordered).translate();
       case LogicalFilter mark
-          when OpaqueCalls.meaning(mark.getCondition()) instanceof CallMeaning.WithUse use -> {
-        OrderedPlan rows =
-            repeatableIf(use.usedAgain().getAsBoolean()).typed(mark.getInput(), ordered);
-        yield rows.with(PlanLimits.checked(rows.plan()));
-      }
+          when OpaqueCalls.meaning(mark.getCondition()) instanceof CallMeaning.WithUse use ->
+          withQuery(mark.getInput(), use, ordered);
       case LogicalFilter filter ->
           where(filter.getInput(), OpaqueCalls.conjuncts(filter.getCondition()), ordered);
       case LogicalJoin join -> new JoinTranslator(this, join).translate(ordered);
@@ -126,6 +139,21 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
       case SetOp sets -> SetOperationTranslator.translate(this, sets, ordered);
       default -> throw SqlException.unsupported("the operator " + node.getRelTypeName());
     };
+  }
+
+  /** With no outer values in sight, a volatile call is not tied to the row of a subquery's user. */
+  private OrderedPlan withQuery(RelNode query, CallMeaning.WithUse use, boolean ordered) {
+    boolean usedAgain = use.usedAgain().getAsBoolean();
+    OrderedPlan rows =
+        capturing(use.drawnOnce() ? List.of() : captured)
+            .repeatableIf(usedAgain || bindings.iterates())
+            .typed(query, ordered);
+    Plan plan = PlanLimits.checked(rows.plan());
+    if (usedAgain && !Determinism.isDeterministic(plan)) {
+      throw SqlException.unsupported(
+          "using twice a WITH query that calls a function like random()");
+    }
+    return rows.with(plan);
   }
 
   /** A lateral relation may fail for a row that WHERE drops, so it is never given one. */

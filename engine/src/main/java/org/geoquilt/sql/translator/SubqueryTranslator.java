@@ -55,7 +55,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     if (OpaqueCalls.meaning(term) instanceof CallMeaning.Subquery(Use use, _)
         && use != Use.SCALAR
         && use != Use.ARRAY) {
-      Prepared test = prepare(term);
+      Prepared test = prepare(term, use != Use.EXISTS && negated != (use == Use.ALL));
       boolean wanted = negated == test.negated;
       if (use == Use.EXISTS) {
         return test.subquery.whereExists(wanted);
@@ -69,7 +69,8 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
   }
 
   Expr value(RexNode call) {
-    Prepared prepared = prepare(call);
+    Use use = ((CallMeaning.Subquery) OpaqueCalls.meaning(call)).use();
+    Prepared prepared = prepare(call, use == Use.ANY || use == Use.ALL);
     SubqueryDecorrelator subquery = prepared.subquery;
 
     Expr value =
@@ -85,7 +86,8 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     return negatedIf(prepared.negated, value);
   }
 
-  private Prepared prepare(RexNode call) {
+  /** A comparison that must tell NULL from false may run the subquery twice. */
+  private Prepared prepare(RexNode call, boolean runsTwice) {
     CallMeaning.Subquery how = (CallMeaning.Subquery) OpaqueCalls.meaning(call);
     RexNode closure = OpaqueCalls.operands(call).getLast();
     RowScope row = expressions.row();
@@ -97,11 +99,13 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                 .map(row::shared)
                 .toList();
     List<Expr> read = expressions.translate(OpaqueCalls.operands(closure));
-    Correlation correlation = new Correlation(PlanBuilder.concat(read, compared));
+    Correlation correlation =
+        expressions.relations().correlation(PlanBuilder.concat(read, compared));
     OrderedPlan rows =
         expressions
             .relations()
             .capturing(correlation.references().subList(0, read.size()))
+            .repeatableIf(runsTwice && read.isEmpty())
             .typed(
                 ((CallMeaning.Closure) OpaqueCalls.meaning(closure)).query(),
                 how.use() == Use.ARRAY);

@@ -127,8 +127,12 @@ record WindowTranslator(RowScope row) {
           function, unit, WindowCall.UNBOUNDED_PRECEDING, WindowCall.UNBOUNDED_FOLLOWING);
     }
     Type measured = unit == Unit.RANGE ? order.getFirst() : Type.BIGINT;
-    return new WindowCall(
-        function, unit, position(frame.start(), measured), position(frame.end(), measured));
+    long end = position(frame.end(), measured);
+    if (unit == Unit.RANGE && hasOffset(frame.end()) && end == WindowCall.UNBOUNDED_FOLLOWING) {
+      // It would be taken for UNBOUNDED, which reaches the NULL keys too.
+      throw SqlException.unsupported("a RANGE that ends at the greatest bigint");
+    }
+    return new WindowCall(function, unit, position(frame.start(), measured), end);
   }
 
   private static boolean hasOffset(Bound bound) {

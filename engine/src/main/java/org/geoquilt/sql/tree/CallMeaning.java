@@ -100,8 +100,9 @@ public sealed interface CallMeaning {
    * The condition of a filter that passes every row, and marks one use of a WITH query.
    *
    * @param usedAgain known once the whole statement has been converted
+   * @param drawnOnce whether it calls a function like random(), and reads no enclosing query
    */
-  record WithUse(BooleanSupplier usedAgain) implements CallMeaning {}
+  record WithUse(BooleanSupplier usedAgain, boolean drawnOnce) implements CallMeaning {}
 
   /** Inside a {@link Closure}, one of its operands. */
   record Captured(int index) implements CallMeaning {}

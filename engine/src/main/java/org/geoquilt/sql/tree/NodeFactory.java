@@ -1,5 +1,6 @@
 package org.geoquilt.sql.tree;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -37,6 +38,7 @@ public final class NodeFactory {
   private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
+  private final Set<SqlNode> unaliased = Sets.newIdentityHashSet();
   private final Collations collations = new Collations();
   private int aliases;
   private boolean takesAllColumns;
@@ -175,6 +177,15 @@ public final class NodeFactory {
   public SqlNode table(TableName table) {
     tables.add(table);
     return name(table.key());
+  }
+
+  public void noteUnaliased(SqlNode relation) {
+    unaliased.add(relation);
+  }
+
+  /** Whether an item of FROM is a table or a WITH query that goes by its own name. */
+  public boolean isUnaliased(SqlNode relation) {
+    return unaliased.contains(relation);
   }
 
   /** The names in the FROM clauses. Some may be those of queries in WITH. */

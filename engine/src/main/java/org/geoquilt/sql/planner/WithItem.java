@@ -1,0 +1,76 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * One query of a WITH RECURSIVE, in which each may read any other.
+ *
+ * @param text all of it, from its name on
+ * @param body its query
+ * @param reads the names without a schema in its FROM clauses
+ */
+record WithItem(
+    String name, List<String> columns, List<Token> text, List<Token> body, Set<String> reads) {
+  /** The items of a list, each after those that it reads. */
+  static List<WithItem> parseAll(Tokens tokens) {
+    Map<String, WithItem> waiting = new LinkedHashMap<>();
+    for (WithItem item : tokens.list(() -> parse(tokens))) {
+      if (waiting.put(item.name, item) != null) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + item.name + "\" specified more than once");
+      }
+    }
+    List<WithItem> sorted = new ArrayList<>();
+    while (!waiting.isEmpty()) {
+      WithItem next =
+          waiting.values().stream()
+              .filter(
+                  item ->
+                      item.reads.stream()
+                          .noneMatch(read -> !read.equals(item.name) && waiting.containsKey(read)))
+              .findFirst()
+              .orElseThrow(() -> SqlException.unsupported("mutual recursion between WITH items"));
+      sorted.add(waiting.remove(next.name));
+    }
+    return sorted;
+  }
+
+  private static WithItem parse(Tokens tokens) {
+    List<Token> start = tokens.rest();
+    String name = tokens.name();
+    List<String> columns = tokens.optionalNames();
+    while (!tokens.at("(")) {
+      tokens.next();
+    }
+    List<Token> bracketed = tokens.consumedBy(tokens::skip);
+    List<Token> body = bracketed.subList(1, bracketed.size() - 1);
+    return new WithItem(
+        name, columns, start.subList(0, start.size() - tokens.rest().size()), body, readBy(body));
+  }
+
+  static Set<String> readBy(List<Token> query) {
+    NodeFactory nodes = new NodeFactory();
+    new QueryGrammar(new Tokens(query), nodes).query();
+    return nodes.tables().stream()
+        .filter(table -> table.schema() == null)
+        .map(TableName::name)
+        .collect(Collectors.toSet());
+  }
+
+  boolean isRecursive() {
+    return reads.contains(name);
+  }
+}

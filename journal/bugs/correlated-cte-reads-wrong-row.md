@@ -1,0 +1,14 @@
+# An outer column was read from an inner relation
+
+**Shown by** `correlated-cte-reads-wrong-row`: counts of 0 for 3, 2 and 1. `outer-column-hidden-by-inner-alias`: wrong rows for `public.site.id`,
+42703 for a bare name, and XX000 in a lateral subquery.
+
+**Cause** A correlated name was qualified by its alias, and that text was looked up again in each query around the place of use. The parser dropped a
+column's schema.
+
+**Fix** `OuterNames` binds the name to its relation where it is written, and `OuterColumn` is captured until a query has that very relation. A name
+with a schema means only a table without an alias.
+
+**Test** The transcript `scopes.sql`.
+
+**Cost** None known.

@@ -1,0 +1,12 @@
+# A lost shuffle file drew random() anew
+
+**Shown by** No case; the test below had 3,902 groups for 3,900.
+
+**Cause** A broadcast counts as repeatable, since it is computed once. But beside a left side that proved small, it ran in place at the gateway, and
+that plan could later go to a worker as the lineage of a shuffle file.
+
+**Fix** `StageLauncher.inFiles` first collects the rows of such a plan if it is not deterministic.
+
+**Test** `ExchangesTest.whatTheGatewayDrewIsNotDrawnAgainForALostFile`.
+
+**Cost** The gateway holds those rows, as it does those of any plan with a gather.

@@ -1,0 +1,11 @@
+# ROLLUP and CUBE dropped repeated sets
+
+**Shown by** `repeated-sets-of-rollup-and-cube`: 7 rows for 13. Beside it, `GROUPING SETS (i::int, i)` took the cast for another key.
+
+**Cause** Calcite's expansion gathers the sets in a set. Whether a cast changes anything is not known before types are.
+
+**Fix** `SetExpansion` writes both out as `GROUPING SETS`. `AggregateTranslator` adds to a set the keys that differ from its own by an idle cast.
+
+**Test** The transcript `scopes.sql`.
+
+**Cost** None.

@@ -1,0 +1,12 @@
+# Two windows mistook an extreme argument
+
+**Shown by** No case: `ntile` of NULL in a partition's first row made all of it NULL, and a `RANGE` offset of 9223372036854775807 gave NULL keys the
+wrong frame.
+
+**Cause** `ntile` read only the first row. That number also stands for UNBOUNDED.
+
+**Fix** `ntile` begins at the first row with a value, as in PostgreSQL. As a start the number is an offset; as an end it is refused.
+
+**Test** The transcript `scopes.sql`, and `TranscriptsTest.refusesWhatItMightAnswerOtherwise`.
+
+**Cost** None.

@@ -1,0 +1,74 @@
+package org.geoquilt.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Where a plan runs a LIMIT more than once, it takes its rows by their logical order, and so the
+ * same each time. These rows lie against that order, so those that arrive first are other ones.
+ */
+class RepeatedLimitsTest {
+  private static TestCluster cluster;
+  private static Connection connection;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(3);
+    connection = cluster.connect();
+    String create =
+        "CREATE TABLE t AS SELECT i AS id, 0 AS k, ST_Point(abs(i - 20), 1) AS geom FROM generate_series(1, 40) i ORDER BY i";
+    assertThat(Transcript.answer(connection, create)).isEqualTo("changed 40");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    connection.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t s WHERE id IN (SELECT id FROM t LIMIT 2) AND EXISTS (SELECT s.id INTERSECT SELECT id FROM t)",
+        "SELECT n FROM (SELECT id FROM (SELECT id FROM t ORDER BY k LIMIT 2) f GROUP BY id) s, LATERAL (SELECT s.id UNION SELECT id FROM t WHERE id = s.id) u(n)",
+        "SELECT (SELECT max(id) OVER () FROM t WHERE id = s.id) FROM (SELECT DISTINCT id FROM (SELECT id FROM t LIMIT 2) f) s",
+        "SELECT n FROM (SELECT 0 AS k) z, LATERAL (SELECT id FROM t WHERE k = z.k ORDER BY k LIMIT 2) s, LATERAL (SELECT s.id UNION SELECT s.id) u(n)",
+        "SELECT id FROM t WHERE (id IN (SELECT id FROM t LIMIT 2)) IS TRUE",
+        "SELECT id FROM t EXCEPT SELECT id FROM t WHERE id NOT IN (SELECT id FROM t LIMIT 2)",
+        "WITH RECURSIVE f AS (SELECT id FROM t LIMIT 2), r AS (SELECT id FROM f UNION SELECT id FROM r JOIN f USING (id)) SELECT id FROM r"
+      })
+  void takesTheFirstRowsThatWereLoaded(String sql) {
+    assertThat(Transcript.answer(connection, sql)).endsWith("[1, 2]");
+  }
+
+  /**
+   * Whether the one row is 1 or NULL, 1 is not known to be missing. Two draws would differ half the
+   * time.
+   */
+  @Test
+  void notInDrawsItsRowsOnce() {
+    for (int run = 0; run < 30; run++) {
+      assertThat(
+              Transcript.answer(
+                  connection,
+                  "SELECT 1 WHERE 1 NOT IN (SELECT CASE WHEN random() < 0.5 THEN 1 END)"))
+          .endsWith("[]");
+    }
+  }
+
+  @Test
+  void aViewThatDrawsIsNotReadTwiceThroughWith() {
+    assertThat(Transcript.answer(connection, "CREATE VIEW noise AS SELECT random() AS x"))
+        .isEqualTo("changed 0");
+    assertThat(Transcript.answer(connection, "WITH d AS (TABLE noise) SELECT * FROM d a, d b"))
+        .isEqualTo("error 0A000");
+  }
+}
