@@ -63,9 +63,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final SessionMemory memory;
   private final Cursors cursors;
   private final TemporaryTables temporaryTables = new TemporaryTables();
-  private TransactionStatus status = TransactionStatus.IDLE;
-  private Transaction transaction;
-  private BlockFailure failure = new BlockFailure();
+  private final TransactionControl control;
   private final Backend backend;
   private final SignalFunctions signals;
   private volatile boolean admitted;
@@ -87,6 +85,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.cursors = new Cursors(memory);
     this.settings = new Settings(startup, access);
     this.pendingLabel = new PendingLabel(settings);
+    this.control = new TransactionControl(services, settings, cancellation, cursors, pendingLabel, client, this::keySearch);
     this.procedures = new Procedures(services, settings, cancellation::check);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
@@ -155,7 +154,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public TransactionStatus status() {
-    return status;
+    return control.status();
   }
 
   /** The reported settings that have changed since the last call; at first, all. */
@@ -178,12 +177,12 @@ public final class Session implements Backend.Target, AutoCloseable {
   public void endWork() {
     CpuShares.end();
     cancellation.end();
-    backend.waiting(status.activity(), transaction != null, settings.get(Setting.APPLICATION_NAME));
+    backend.waiting(status().activity(), control.isOpen(), settings.get(Setting.APPLICATION_NAME));
   }
 
   /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
-    signals.takeWarnings(text -> warn(SqlState.WARNING, text));
+    signals.takeWarnings(text -> client.notice(new Notice(Notice.Severity.WARNING, SqlState.WARNING, text)));
     giveWay();
     access.check();
   }
@@ -223,20 +222,20 @@ public final class Session implements Backend.Target, AutoCloseable {
       commands.forEach(this::expect);
       return commands;
     } catch (SqlException refused) {
-      failure.noteUnparsed(sql);
+      control.failure().noteUnparsed(sql);
       throw refused;
     }
   }
 
   /** Says that the client means to run the command, which an error may yet prevent. */
   public void expect(Command command) {
-    failure.noteStatement(RequiredRoles.neededFor(command.statement(), access.name()));
+    control.failure().noteStatement(RequiredRoles.neededFor(command.statement(), access.name()));
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
     try (StatementContext context = context(command, List.of())) {
-      RetriedStatements retried = new RetriedStatements(transaction, command);
+      RetriedStatements retried = new RetriedStatements(context.transaction(), command);
       return interruptibly(
           () -> retried.describe(() -> description(command, declared, context), declared));
     }
@@ -286,7 +285,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     expect(command);
     Statement statement = command.statement();
     try (StatementContext context = context(command, parameters)) {
-      transaction.run(statement, status != TransactionStatus.IDLE);
+      context.transaction().run(statement, control.inBlock());
       temporaryTables.requireLasting(command.inPublic(), context::snapshot);
       return switch (statement) {
         case null -> new StatementResult.Done("");
@@ -300,7 +299,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private StatementResult run(Command command, StatementContext context) {
     DmlStatements writes =
         new DmlStatements(context, services.catalog().sequences(), this::checkpoint);
-    return new RetriedStatements(transaction, command)
+    return new RetriedStatements(context.transaction(), command)
         .run(() -> run(command.statement(), context, writes), writes);
   }
 
@@ -331,22 +330,22 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Close close -> done("CLOSE CURSOR", () -> cursors.close(close.cursor()));
       case Statement.Begin begin -> done("BEGIN", () -> begin(begin));
       case Statement.Commit _ ->
-          status == TransactionStatus.FAILED ? endFailedBlock() : endBlock(true);
-      case Statement.Rollback _ -> endBlock(false);
+          control.commitBlock();
+      case Statement.Rollback _ -> control.rollBackBlock();
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.ImportSnapshot snapshot ->
-          done("SET", () -> transaction.importSnapshot(snapshot.name()));
+          done("SET", () -> context.transaction().importSnapshot(snapshot.name()));
       case Statement.Call call ->
-          done("CALL", () -> procedures.call(call, context, status != TransactionStatus.IDLE));
+          done("CALL", () -> procedures.call(call, context, control.inBlock()));
       case Statement.UserManagement change -> {
         if (change instanceof Statement.SetForRole(_, Statement.Set set)) {
           Settings.checkForRole(set.name(), set.value());
         }
-        yield new StatementResult.Done(transaction.userChanges().add(change));
+        yield new StatementResult.Done(context.transaction().userChanges().add(change));
       }
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
-      case Statement.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
+      case Statement.DiscardAll _ -> done("DISCARD ALL", () -> discardAll(context.transaction()));
       case Statement.NoOp idle -> done(idle.tag(), () -> idle.tables().forEach(context::table));
     };
   }
@@ -358,21 +357,13 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   private StatementContext context(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
-    boolean ends = StatementKinds.endsTransaction(statement);
-    if (status == TransactionStatus.FAILED && statement != null && !ends) {
-      throw new SqlException(
-          SqlState.IN_FAILED_TRANSACTION,
-          "current transaction is aborted, commands ignored until end of transaction block");
-    }
+    control.admit(statement);
     authorize(command);
-    if (transaction == null) {
-      transaction = new Transaction(services, settings, access);
-    }
     return new StatementContext(
         services,
         settings,
         cancellation,
-        transaction,
+        control.transaction(access),
         temporaryTables,
         signals,
         memory,
@@ -389,8 +380,8 @@ public final class Session implements Backend.Target, AutoCloseable {
     }
   }
 
-  private void discardAll() {
-    transaction.requireAlone("DISCARD ALL", status != TransactionStatus.IDLE);
+  private void discardAll(Transaction transaction) {
+    transaction.requireAlone("DISCARD ALL", control.inBlock());
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);
@@ -398,92 +389,29 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   private void begin(Statement.Begin begin) {
-    if (status == TransactionStatus.IN_BLOCK) {
-      warn(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
-    }
-    status = TransactionStatus.IN_BLOCK;
+    control.begin();
     begin.modes().forEach(this::set);
-  }
-
-  private StatementResult endBlock(boolean commit) {
-    if (status == TransactionStatus.IDLE) {
-      warn(SqlState.NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
-    }
-    status = TransactionStatus.IDLE;
-    return commit ? done("COMMIT", this::commit) : done("ROLLBACK", this::abort);
-  }
-
-  private StatementResult endFailedBlock() {
-    Optional<SqlException> error = failure.ofCommit();
-    StatementResult rolledBack = endBlock(false);
-    if (error.isPresent()) {
-      throw error.get();
-    }
-    return rolledBack;
   }
 
   /** Whether {@link #endImplicitTransaction} would store anything. */
   public boolean hasImplicitChanges() {
-    return status == TransactionStatus.IDLE && transaction != null && transaction.hasChanges();
+    return control.hasImplicitChanges();
   }
 
   /** Commits, unless a block is open. */
   public void endImplicitTransaction() {
-    if (status == TransactionStatus.IDLE) {
-      commit();
-    }
+    control.endImplicitTransaction();
   }
 
   /** Aborts the transaction after an error. A block stays open, and failed, until it is ended. */
   public void fail(SqlException error) {
-    failure.noteError(error);
-    status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
-    pendingLabel.end(true);
-    abort();
+    control.fail(error);
   }
 
-  private void commit() {
-    failure = new BlockFailure();
-    client.transactionEnded();
-    try (Transaction ending = transaction) {
-      transaction = null;
-      if (ending != null) {
-        String label = ending.takeLabel();
-        if (ending.changesRows()) {
-          cancellation.check();
-        }
-        String application = settings.get(Setting.APPLICATION_NAME);
-        var asking = new QueryRequest.Client(access.principal(), pid(), application);
-        DuplicateKeys keys = new DuplicateKeys(services.driver(), cancellation, asking);
-        ending.commit(label, keys).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
-      }
-      cursors.endTransaction(true);
-      settings.commit();
-      pendingLabel.end(false);
-    }
-  }
-
-  private void abort() {
-    failure = status == TransactionStatus.IDLE ? new BlockFailure() : failure;
-    try (Transaction ending = transaction) {
-      transaction = null;
-      client.transactionEnded();
-      cursors.endTransaction(false);
-      settings.rollback();
-      pendingLabel.end(false);
-      if (ending != null && ending.changesRows()) {
-        settings.takeLoadLabel();
-      }
-    }
-  }
-
-  private void noteRepeat(String label) {
-    boolean signed = services.catalog().load(label).flatMap(LoadRecord::signature).isPresent();
-    client.notice(Notice.ofRepeatedLoad(label, signed));
-  }
-
-  private void warn(SqlState state, String message) {
-    client.notice(new Notice(Notice.Severity.WARNING, state, message));
+  private Load.KeySearch keySearch() {
+    String application = settings.get(Setting.APPLICATION_NAME);
+    var asking = new QueryRequest.Client(access.principal(), pid(), application);
+    return new DuplicateKeys(services.driver(), cancellation, asking);
   }
 
   @Override
@@ -493,7 +421,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       services.backends().remove(backend);
       stopListening.run();
       cursors.close(null);
-      abort();
+      control.abort();
       temporaryTables.dropAll(services);
     }
   }

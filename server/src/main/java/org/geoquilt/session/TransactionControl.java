@@ -1,0 +1,198 @@
+package org.geoquilt.session;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.cluster.gateway.CpuShares;
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.session.activity.Backend;
+import org.geoquilt.session.activity.SignalFunctions;
+import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.dml.DmlStatements;
+import org.geoquilt.session.dml.DuplicateKeys;
+import org.geoquilt.session.dml.Returning;
+import org.geoquilt.session.query.Cursors;
+import org.geoquilt.session.query.QueryStatements;
+import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.StatementKinds;
+import org.geoquilt.session.state.TemporaryTables;
+import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.Notice;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.StatementDescription;
+import org.geoquilt.sql.statement.Statement;
+
+/** A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions. */
+final class TransactionControl {
+  private final GatewayServices services;
+  private final Settings settings;
+  private final Cancellation cancellation;
+  private final Cursors cursors;
+  private final PendingLabel pendingLabel;
+  private final SessionListener client;
+  private final Supplier<Load.KeySearch> keys;
+  private TransactionStatus status = TransactionStatus.IDLE;
+  private Transaction transaction;
+  private BlockFailure failure = new BlockFailure();
+
+  TransactionControl(GatewayServices services, Settings settings, Cancellation cancellation, Cursors cursors,
+      PendingLabel pendingLabel, SessionListener client, Supplier<Load.KeySearch> keys) {
+    this.services = services;
+    this.settings = settings;
+    this.cancellation = cancellation;
+    this.cursors = cursors;
+    this.pendingLabel = pendingLabel;
+    this.client = client;
+    this.keys = keys;
+  }
+
+  TransactionStatus status() {
+    return status;
+  }
+
+  boolean inBlock() {
+    return status != TransactionStatus.IDLE;
+  }
+
+  boolean isOpen() {
+    return transaction != null;
+  }
+
+  /** Of the block at hand. */
+  BlockFailure failure() {
+    return failure;
+  }
+
+  /** Throws if the block has failed, unless the statement ends it. */
+  void admit(Statement statement) {
+    if (status == TransactionStatus.FAILED && statement != null && !StatementKinds.endsTransaction(statement)) {
+      throw new SqlException(
+          SqlState.IN_FAILED_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** The open transaction, or else a new one. */
+  Transaction transaction(AccessControl access) {
+    if (transaction == null) {
+      transaction = new Transaction(services, settings, access);
+    }
+    return transaction;
+  }
+
+  void begin() {
+    if (status == TransactionStatus.IN_BLOCK) {
+      warn(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
+    }
+    status = TransactionStatus.IN_BLOCK;
+  }
+
+  StatementResult commitBlock() {
+    return status == TransactionStatus.FAILED ? endFailedBlock() : endBlock(true);
+  }
+
+  StatementResult rollBackBlock() {
+    return endBlock(false);
+  }
+
+  private StatementResult endBlock(boolean commit) {
+    if (status == TransactionStatus.IDLE) {
+      warn(SqlState.NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
+    }
+    status = TransactionStatus.IDLE;
+    if (commit) {
+      commit();
+    } else {
+      abort();
+    }
+    return new StatementResult.Done(commit ? "COMMIT" : "ROLLBACK");
+  }
+
+  private StatementResult endFailedBlock() {
+    Optional<SqlException> error = failure.ofCommit();
+    StatementResult rolledBack = endBlock(false);
+    if (error.isPresent()) {
+      throw error.get();
+    }
+    return rolledBack;
+  }
+
+  boolean hasImplicitChanges() {
+    return status == TransactionStatus.IDLE && transaction != null && transaction.hasChanges();
+  }
+
+  void endImplicitTransaction() {
+    if (status == TransactionStatus.IDLE) {
+      commit();
+    }
+  }
+
+  void fail(SqlException error) {
+    failure.noteError(error);
+    status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
+    pendingLabel.end(true);
+    abort();
+  }
+
+  private void commit() {
+    failure = new BlockFailure();
+    client.transactionEnded();
+    try (Transaction ending = transaction) {
+      transaction = null;
+      if (ending != null) {
+        String label = ending.takeLabel();
+        if (ending.changesRows()) {
+          cancellation.check();
+        }
+        ending.commit(label, keys.get()).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
+      }
+      cursors.endTransaction(true);
+      settings.commit();
+      pendingLabel.end(false);
+    }
+  }
+
+  void abort() {
+    failure = status == TransactionStatus.IDLE ? new BlockFailure() : failure;
+    try (Transaction ending = transaction) {
+      transaction = null;
+      client.transactionEnded();
+      cursors.endTransaction(false);
+      settings.rollback();
+      pendingLabel.end(false);
+      if (ending != null && ending.changesRows()) {
+        settings.takeLoadLabel();
+      }
+    }
+  }
+
+  private void noteRepeat(String label) {
+    boolean signed = services.catalog().load(label).flatMap(LoadRecord::signature).isPresent();
+    client.notice(Notice.ofRepeatedLoad(label, signed));
+  }
+
+  private void warn(SqlState state, String message) {
+    client.notice(new Notice(Notice.Severity.WARNING, state, message));
+  }
+}
