@@ -4,7 +4,7 @@
 
 **Cause.** Unless the statement was described, the value went in as a literal, which each use read in its own way.
 
-**Fix.** The types are inferred whenever a parameter occurs twice.
+**Fix.** The types are inferred whenever a parameter occurs twice, unless the statement can be planned only with its values, as with `current_setting($1)`.
 
 **Test.** `MessageOrderTest.anUntypedParameterHasOneTypeWhereverItIsUsed`.
 

@@ -10,4 +10,4 @@ a simple query ends the unnamed statement; Close closes a cursor.
 
 **Test.** `MessageOrderTest`.
 
-**Cost.** A described `INSERT ... RETURNING` or `EXPLAIN` is planned twice. Not measured.
+**Cost.** Describing the portal of an `INSERT ... RETURNING` may pin a snapshot. Not measured.

@@ -72,7 +72,8 @@ final class ExtendedQueries {
     }
   }
 
-  void execute(FrontendMessage message) throws IOException {
+  /** Returns whether it has committed a transaction. */
+  boolean execute(FrontendMessage message) throws IOException {
     Portal portal = portal(message.string());
     int maxRows = message.integer();
     message.requireEnd();
@@ -82,6 +83,7 @@ final class ExtendedQueries {
     } else {
       writer.commandComplete(tag);
     }
+    return "COMMIT".equals(tag);
   }
 
   void close(FrontendMessage message) {

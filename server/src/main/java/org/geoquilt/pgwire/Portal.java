@@ -49,7 +49,7 @@ final class Portal implements AutoCloseable {
 
   /** As in PostgreSQL, a query reads the snapshot of its Bind. It computes no row yet. */
   void takeSnapshot() {
-    if (command.onlyReads()) {
+    if (command.plansWithoutEffect()) {
       start();
     }
   }
@@ -63,7 +63,7 @@ final class Portal implements AutoCloseable {
     if (result instanceof StatementResult.Rows rows) {
       columns = rows.columns();
     } else {
-      columns = session.describe(command, parameters.stream().map(Expr::type).toList()).columns();
+      columns = session.columns(command, parameters.stream().map(Expr::type).toList());
       check.accept(columns);
     }
     writer.describeRows(columns, formats.requireFor(columns.size()));

@@ -93,6 +93,9 @@ final class PreparedCommand {
           SqlState.PROTOCOL_VIOLATION,
           "bind message supplies " + count + " parameters for " + parameterCount);
     }
+    if (repeatsParameters && parameterTypes == null) {
+      inferIfPossible();
+    }
     List<Expr.Constant> parameters = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       parameters.add(decode(i, message.value(), formats.isBinary(i)));
@@ -100,6 +103,19 @@ final class PreparedCommand {
     FormatCodes resultFormats = FormatCodes.read(message);
     message.requireEnd();
     return new Portal(session, command, parameters, resultFormats, this::requireSameColumns);
+  }
+
+  /** Some statements can be planned only with their values, such as a setting's name. */
+  private void inferIfPossible() {
+    try {
+      if (IntStream.range(0, parameterCount).anyMatch(i -> declaredType(i) == Type.UNKNOWN)) {
+        description();
+      }
+    } catch (SqlException e) {
+      if (e.state() != SqlState.FEATURE_NOT_SUPPORTED && e.state() != SqlState.AMBIGUOUS_FUNCTION) {
+        throw e;
+      }
+    }
   }
 
   private void requireSameColumns(List<Column> columns) {
@@ -112,7 +128,7 @@ final class PreparedCommand {
 
   private Expr.Constant decode(int index, byte[] bytes, boolean binary) {
     Type type = declaredType(index);
-    if (type == Type.UNKNOWN && (binary || repeatsParameters || parameterTypes != null)) {
+    if (type == Type.UNKNOWN && (binary || parameterTypes != null)) {
       List<Type> inferred = parameterTypes == null ? description().parameters() : parameterTypes;
       type = index < inferred.size() ? inferred.get(index) : type;
     }

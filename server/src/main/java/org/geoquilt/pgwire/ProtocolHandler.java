@@ -51,6 +51,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private boolean dismissed;
 
+  /** Whether the client has not yet been told that it may go on after its COMMIT. */
+  private boolean justCommitted;
+
   ProtocolHandler(
       GatewayServices services,
       AccessControl access,
@@ -73,6 +76,17 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   void run() throws IOException {
+    try {
+      converse();
+    } catch (SqlException fatal) {
+      // A driver would report it as the failure of the COMMIT. A lost connection leaves that open.
+      if (!justCommitted) {
+        throw fatal;
+      }
+    }
+  }
+
+  private void converse() throws IOException {
     try {
       answerAll();
       leaveIdleness();
@@ -197,7 +211,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       case 'P' -> extended.parse(message);
       case 'B' -> extended.bind(message);
       case 'D' -> extended.describe(message);
-      case 'E' -> extended.execute(message);
+      case 'E' -> justCommitted = extended.execute(message);
       case 'C' -> extended.close(message);
       case 'H' -> writer.flush();
       case 'S' -> session.endImplicitTransaction();
@@ -227,6 +241,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private void beginWork() {
+    justCommitted = false;
     session.beginWork();
     bePatient();
   }
@@ -238,6 +253,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private void ready() throws IOException {
+    justCommitted = false;
     synchronized (this) {
       idle = session.status() == TransactionStatus.IDLE;
     }

@@ -83,11 +83,13 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
         .toList();
   }
 
-  /** Whether it is a query that can be planned without any effect. */
-  public boolean onlyReads() {
+  /** Whether it is a query that can be planned without any effect. A recursion is run for that. */
+  public boolean plansWithoutEffect() {
     return statement instanceof Statement.Query query
-        && query.tokens().stream()
-            .noneMatch(token -> token.names("set_config") || SignalFunctions.isOne(token.text()));
+        && (query.tokens().stream().noneMatch(token -> token.is("recursive"))
+            || query.tokens().stream()
+                .noneMatch(
+                    token -> token.names("set_config") || SignalFunctions.isOne(token.text())));
   }
 
   private static List<Token> tokensOf(Statement statement) {

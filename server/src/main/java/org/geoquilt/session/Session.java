@@ -4,7 +4,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
@@ -16,7 +15,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.RequiredRoles;
@@ -33,7 +31,6 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
-import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
@@ -85,7 +82,9 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.cursors = new Cursors(memory);
     this.settings = new Settings(startup, access);
     this.pendingLabel = new PendingLabel(settings);
-    this.control = new TransactionControl(services, settings, cancellation, cursors, pendingLabel, client, this::keySearch);
+    this.control =
+        new TransactionControl(
+            services, settings, cancellation, cursors, pendingLabel, client, this::keySearch);
     this.procedures = new Procedures(services, settings, cancellation::check);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
@@ -182,7 +181,8 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
-    signals.takeWarnings(text -> client.notice(new Notice(Notice.Severity.WARNING, SqlState.WARNING, text)));
+    signals.takeWarnings(
+        text -> client.notice(new Notice(Notice.Severity.WARNING, SqlState.WARNING, text)));
     giveWay();
     access.check();
   }
@@ -265,6 +265,19 @@ public final class Session implements Backend.Target, AutoCloseable {
     };
   }
 
+  /** The columns of a command that has its parameters' values, and has not been run. */
+  public List<Column> columns(Command command, List<Type> parameters) {
+    return switch (command.statement()) {
+      case Statement.Explain _ -> QueryStatements.EXPLAIN_COLUMNS;
+      case Statement.Insert insert -> {
+        try (StatementContext context = context(command, List.of())) {
+          yield new Returning(insert, context.table(insert.table())).columns();
+        }
+      }
+      default -> describe(command, parameters).columns();
+    };
+  }
+
   public List<Column> cursorColumns(String cursor) {
     return cursors.columns(cursor);
   }
@@ -329,8 +342,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Fetch fetch -> cursors.fetch(fetch);
       case Statement.Close close -> done("CLOSE CURSOR", () -> cursors.close(close.cursor()));
       case Statement.Begin begin -> done("BEGIN", () -> begin(begin));
-      case Statement.Commit _ ->
-          control.commitBlock();
+      case Statement.Commit _ -> control.commitBlock();
       case Statement.Rollback _ -> control.rollBackBlock();
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));

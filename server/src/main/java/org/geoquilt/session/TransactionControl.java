@@ -1,49 +1,25 @@
 package org.geoquilt.session;
 
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Role;
-import org.geoquilt.cluster.gateway.CpuShares;
-import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.SessionZone;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.LoadRecord;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.access.AccessControl;
-import org.geoquilt.session.access.RequiredRoles;
-import org.geoquilt.session.activity.Backend;
-import org.geoquilt.session.activity.SignalFunctions;
-import org.geoquilt.session.ddl.DdlStatements;
-import org.geoquilt.session.dml.DmlStatements;
-import org.geoquilt.session.dml.DuplicateKeys;
-import org.geoquilt.session.dml.Returning;
 import org.geoquilt.session.query.Cursors;
-import org.geoquilt.session.query.QueryStatements;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.SessionMemory;
-import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.StatementKinds;
-import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
-import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.planner.Planner;
-import org.geoquilt.sql.planner.StatementDescription;
 import org.geoquilt.sql.statement.Statement;
 
-/** A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions. */
+/**
+ * A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions.
+ */
 final class TransactionControl {
   private final GatewayServices services;
   private final Settings settings;
@@ -56,8 +32,14 @@ final class TransactionControl {
   private Transaction transaction;
   private BlockFailure failure = new BlockFailure();
 
-  TransactionControl(GatewayServices services, Settings settings, Cancellation cancellation, Cursors cursors,
-      PendingLabel pendingLabel, SessionListener client, Supplier<Load.KeySearch> keys) {
+  TransactionControl(
+      GatewayServices services,
+      Settings settings,
+      Cancellation cancellation,
+      Cursors cursors,
+      PendingLabel pendingLabel,
+      SessionListener client,
+      Supplier<Load.KeySearch> keys) {
     this.services = services;
     this.settings = settings;
     this.cancellation = cancellation;
@@ -86,7 +68,9 @@ final class TransactionControl {
 
   /** Throws if the block has failed, unless the statement ends it. */
   void admit(Statement statement) {
-    if (status == TransactionStatus.FAILED && statement != null && !StatementKinds.endsTransaction(statement)) {
+    if (status == TransactionStatus.FAILED
+        && statement != null
+        && !StatementKinds.endsTransaction(statement)) {
       throw new SqlException(
           SqlState.IN_FAILED_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -165,7 +149,10 @@ final class TransactionControl {
         if (ending.changesRows()) {
           cancellation.check();
         }
-        ending.commit(label, keys.get()).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
+        ending
+            .commit(label, keys.get())
+            .filter(Load.Outcome::repeated)
+            .ifPresent(_ -> noteRepeat(label));
       }
       cursors.endTransaction(true);
       settings.commit();

@@ -79,10 +79,19 @@ final class BareClient implements AutoCloseable {
     return message('S').answers();
   }
 
-  /** The rows, tags and SQLSTATEs up to ReadyForQuery. */
-  private List<String> answers() throws IOException {
+  void send() throws IOException {
     socket.getOutputStream().write(unsent.toByteArray());
     unsent = ByteStreams.newDataOutput();
+  }
+
+  /** All that comes until the server hangs up. */
+  String rest() throws IOException {
+    return new String(input.readAllBytes(), UTF_8);
+  }
+
+  /** The rows, tags and SQLSTATEs up to ReadyForQuery. */
+  private List<String> answers() throws IOException {
+    send();
     List<String> answers = new ArrayList<>();
     for (int type = 0; type != 'Z'; ) {
       type = input.readByte();

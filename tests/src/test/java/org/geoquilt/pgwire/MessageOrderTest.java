@@ -133,6 +133,19 @@ class MessageOrderTest {
   }
 
   @Test
+  void aPortalWhosePlanNeedsItsValuesCanBeDescribed() throws IOException {
+    for (String sql :
+        List.of(
+            "SELECT set_config($1, 'x', true)",
+            "SELECT current_setting($1), current_setting($1)",
+            "EXPLAIN SELECT current_setting($1)",
+            "INSERT INTO nests (note) VALUES (current_setting($1)::varchar(9)) RETURNING id")) {
+      client.open("", sql, "application_name").message('D', "P").execute("");
+      assertThat(client.sync().getLast()).matches("SELECT 1|EXPLAIN|INSERT 0 1");
+    }
+  }
+
+  @Test
   void theBlanksThatPadAParameterMeanNothing() throws SQLException {
     try (Connection connection = CLUSTER.connect();
         PreparedStatement update =
@@ -142,6 +155,18 @@ class MessageOrderTest {
       assertThat(update.executeUpdate()).isOne();
       assertThat(new SqlClient(connection).run("SELECT note FROM nests")).containsExactly("cd");
     }
+  }
+
+  @Test
+  void noErrorFollowsACommitBeforeItsSync() throws IOException, SQLException {
+    String pid = client.query("SELECT pg_backend_pid()").getFirst();
+    client.query("BEGIN; INSERT INTO nests VALUES (2)");
+    client.open("", "COMMIT").execute("").message('H').send();
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      TestCluster.await(() -> other.sees(IDS, "1", "2"));
+      other.run("SELECT pg_terminate_backend(" + pid + ")");
+    }
+    assertThat(client.rest()).doesNotContain("FATAL");
   }
 
   /** An error at any of these would be taken for that of the COMMIT before it. */

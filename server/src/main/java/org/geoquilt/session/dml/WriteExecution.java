@@ -21,7 +21,6 @@ import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.RowIds;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.TableWrite;
@@ -78,16 +77,6 @@ final class WriteExecution {
     sink = new RowSink(load, changes.table(), rules == null ? null : rules.checker(), sequences);
     request = context.request(changes.plan());
     distributed = QueryDriver.plan(request);
-    if (changes.kind() == RowChanges.Kind.INSERT) {
-      noteSources(changes.plan());
-    }
-  }
-
-  private void noteSources(Plan plan) {
-    if (plan instanceof Scan scan && scan.table() != changes.table().id()) {
-      context.transaction().noteCopyOf(scan.table());
-    }
-    plan.inputs().forEach(this::noteSources);
   }
 
   /**

@@ -11,6 +11,12 @@ public final class StatementKinds {
     return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
   }
 
+  public static boolean storesQuery(Statement statement) {
+    return statement instanceof Statement.Insert
+        || statement instanceof Statement.CreateTableAs
+        || statement instanceof Statement.Temporary(Statement.CreateTableAs _);
+  }
+
   /** Whether it counts as a transaction's first query, as in PostgreSQL. */
   static boolean takesSnapshot(Statement statement) {
     return statement instanceof Statement.Plannable

@@ -32,6 +32,7 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.system.ConfigFunctions;
@@ -77,6 +78,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether it only shows a plan, so that planning must run no query. */
   private final boolean explaining;
 
+  /** Whether it stores what it reads. */
+  private final boolean copying;
+
   /** Whether what is being planned is the text of a view or a rule. */
   private boolean defining;
 
@@ -108,6 +112,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
     this.started = transaction.beginStatement();
+    this.copying = StatementKinds.storesQuery(statement);
     this.text = text;
     this.parameters = parameters;
     transaction.beginStatement(statement);
@@ -274,6 +279,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();
     }
+    if (copying) {
+      noteCopies(plan);
+    }
     signals.callbacks().requireExact(plan);
     return new QueryRequest(
         plan,
@@ -284,6 +292,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             settings.get(Setting.APPLICATION_NAME)),
         text,
         ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))));
+  }
+
+  private void noteCopies(Plan plan) {
+    if (plan instanceof Scan scan) {
+      transaction.noteCopyOf(scan.table());
+    }
+    plan.inputs().forEach(this::noteCopies);
   }
 
   private static boolean scans(Plan plan) {
