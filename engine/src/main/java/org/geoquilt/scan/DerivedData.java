@@ -18,10 +18,11 @@ import org.geoquilt.geometry.PartialGiant.LongEdges;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.Segment;
 import org.locationtech.jts.geom.Geometry;
 
-/** Prepared geometries and delete vectors of one segment, read through the worker's cache. */
+/** Prepared geometries and absent rows of one segment, read through the worker's cache. */
 public record DerivedData(Segment segment, DerivedDataCache cache) {
   /** Shapes smaller than this are as quick to read again as to look up. */
   private static final int LEAST_BYTES_TO_KEEP = 512;
@@ -93,6 +94,7 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   private Map<Integer, Straying> findStraying(double least) {
     Map<Integer, Straying> found = new HashMap<>();
     for (int row = 0; row < segment.rows(); row++) {
+      Checkpoint.poll();
       Box box = SegmentIndex.box(segment, row);
       // No edge is longer than its shape's box.
       if (!box.isEmpty()
@@ -110,26 +112,18 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     return found;
   }
 
-  /** The rows that a segment of tombstones names. */
-  BitSet deletedBy(Segment tombstones) {
-    return rows(
-        cache.identity(tombstones),
-        IntStream.range(0, tombstones.rows())
-            .map(row -> SegmentIndex.find(segment, tombstones.homeKey(row), tombstones.rowId(row)))
-            .filter(row -> row >= 0));
-  }
-
   /** The rows that are present at none of these keys. */
   BitSet absentFrom(KeyRanges keys) {
-    return rows(keys, IntStream.range(0, segment.rows()).filter(row -> !isPresent(row, keys)));
-  }
-
-  private BitSet rows(Object key, IntStream rows) {
-    Supplier<BitSet> make = () -> rows.collect(BitSet::new, BitSet::set, BitSet::or);
-    return cache.value(segment, key, make, set -> set.size() / Byte.SIZE);
+    Supplier<BitSet> make =
+        () ->
+            IntStream.range(0, segment.rows())
+                .filter(row -> !isPresent(row, keys))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    return cache.value(segment, keys, make, set -> set.size() / Byte.SIZE);
   }
 
   private boolean isPresent(int row, KeyRanges keys) {
+    Checkpoint.poll();
     return keys.contains(segment.homeKey(row))
         || switch (segment.form(row)) {
           case PLACELESS, POINT -> false;

@@ -145,6 +145,12 @@ final class SecondaryIndex implements Segment {
   }
 
   @Override
+  public boolean isClosed() {
+    Segment base = segment.get();
+    return base == null || base.isClosed();
+  }
+
+  @Override
   public long part() {
     return base().part();
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.ref.SoftReference;
@@ -47,6 +48,7 @@ public final class StoredTable {
   private final List<Split> files;
 
   private final TaskContext context;
+  private final Supplier<DeleteVectors> deleteVectors;
   private final Long2ObjectMap<PreparedShape> giants = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<StoredGiant> deferred = new Long2ObjectOpenHashMap<>();
 
@@ -61,6 +63,8 @@ public final class StoredTable {
     TableSegments held = context.table(id);
     files = held.rows();
     view = held.stratified();
+    deleteVectors =
+        Suppliers.memoize(() -> new DeleteVectors(held.tombstones(), context.memory().cache()));
   }
 
   /**
@@ -74,10 +78,7 @@ public final class StoredTable {
     if (!segment.onlyPoints() && !view.held().contains(segment.coverage())) {
       deleted = union(deleted, derived(segment).absentFrom(view.held()));
     }
-    for (Split tombstones : view.tombstones()) {
-      deleted = union(deleted, derived(segment).deletedBy(tombstones.segment()));
-    }
-    return deleted;
+    return view.tombstones().isEmpty() ? deleted : union(deleted, deleteVectors.get().of(segment));
   }
 
   private static BitSet union(BitSet one, BitSet other) {

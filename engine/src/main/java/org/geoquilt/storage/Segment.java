@@ -54,6 +54,9 @@ public interface Segment {
     return all;
   }
 
+  /** Whether its file has been let go, so that no task will see it again. */
+  boolean isClosed();
+
   long part();
 
   KeyRanges coverage();

@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.WeightSurvey;
@@ -18,6 +19,8 @@ import org.geoquilt.storage.store.SegmentStore;
 
 /** A node that stores segments and runs tasks on them. */
 public final class Worker {
+  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(15);
+
   private Worker() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
@@ -41,6 +44,7 @@ public final class Worker {
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
     node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));
+    node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
     IndexPrebuilder prebuilder =
         new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
     node.own(

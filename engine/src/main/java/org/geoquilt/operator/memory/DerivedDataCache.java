@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +51,7 @@ public final class DerivedDataCache {
   public abstract static class Index {
     private volatile long heapBytes;
     private volatile long lastUsed;
+    private volatile List<Reference<Segment>> segments = List.of();
 
     protected abstract long diskBytes();
 
@@ -111,7 +114,13 @@ public final class DerivedDataCache {
         indexesByPair
             .computeIfAbsent(one, _ -> weakMap())
             .computeIfAbsent(other, _ -> new ConcurrentHashMap<>())
-            .computeIfAbsent(what, _ -> empty.get());
+            .computeIfAbsent(
+                what,
+                _ -> {
+                  Index made = empty.get();
+                  made.segments = List.of(new WeakReference<>(one), new WeakReference<>(other));
+                  return made;
+                });
     index.lastUsed = System.nanoTime();
     indexes.add(index);
     return index;
@@ -126,6 +135,18 @@ public final class DerivedDataCache {
                 (other, kinds) ->
                     kinds.values().forEach(index -> all.add(new PairIndex(one, other, index)))));
     return all;
+  }
+
+  /** Empties the indexes of segments that are closed. Nothing else would close their files. */
+  public void sweep() {
+    for (Index index : List.copyOf(indexes)) {
+      if (index.segments.stream()
+          .map(Reference::get)
+          .anyMatch(each -> each == null || each.isClosed())) {
+        evict(index);
+        indexes.remove(index);
+      }
+    }
   }
 
   /** Where a block of this size belongs now. Idle indexes are evicted to make room for it. */
@@ -170,13 +191,17 @@ public final class DerivedDataCache {
       if (idlest.isEmpty()) {
         return false;
       }
-      // In this order, a block that is admitted meanwhile may count in vain, but never escapes.
-      synchronized (this) {
-        idlest.get().heapBytes = 0;
-      }
-      idlest.get().clear();
+      evict(idlest.get());
     }
     return true;
+  }
+
+  /** In this order, a block that is admitted meanwhile may count in vain, but never escapes. */
+  private void evict(Index index) {
+    synchronized (this) {
+      index.heapBytes = 0;
+    }
+    index.clear();
   }
 
   private long total(ToLongFunction<Index> taken) {

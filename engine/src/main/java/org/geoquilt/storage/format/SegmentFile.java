@@ -57,6 +57,8 @@ public final class SegmentFile implements Segment {
   private final Supplier<List<Segment>> strata = Suppliers.memoize(() -> Stratum.divide(this));
   private volatile SoftReference<float[]> runBounds = new SoftReference<>(null);
 
+  private volatile boolean closed;
+
   public SegmentFile(MemorySegment bytes, String name) {
     this(new BlockSource.InMemory(bytes), name);
   }
@@ -140,6 +142,15 @@ public final class SegmentFile implements Segment {
   @Override
   public List<Segment> strata() {
     return strata.get();
+  }
+
+  public void markClosed() {
+    closed = true;
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed;
   }
 
   @Override

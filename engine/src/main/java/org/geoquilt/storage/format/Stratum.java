@@ -196,6 +196,11 @@ final class Stratum implements Segment {
   }
 
   @Override
+  public boolean isClosed() {
+    return file.isClosed();
+  }
+
+  @Override
   public long part() {
     return file.part();
   }

@@ -111,6 +111,7 @@ final class StoredSegment {
     if (references.decrementAndGet() > 0) {
       return;
     }
+    segment.markClosed();
     file.close(segment.blocks().pages());
     if (unwanted) {
       disk.delete(path);

@@ -13,6 +13,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.RandomTable;
 import org.geoquilt.operator.memory.DerivedDataCache.Tier;
 import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.format.SegmentFile;
 import org.junit.jupiter.api.Test;
 
 class DerivedDataCacheTest {
@@ -130,5 +131,17 @@ class DerivedDataCacheTest {
     assertThat(cache.hasRoomToSpare()).isFalse();
     read.run();
     assertThat(made).hasValue(2);
+  }
+
+  @Test
+  void theIndexesOfAClosedSegmentGiveTheirRoomBack() {
+    DerivedDataCache cache = new DerivedDataCache(0, DISK, NEVER_IDLE);
+    Blocks index = index(cache, 1);
+    assertThat(index.add(cache, LARGE)).isEqualTo(Tier.DISK);
+    cache.sweep();
+    assertThat(index.onDisk).hasValue(LARGE);
+    ((SegmentFile) segment).markClosed();
+    cache.sweep();
+    assertThat(index.onDisk).hasValue(0);
   }
 }

@@ -89,7 +89,7 @@ public record RandomRows(List<Object[]> values, long[] ids, List<Presence> prese
     return new TestSegments(id, SCHEMA, batch(), ids, presences);
   }
 
-  RandomRows only(IntPredicate kept) {
+  public RandomRows only(IntPredicate kept) {
     int[] rows = IntStream.range(0, ids.length).filter(kept).toArray();
     return new RandomRows(
         Arrays.stream(rows).mapToObj(values::get).toList(),

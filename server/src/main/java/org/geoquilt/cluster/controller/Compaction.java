@@ -59,6 +59,12 @@ record Compaction(long table, List<Part> sources) {
    * @param unchanged for how long its parts have been as they are
    */
   static Optional<Compaction> choose(Table table, Duration unchanged, int workers) {
+    return choose(table, unchanged, workers, Long.MAX_VALUE);
+  }
+
+  /** The same, among those that rewrite so many rows at most. */
+  static Optional<Compaction> choose(Table table, Duration unchanged, int workers, long mostRows) {
+    long most = Math.min(mostRows, MOST_ROWS_PER_WORKER * workers);
     boolean quiet = unchanged.compareTo(QUIET) >= 0;
     boolean settled = unchanged.compareTo(SETTLED) >= 0;
     long small =
@@ -67,14 +73,11 @@ record Compaction(long table, List<Part> sources) {
     List<Part> tombstones = table.parts().stream().filter(Part::tombstones).toList();
     boolean worthApplying =
         rows(tombstones) >= MOST_DELETED * rows(rows) || (quiet && rows(rows) <= small);
-    if (!tombstones.isEmpty()
-        && !rows.isEmpty()
-        && worthApplying
-        && rows(rows) <= MOST_ROWS_PER_WORKER * workers) {
+    if (!tombstones.isEmpty() && !rows.isEmpty() && worthApplying && rows(rows) <= most) {
       return Optional.of(new Compaction(table.id(), table.parts()));
     }
     return List.of(rows, tombstones).stream()
-        .map(parts -> smallestTier(parts, small, settled, workers))
+        .map(parts -> smallestTier(parts, small, most, settled, workers))
         .filter(tier -> tier.size() >= (quiet ? 2 : BUSY_PARTS))
         .findFirst()
         .map(tier -> new Compaction(table.id(), tier));
@@ -104,7 +107,7 @@ record Compaction(long table, List<Part> sources) {
   }
 
   private static List<Part> smallestTier(
-      List<Part> parts, long small, boolean settled, int workers) {
+      List<Part> parts, long small, long most, boolean settled, int workers) {
     List<Part> ascending = parts.stream().sorted(Comparator.comparingLong(Part::rows)).toList();
     int count = 0;
     long smaller = 0;
@@ -114,13 +117,17 @@ record Compaction(long table, List<Part> sources) {
           !settled && rows > Math.max(DWARFING_RATIO * smaller, TINY_ROWS_PER_WORKER * workers);
       boolean alike = rows <= Math.max(SIZE_RATIO * smaller, spared ? 0 : small);
       smaller += rows;
-      count = alike && smaller <= MOST_ROWS_PER_WORKER * workers ? position + 1 : count;
+      count = alike && smaller <= most ? position + 1 : count;
     }
     return ascending.subList(0, count);
   }
 
   private static long rows(List<Part> parts) {
     return parts.stream().mapToLong(Part::rows).sum();
+  }
+
+  long rows() {
+    return rows(sources);
   }
 
   /** The part that the sources become. */

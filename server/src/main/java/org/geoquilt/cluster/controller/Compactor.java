@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.controller;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,13 @@ import org.slf4j.event.Level;
 final class Compactor {
   private static final Duration LEAST_REST = Duration.ofSeconds(2);
 
-  /** A compaction that found no quorum wasted a merge, so its table rests ten times as long. */
+  private static final Duration LONGEST_REST = Duration.ofMinutes(10);
+
+  /** A compaction that found no quorum wasted a merge, so its like rest ten times as long. */
   private static final int REST_RATIO = 10;
+
+  /** A merge is not like one that failed if it has less than this part of its rows. */
+  private static final int SMALLER_RATIO = 4;
 
   /** How often a merged part follows tiles that move under it. */
   private static final int ROUNDS = 4;
@@ -37,12 +43,16 @@ final class Compactor {
   private static final long NOTABLE_ROWS = 1_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  private record TableState(List<Part> parts, long since, long nextTryAt) {}
+  private record TableState(List<Part> parts, long since) {}
+
+  /** After a failure, only much smaller merges are tried, until this time or other workers. */
+  private record Rest(long table, long mostRows, long until, List<Member> workers) {}
 
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
   private final LongSupplier nanos;
   private final Map<Long, TableState> tables = new HashMap<>();
+  private final List<Rest> rests = new ArrayList<>();
 
   Compactor(Catalog catalog, WorkerFanOut fanOut, LongSupplier nanos) {
     this.catalog = catalog;
@@ -54,28 +64,42 @@ final class Compactor {
   void step() {
     Snapshot snapshot = catalog.latest();
     tables.keySet().removeIf(id -> snapshot.table(id).isEmpty());
-    int workers = Math.max(1, catalog.members().workers().size());
     for (Table table : snapshot.tables()) {
       long now = nanos.getAsLong();
+      List<Member> workers = catalog.members().workers();
+      rests.removeIf(rest -> now - rest.until >= 0 || !rest.workers.equals(workers));
       TableState seen = tables.compute(table.id(), (_, before) -> seen(table, before, now));
       Optional<Compaction> needed =
-          Compaction.choose(table, Duration.ofNanos(now - seen.since), workers);
+          Compaction.choose(
+              table,
+              Duration.ofNanos(now - seen.since),
+              Math.max(1, workers.size()),
+              mostRows(table));
       if (needed.isPresent()
-          && now - seen.nextTryAt >= 0
           && table.id() < LayoutReservation.active(catalog).orElse(Long.MAX_VALUE)
           && !catalog.isFrozen(table.id())
           && !compact(needed.get())) {
         long failedAt = nanos.getAsLong();
-        long rest = Math.max(LEAST_REST.toNanos(), REST_RATIO * (failedAt - now));
-        tables.put(table.id(), new TableState(seen.parts, seen.since, failedAt + rest));
+        long rest =
+            Math.clamp(REST_RATIO * (failedAt - now), LEAST_REST.toNanos(), LONGEST_REST.toNanos());
+        long most = Math.floorDiv(needed.get().rows() - 1, SMALLER_RATIO);
+        rests.add(new Rest(table.id(), most, failedAt + rest, catalog.members().workers()));
       }
     }
+  }
+
+  private long mostRows(Table table) {
+    return rests.stream()
+        .filter(rest -> rest.table == table.id())
+        .mapToLong(Rest::mostRows)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static TableState seen(Table table, TableState before, long now) {
     return before != null && before.parts.equals(table.parts())
         ? before
-        : new TableState(table.parts(), now, before == null ? now : before.nextTryAt);
+        : new TableState(table.parts(), now);
   }
 
   private boolean compact(Compaction compaction) {

@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
@@ -40,6 +42,7 @@ class SmallLoadsTest implements Replicas {
   private final Set<String> called = ConcurrentHashMap.newKeySet();
   private final List<Part> parts = new ArrayList<>();
   private long nanos;
+  private long mostMergedRows = Long.MAX_VALUE;
 
   @BeforeEach
   void placeHalfOfTheTilesOnEachThreeWorkers() {
@@ -74,6 +77,28 @@ class SmallLoadsTest implements Replicas {
     new Compactor(catalog, fanOut, () -> nanos).step();
     assertThat(called).containsExactlyInAnyOrderElementsOf(NEAR);
     assertThat(catalog.latest().parts()).hasSize(2);
+  }
+
+  @Test
+  void aMergeThatFailsHoldsUpNeitherSmallOnesNorItselfOnceTheWorkersChange() {
+    parts.add(new Part(catalog.newId(), true, 1L << 26, KeyRanges.ALL, GeometrySummary.NONE));
+    disks.values().forEach(disk -> disk.put(parts.getLast().id(), KeyRanges.ALL));
+    for (int load = 0; load < 8; load++) {
+      load(1, ONE_TILE, NEAR);
+    }
+    mostMergedRows = 1000;
+    Compactor compactor = new Compactor(catalog, fanOut, () -> nanos);
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(10);
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(3);
+
+    mostMergedRows = Long.MAX_VALUE;
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(3);
+    catalog.members().join(new Registration("g", Member.Role.WORKER, "g", "g", 1));
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(1);
   }
 
   @Test
@@ -132,6 +157,10 @@ class SmallLoadsTest implements Replicas {
 
   @Override
   public Inventory merge(String worker, Merge merge) {
+    if (merge.parts().stream().mapToLong(Part::rows).sum() > mostMergedRows) {
+      nanos += Duration.ofSeconds(10).toNanos();
+      throw new SqlException(SqlState.DISK_FULL, "no room");
+    }
     disks.get(worker).put(merge.into(), merge.ranges());
     return inventory(worker, 0);
   }

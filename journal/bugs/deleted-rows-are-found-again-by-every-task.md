@@ -1,0 +1,11 @@
+# Every task worked out the deleted rows again, unstoppably
+
+**Shown by** `deleted-rows-are-found-again-by-every-task`: a count of 108 points took 1.6 s of CPU, every time, after 100 `DELETE`s. And `deleted-rows-wedge-a-worker`: that work outlived its timeout, and the worker stopped being ready.
+
+**Cause.** Each pair of a segment and a segment of tombstones had a bitmap as long as the segment, in the evicting cache. Every task needed them all, so once they did not fit it made them again, walking all the tombstones even for a segment of one row, and passing no checkpoint.
+
+**Fix.** `DeleteVectors` keeps a segment's last two whole vectors for as long as the segment lives, and makes a new one from one that it extends. A pair is cached as row numbers, found by walking the smaller side. Those loops, and those for absent and straying rows, poll the checkpoint.
+
+**Test.** `DeleteVectorsTest`.
+
+**Cost.** Up to two bits for each row of a segment with deleted rows, outside the cache's budget.

@@ -1,0 +1,11 @@
+# Spilled join indexes outlived their tables
+
+**Shown by** `dropped-tables-keep-their-spilled-indexes`: 125 MiB of nameless files were still open minutes after `DROP TABLE`.
+
+**Cause.** An index's file was closed only when the index was evicted to make room.
+
+**Fix.** A worker sweeps its cache every 15 s, and empties the indexes of segments that are closed.
+
+**Test.** `DerivedDataCacheTest.theIndexesOfAClosedSegmentGiveTheirRoomBack`.
+
+**Cost.** None but that sweep.
