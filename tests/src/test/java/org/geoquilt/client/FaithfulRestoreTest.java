@@ -100,6 +100,17 @@ class FaithfulRestoreTest {
   }
 
   @Test
+  void aCheckThatHoldsOnlyInItsWritersZoneKeepsItsRows() throws Exception {
+    try (SqlClient east = new SqlClient(cluster.connect())) {
+      east.run("SET TIME ZONE 'Asia/Tokyo'");
+      east.run("CREATE TABLE t (at timestamptz, day date, CHECK (at::date = day))");
+      east.run("INSERT INTO t VALUES ('2021-03-04 01:00', '2021-03-04')");
+    }
+    trip.run(backup);
+    assertThat(sql.run("SELECT day FROM t")).containsExactly("2021-03-04");
+  }
+
+  @Test
   void generatedColumnsAreNotComputedAgain() throws Exception {
     sql.run("CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 7)");
     redefine("t", table -> table.withRules(List.of(new TableRule.Generated("b", "a + 1"))));
@@ -214,6 +225,18 @@ class FaithfulRestoreTest {
     trip.restore(backup);
     assertThat(trip.contents()).isEqualTo(before);
     sql.run("DROP USER odd");
+  }
+
+  @Test
+  void theDefaultsOfRolesDoNotStopARestore() throws Exception {
+    sql.run("CREATE TABLE t AS SELECT 1");
+    sql.run("ALTER ROLE ALL SET default_transaction_read_only = on");
+    try {
+      trip.run(backup);
+    } finally {
+      sql.run("ALTER ROLE ALL RESET ALL");
+    }
+    assertThat(sql.run("TABLE t")).containsExactly("1");
   }
 
   @Test

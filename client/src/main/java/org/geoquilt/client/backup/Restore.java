@@ -35,6 +35,11 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   /** A transaction can change users only so often. */
   private static final int ROLE_DEFINITIONS_A_COMMIT = 1000;
 
+  /** The defaults of roles, which an earlier attempt may have restored, must not stop it. */
+  private static final String OWN_SETTINGS =
+      "SET default_transaction_read_only = off; SET statement_timeout = 0;"
+          + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = ''";
+
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
 
   public Restore(Connection connection, Path directory) {
@@ -61,6 +66,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
         manifest.definitions().stream()
             .filter(each -> !isOfRole(each) && !staging.contains(each.name()))
             .toList();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(OWN_SETTINGS);
+    }
     connection.setAutoCommit(false);
     // A trial, so that a name that is taken changes nothing at all.
     defineRelations(relations);
