@@ -11,6 +11,7 @@
 
 **Fix** A restore puts back what was stored (`RestoredRelationGrammar`, `RestoredRows`): rules and queries as text, views with their types, rows without checks or modifiers.
 Each cause in the list is mended too. A version that is too large for one transaction has some chunks written ahead (`EarlyChunks`); a lower quota would have left existing backups unusable.
+Release 0.1 had no quota, so a restore may bring twice as much. The restore's session ignores the timeouts and read-only mode that roles give it.
 
 **Test** `FaithfulRestoreTest`, `EarlierBackupTest`, `RandomBackupTest`.
 

@@ -35,7 +35,7 @@ final class CommitAttempt {
     this.entries = entries;
     this.versions = versions;
     var base = versions.load(head.value());
-    DefinitionQuota.check(base.snapshot(), change.next());
+    DefinitionQuota.check(base.snapshot(), change);
     writer = new VersionWriter(base, change.next());
     operations.add(
         new StoreOperation.Replace(

@@ -55,10 +55,13 @@ final class DefinitionQuota {
     tokens -= cost;
   }
 
-  /** A catalog that is over the quota already takes every change that adds nothing. */
-  static void check(Snapshot base, Snapshot next) {
-    long size = size(next);
-    if (size > MAX_CHARACTERS && size > size(base)) {
+  /**
+   * A catalog that is over the quota already takes every change that adds nothing. Release 0.1 had
+   * none, so a restore may go as far as one burst.
+   */
+  static void check(Snapshot base, CatalogChange change) {
+    long size = size(change.next());
+    if (size > (change.restores() ? BURST_CHARACTERS : MAX_CHARACTERS) && size > size(base)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the definitions of all tables and views can have "

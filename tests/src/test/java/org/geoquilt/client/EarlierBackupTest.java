@@ -120,6 +120,17 @@ class EarlierBackupTest {
   }
 
   @Test
+  void definitionsMayExceedTheQuotaThatTheFirstReleaseLacked() throws Exception {
+    String text = "x".repeat(1 << 20);
+    for (int table = 0; table < 17; table++) {
+      table("t" + table, "CREATE TABLE t%d (a text DEFAULT '%s')".formatted(table, text), "kept\n");
+    }
+    restore();
+    assertThat(sql.run("TABLE t16")).containsExactly("kept");
+    assertThat(sql.failure("CREATE TABLE more ()")).isEqualTo("54000");
+  }
+
+  @Test
   void theRowsOfAnUnfinishedLoadAreLeftOut() throws Exception {
     String staging =
         "incoming_" + Hashing.sha256().hashString("may\0t", UTF_8).toString().substring(0, 12);

@@ -61,6 +61,7 @@ class FaithfulRestoreTest {
             + " CREATE MATERIALIZED VIEW m AS TABLE v",
         "CREATE TABLE a (n int); CREATE VIEW v AS SELECT 'a'::regclass::text;"
             + " CREATE TABLE d (o oid DEFAULT 'a'::regclass); ALTER TABLE a ADD b int",
+        "CREATE TABLE t (a geometry, b geometry) WITH (tile_by = b); ALTER TABLE t SET (tile_by = a)",
         "CREATE TABLE t AS SELECT 1 AS \"*\", 2 AS \"constraint\", ARRAY[1] AS oid",
         "CREATE TABLE t (a int[] DEFAULT ARRAY[1, 2], b numeric(5, -2) DEFAULT -100); INSERT INTO t DEFAULT VALUES",
         "CREATE TABLE a_name_that_leaves_no_room_for_those_of_its_table_s_constraints"
@@ -68,7 +69,7 @@ class FaithfulRestoreTest {
         "CREATE TABLE t AS SELECT json_build_object(repeat('k', 51000), 1e1200) AS a,"
             + " ARRAY[json_build_array((repeat('[', 100) || repeat(']', 100))::json)] AS b",
         "CREATE TABLE t AS SELECT g, g AS h, ARRAY[g] AS i FROM (SELECT ST_Collect(ARRAY[(repeat('GEOMETRYCOLLECTION(', 64)"
-            + " || 'POINT(3 4)' || repeat(')', 64))::geometry]) AS g) s; INSERT INTO t TABLE t; DELETE FROM t WHERE random() < 0.5"
+            + " || 'POINT(3 4)' || repeat(')', 64))::geometry]) AS g) s; INSERT INTO t SELECT g FROM t; DELETE FROM t WHERE h IS NULL"
       })
   void oddTablesComeBack(String statements) throws Exception {
     sql.run(statements);
@@ -187,6 +188,12 @@ class FaithfulRestoreTest {
         .containsExactly("kept");
     trip.run(backup);
     assertThat(sql.run("SELECT max(s) FROM grown")).containsExactly("xxxx");
+  }
+
+  @Test
+  void aSumThatOutgrowsNumericIsNotStoredAsAnotherNumber() {
+    assertThat(sql.failure("CREATE TABLE t AS SELECT sum(9e131071) FROM generate_series(1, 2)"))
+        .isEqualTo("22003");
   }
 
   @Test

@@ -152,6 +152,8 @@ public final class BinaryFormat {
   }
 
   private static byte[] writeNumeric(BigDecimal value) {
+    // A sum can outgrow the format, and its weight would wrap around.
+    Numerics.checked(value);
     int padded = Math.ceilDiv(value.stripTrailingZeros().scale(), Numerics.GROUP_DIGITS);
     BigInteger digits =
         value.abs().scaleByPowerOfTen(padded * Numerics.GROUP_DIGITS).toBigInteger();

@@ -60,12 +60,23 @@ final class RestoredRelationGrammar {
       }
     }
     tokens.expect(")");
-    if (tokens.accept("with")) {
-      DdlGrammar.storageParameters(tokens).accept(builder);
+    Table table = builder.table();
+    if (tokens.accept("with", "(", "tile_by", "=")) {
+      table = tiledBy(table, tokens.name());
+      tokens.expect(")");
     }
-    return tokens.atEnd()
-        ? Optional.of(new Statement.RestoreTable(builder.table()))
-        : Optional.empty();
+    return tokens.atEnd() ? Optional.of(new Statement.RestoreTable(table)) : Optional.empty();
+  }
+
+  /**
+   * The choice is kept even of the first spatial column, since an earlier one may become spatial.
+   */
+  private static Table tiledBy(Table table, String chosen) {
+    List<Column> columns =
+        table.columns().stream()
+            .map(each -> each.chosenForTiling(each.name().equals(chosen)))
+            .toList();
+    return new Table(0, table.name(), columns, List.of()).withRules(table.rules());
   }
 
   private void column(TableBuilder builder) {

@@ -249,6 +249,11 @@ public final class Load implements AutoCloseable {
     return committer.noteGivenSerial(table, value);
   }
 
+  /** Says that its definitions come from a backup. */
+  public void noteRestore() {
+    committer.noteRestore();
+  }
+
   /** Says that a key of the table gets values that did not come from its counter. */
   public void noteChosenKeys(long table) {
     committer.noteChosenKeys(table);

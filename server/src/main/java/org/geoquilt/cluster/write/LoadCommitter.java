@@ -72,6 +72,7 @@ final class LoadCommitter {
 
   private final long began;
   private boolean mayBeVisible;
+  private boolean restores;
 
   /** The load began at that time, on {@link System#nanoTime}'s scale. */
   LoadCommitter(
@@ -95,6 +96,10 @@ final class LoadCommitter {
     return value > 0
         ? givenSerials.merge(table, value, Math::max)
         : givenSerials.getOrDefault(table, 0L);
+  }
+
+  void noteRestore() {
+    restores = true;
   }
 
   void noteChosenKeys(long table) {
@@ -278,7 +283,8 @@ final class LoadCommitter {
           head ->
               new CatalogChange(
                   validate(head),
-                  writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new)));
+                  writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),
+                  restores));
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;

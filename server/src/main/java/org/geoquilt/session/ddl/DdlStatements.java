@@ -89,6 +89,7 @@ public final class DdlStatements {
   }
 
   public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
+    context.transaction().load("a restore").noteRestore();
     return switch (step) {
       case Statement.RestoreTable(Table table) -> {
         Load load = context.transaction().load("CREATE TABLE");

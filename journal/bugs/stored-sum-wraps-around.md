@@ -1,0 +1,11 @@
+# A sum beyond the range of numeric was stored as 0
+
+**Shown by** `CREATE TABLE t AS SELECT sum(9e131071) FROM generate_series(1, 2)`, which was acknowledged and held 0.
+
+**Cause** The binary form has 16 bits for a number's weight, and a sum was not checked against that range.
+
+**Fix** Writing such a number fails with 22003.
+
+**Test** `FaithfulRestoreTest.aSumThatOutgrowsNumericIsNotStoredAsAnotherNumber`.
+
+**Cost** Not measured.
