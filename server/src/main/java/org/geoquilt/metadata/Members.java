@@ -210,6 +210,24 @@ public final class Members {
         });
   }
 
+  /** Lets peers call a member that has yet to join again. It stays down. */
+  public void relocate(String name, String address) {
+    String path = CatalogEntries.path(CatalogEntries.MEMBERS, name);
+    CatalogEntries.retryUntil(
+        () ->
+            storedEntry(name)
+                .filter(old -> !old.value().getAddress().equals(address))
+                .map(
+                    old ->
+                        new StoreOperation.Replace(
+                            path,
+                            CatalogEntries.encode(
+                                old.value().toBuilder().setAddress(address).build()),
+                            old.revision()))
+                .map(change -> entries.apply(List.of(change)))
+                .orElse(true));
+  }
+
   /** Whether there is a connection, in another session than the one in which this node joined. */
   public boolean mayBeShownAsDown() {
     long session = store.session();

@@ -16,6 +16,7 @@ import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.store.SegmentDigests;
 import org.geoquilt.storage.store.SegmentMigration;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -39,9 +40,19 @@ final class StoreRecovery {
     Volume segments = node.volume().resolve("segments");
     UUID cluster = node.retryUntilPresent(() -> Optional.of(node.catalog().cluster()));
     Snapshot latest = node.retryUntilPresent(() -> Optional.of(current(node.catalog())));
+    AdoptionVote vote = new AdoptionVote(node, new SegmentDigests(segments, cluster));
     if (lineage.isLegacy()) {
       LOG.info("upgrading the segments of release 0.1 in {}", segments.path());
+      node.retryUntil(
+          () -> {
+            node.catalog().members().relocate(node.name(), node.address().toString());
+            return true;
+          });
       new SegmentMigration(segments, cluster, expectations(latest)).run();
+    }
+    vote.open();
+    if (lineage.isLegacy()) {
+      vote.hold(latest);
     }
     SegmentStore store = node.own(SegmentStore.open(segments, cluster));
     boolean remembers = !lineage.read().isEmpty();

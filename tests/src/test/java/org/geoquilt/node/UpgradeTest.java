@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,9 +14,17 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.session.SqlClient;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.store.LegacyFormat;
+import org.geoquilt.storage.write.PartSorter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -171,5 +180,41 @@ class UpgradeTest {
       assertThat(analyst.run("SELECT count(*), sum(id) FROM spots")).containsExactly("414|99981");
     }
     logIn("ann", "ann reads").close();
+  }
+
+  @Test
+  void aSegmentThatTheOtherReplicasContradictIsNeverServed() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    Path segments = directory.resolve("worker-4/segments");
+    UUID owner =
+        UUID.fromString(
+            Directories.list(segments.getParent(), "lineage_*")
+                .getFirst()
+                .getFileName()
+                .toString()
+                .split("_", -1)[1]);
+    // The same ids, types and number of rows as the notes of part 39.
+    Path own = Directories.list(segments, "39-*").getFirst();
+    List<Type> types = List.of(Type.INTEGER, Type.TEXT);
+    PartIdentity part = new PartIdentity(owner, 39, LegacyFormat.nonce(39));
+    try (PartSorter rows =
+            new PartSorter(part, new SegmentSchema(types, -1), Volume.of(directory), (_, _) -> {});
+        OutputStream out = Files.newOutputStream(own)) {
+      rows.append(
+          Batch.ofRows(
+              types,
+              List.of(
+                  new Object[] {1L, "een"}, new Object[] {2L, "twee"}, new Object[] {3L, "drie"})));
+      rows.writeSegment(rows.finish().footprint(), out);
+    }
+
+    cluster = new TestCluster(directory, 1, 4);
+
+    assertThat(Directories.list(segments, "39-*.stray")).hasSize(1);
+    for (String worker : List.of("worker-1", "worker-2", "worker-3")) {
+      assertThat(Directories.list(cluster.directory(worker).resolve("segments"), "*.stray"))
+          .isEmpty();
+    }
+    requireTheSameAnswers();
   }
 }

@@ -205,6 +205,18 @@ final class SegmentDirectory {
     }
   }
 
+  List<Path> filesOf(long part, boolean withStrays) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> partOf(file).equals(Long.toString(part)))
+          .filter(
+              file ->
+                  file.toString().endsWith(SEGMENT)
+                      || (withStrays && file.toString().endsWith(STRAY)))
+          .toList();
+    }
+  }
+
   private static boolean rename(Path file, Path aside) {
     try {
       Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);

@@ -1,0 +1,124 @@
+package org.geoquilt.node;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentDigests;
+import org.geoquilt.storage.store.SegmentDigests.Tally;
+
+/**
+ * Voting among replicas: before a worker serves a segment that it adopted from release 0.1, another
+ * replica must bear it out wherever one has other rows. Every worker answers the others' questions.
+ */
+final class AdoptionVote {
+  /** For peers that do not answer at all. One that is still rewriting its files is awaited. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration CALL_LIMIT = Duration.ofHours(1);
+
+  record Question(PartRef part, KeyRanges keys) {}
+
+  record Answer(boolean ready, List<SegmentDigests.Digest> digests) {}
+
+  private static final RpcMethod.Unary<Question, Answer> DIGESTS =
+      new RpcMethod.Unary<>("segment/Digests", Question.class, Answer.class);
+
+  private final Node node;
+  private final SegmentDigests digests;
+  private volatile boolean ready;
+  private long patientSince;
+
+  AdoptionVote(Node node, SegmentDigests digests) {
+    this.node = node;
+    this.digests = digests;
+    node.server().serve(DIGESTS, this::answer);
+  }
+
+  /** From now on the directory has no segment of release 0.1 that will still be adopted. */
+  void open() {
+    ready = true;
+  }
+
+  private Answer answer(Question asked) {
+    if (!ready) {
+      return new Answer(false, List.of());
+    }
+    // Not on a virtual thread, which would keep its carrier for as long as this computes.
+    return CompletableFuture.supplyAsync(
+            () -> new Answer(true, digests.of(asked.part, asked.keys)),
+            Thread.ofPlatform().daemon().name("digests")::start)
+        .join();
+  }
+
+  /** Sets aside the segments that are outvoted. */
+  void hold(Snapshot snapshot) {
+    patientSince = System.nanoTime();
+    for (Part part : snapshot.parts()) {
+      digests
+          .files(part.ref())
+          .forEach(
+              (file, coverage) -> {
+                Question question =
+                    new Question(part.ref(), coverage.intersection(part.footprint()));
+                Set<String> peers = new HashSet<>();
+                snapshot
+                    .layout()
+                    .touching(question.keys)
+                    .forEach(tile -> peers.addAll(tile.replicas()));
+                peers.remove(node.name());
+                if (tally(file, question, peers).isOutvoted()) {
+                  digests.setAside(file);
+                }
+              });
+    }
+  }
+
+  private Tally tally(Path file, Question question, Set<String> unheard) {
+    Tally tally = Tally.NONE;
+    while (true) {
+      for (String peer : List.copyOf(unheard)) {
+        Answer answer = tally.confirmed().contains(question.keys) ? null : ask(peer, question);
+        if (answer != null && answer.ready) {
+          unheard.remove(peer);
+          tally = digests.count(file, answer.digests, tally);
+        } else if (answer != null) {
+          patientSince = System.nanoTime();
+        }
+      }
+      if (unheard.isEmpty()
+          || tally.confirmed().contains(question.keys)
+          || System.nanoTime() - patientSince > PATIENCE.toNanos()) {
+        return tally;
+      }
+      pause(PAUSE);
+    }
+  }
+
+  /** Null if it fails. The thread keeps stirring, or the start would be taken for stuck. */
+  private Answer ask(String peer, Question question) {
+    CompletableFuture<Answer> call =
+        CompletableFuture.supplyAsync(
+            () -> node.client().call(peer, DIGESTS, question, CALL_LIMIT),
+            Thread::startVirtualThread);
+    while (!call.isDone()) {
+      pause(Duration.ofMillis(2));
+    }
+    return call.state() == Future.State.SUCCESS ? call.resultNow() : null;
+  }
+
+  private void pause(Duration time) {
+    if (!node.pause(time)) {
+      throw new IllegalStateException(node.name() + " was stopped");
+    }
+  }
+}
