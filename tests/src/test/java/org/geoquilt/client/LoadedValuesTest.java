@@ -17,6 +17,12 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.client.read.InputFile;
@@ -205,6 +211,30 @@ class LoadedValuesTest {
     Path latin =
         Files.writeString(directory.resolve("a.fgb"), sound.replace("spot", "spöt"), ISO_8859_1);
     assertThatThrownBy(() -> workspace.load("latin", latin)).hasMessageContaining("UTF8");
+  }
+
+  @Test
+  void valuesOfParquetAreNeitherMendedNorRespelt() throws Exception {
+    analyst.run("CREATE TABLE t (word text, size text)");
+    workspace.load("t", parquet("sound.parquet", "né".getBytes(UTF_8)));
+    assertThat(analyst.run("TABLE t")).containsExactly("né|20000000.5");
+    Path latin = parquet("latin.parquet", "né".getBytes(ISO_8859_1));
+    assertThatThrownBy(() -> workspace.load("t", latin)).hasMessageContaining("UTF8");
+  }
+
+  private Path parquet(String name, byte[] word) throws IOException {
+    Path file = directory.resolve(name);
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message row { required binary word (UTF8); required double size; }");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      writer.write(
+          new SimpleGroup(schema)
+              .append("word", Binary.fromConstantByteArray(word))
+              .append("size", 20_000_000.5));
+    }
+    return file;
   }
 
   @Test

@@ -114,6 +114,9 @@ class CatalogForToolsTest {
             client.run(
                 "SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_tables WHERE tablename LIKE 'Odd%'"))
         .containsExactly("\"Odd one\"");
+    assertThat(
+            client.failure("SELECT tablename::regclass FROM pg_tables WHERE tablename LIKE 'Odd%'"))
+        .isEqualTo("0A000");
   }
 
   @Test

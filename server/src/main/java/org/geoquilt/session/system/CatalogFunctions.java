@@ -211,7 +211,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       return lookUp(Type.TEXT, 1, relations(each -> row(each.oid(), each.sqlName())));
     }
     if (!(argument(0) instanceof Constant(String text, Type _))) {
-      return regclassOfComputedName();
+      Expr oid = regclassOfComputedName();
+      return mustExist ? Expressions.call("coalesce", oid, refusalOfName()) : oid;
     }
     List<String> path = identifiers();
     for (PgRelation relation : database.relations()) {
@@ -243,6 +244,16 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             new Constant(names, Type.TEXT_ARRAY),
             Expressions.cast(argument(0), Type.TEXT));
     return Expressions.call("subscript", new Constant(oids, Type.OID_ARRAY), position);
+  }
+
+  /** It may be no relation's, or be written in some other way. */
+  private Expr refusalOfName() {
+    Expr what =
+        Expressions.call(
+            "||",
+            text("a regclass of the unknown name "),
+            Expressions.cast(argument(0), Type.TEXT));
+    return Expressions.cast(Expressions.call("unsupported", what), Type.OID);
   }
 
   private Expr regtype() {
