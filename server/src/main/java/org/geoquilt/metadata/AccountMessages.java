@@ -70,6 +70,7 @@ final class AccountMessages {
                 .setStoredKey(verifier.storedKey())
                 .setServerKey(verifier.serverKey()))
         .setLoginStamp(user.loginStamp())
+        .setIsRecent(!user.inherited())
         .setMayLogIn(user.mayLogIn())
         .addAllRoles(Lists.transform(user.roles(), AccountMessages::message))
         .build();
@@ -87,7 +88,8 @@ final class AccountMessages {
         user.getMayLogIn(),
         Lists.transform(user.getRolesList(), AccountMessages::role),
         user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT,
-        user.getLoginStamp());
+        user.getLoginStamp(),
+        !user.getIsRecent());
   }
 
   private static CatalogProto.User.Role message(Role role) {

@@ -96,7 +96,15 @@ public record Accounts(String secret, List<User> users, RoleSettings settings) {
         .withSettings(settings.without(FIRST_ADMINISTRATOR, _ -> true))
         .change(
             FIRST_ADMINISTRATOR,
-            user -> new User(user.name(), verifier, true, List.of(Role.ADMINISTRATOR)));
+            user ->
+                new User(
+                    user.name(),
+                    verifier,
+                    true,
+                    List.of(Role.ADMINISTRATOR),
+                    User.NO_LIMIT,
+                    Secrets.random(),
+                    user.inherited()));
   }
 
   public boolean hasAdministrator() {

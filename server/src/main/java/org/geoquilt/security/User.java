@@ -11,6 +11,8 @@ import org.geoquilt.catalog.Role;
  * @param connectionLimit at all gateways together
  * @param loginStamp what sessions and tokens are bound to. It is drawn anew to end them, so none
  *     comes back with an earlier password or right
+ * @param inherited whether an earlier release created it, so that loads which recorded no user may
+ *     be its own
  */
 public record User(
     String name,
@@ -18,7 +20,8 @@ public record User(
     boolean mayLogIn,
     List<Role> roles,
     int connectionLimit,
-    String loginStamp) {
+    String loginStamp,
+    boolean inherited) {
   public static final int NO_LIMIT = -1;
 
   public User {
@@ -26,11 +29,11 @@ public record User(
   }
 
   public User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
-    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random());
+    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random(), false);
   }
 
   public User withConnectionLimit(int limit) {
-    return new User(name, verifier, mayLogIn, roles, limit, loginStamp);
+    return new User(name, verifier, mayLogIn, roles, limit, loginStamp, inherited);
   }
 
   public boolean holds(Role role) {
@@ -40,12 +43,18 @@ public record User(
   public User withVerifier(ScramVerifier other) {
     return other.equals(verifier)
         ? this
-        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random());
+        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random(), inherited);
   }
 
   public User withLogin(boolean allowed) {
     return new User(
-        name, verifier, allowed, roles, connectionLimit, allowed ? loginStamp : Secrets.random());
+        name,
+        verifier,
+        allowed,
+        roles,
+        connectionLimit,
+        allowed ? loginStamp : Secrets.random(),
+        inherited);
   }
 
   public User granted(List<Role> more) {
@@ -55,7 +64,8 @@ public record User(
         mayLogIn,
         Stream.concat(roles.stream(), more.stream()).toList(),
         connectionLimit,
-        loginStamp);
+        loginStamp,
+        inherited);
   }
 
   public User revoked(List<Role> lost) {
@@ -65,6 +75,7 @@ public record User(
         mayLogIn,
         roles.stream().filter(role -> !lost.contains(role)).toList(),
         connectionLimit,
-        loginStamp);
+        loginStamp,
+        inherited);
   }
 }

@@ -8,6 +8,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.LoadScript;
 import org.geoquilt.session.ddl.DdlStatements;
 import org.geoquilt.session.dml.DmlStatements;
+import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.StatementDescription;
@@ -57,7 +58,9 @@ record RetriedStatements(Transaction transaction, Command command) {
 
   /** For a step of a load that has to give an answer, and so cannot be passed over. */
   private SqlException explained(SqlException failure) {
-    return command.isLoad() || transaction.hasWritten() ? transaction.explain(failure) : failure;
+    boolean isStep =
+        transaction.hasWritten() && !StatementKinds.endsTransaction(command.statement());
+    return command.isLoad() || isStep ? transaction.explain(failure) : failure;
   }
 
   private LoadScript withDefinition(LoadScript script, Statement statement) {

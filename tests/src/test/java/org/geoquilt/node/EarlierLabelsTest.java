@@ -24,7 +24,7 @@ class EarlierLabelsTest {
   void onlyARetrySucceeds(String release, int coordinators) throws Exception {
     new StoredRelease(release).unpackInto(directory);
     try (TestCluster cluster = new TestCluster(directory, coordinators, 4);
-        SqlClient loader = logIn(cluster)) {
+        SqlClient loader = logIn(cluster, "geoquilt")) {
       loader.run("CREATE TABLE counts AS SELECT 0 AS n");
       for (String other :
           new String[] {
@@ -37,6 +37,11 @@ class EarlierLabelsTest {
         assertThat(loader.failure(LABEL + other)).as(other).isEqualTo("42710");
       }
 
+      loader.run("CREATE USER carol PASSWORD '" + StoredRelease.PASSWORD + "' IN ROLE loader");
+      try (SqlClient carol = logIn(cluster, "carol")) {
+        assertThat(carol.failure(LABEL + NOTES)).isEqualTo("42710");
+      }
+
       loader.run("DROP MATERIALIZED VIEW frozen, unfilled");
       loader.run("ALTER TABLE notes ALTER n TYPE bigint; TRUNCATE notes");
       loader.run(LABEL + NOTES);
@@ -47,9 +52,9 @@ class EarlierLabelsTest {
     }
   }
 
-  private static SqlClient logIn(TestCluster cluster) throws Exception {
+  private static SqlClient logIn(TestCluster cluster, String user) throws Exception {
     String url =
         "jdbc:postgresql://127.0.0.1:" + cluster.port(1) + "/geoquilt?preferQueryMode=simple";
-    return new SqlClient(DriverManager.getConnection(url, "geoquilt", StoredRelease.PASSWORD));
+    return new SqlClient(DriverManager.getConnection(url, user, StoredRelease.PASSWORD));
   }
 }

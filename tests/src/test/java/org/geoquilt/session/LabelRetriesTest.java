@@ -148,6 +148,7 @@ class LabelRetriesTest {
         ONE + " | " + ONE + "; CREATE TABLE u (n int)",
         "TRUNCATE t; " + ONE + " | " + ONE + "; TRUNCATE t",
         "INSERT INTO u TABLE t; " + ONE + " | " + ONE + "; INSERT INTO u TABLE t",
+        ONE + " | BEGIN; CREATE TABLE u (n int); " + ONE + "; COMMIT",
         "CREATE TABLE made AS SELECT 1 | CREATE TABLE made AS SELECT 2"
       })
   void everyStatementCounts(String first, String second) throws SQLException {

@@ -210,7 +210,7 @@ final class LoadCommitter {
     boolean repeated = load.id() != lease.id();
     mayBeVisible = !repeated;
     if (repeated) {
-      new RetryCheck(load, catalog.latest()).requireLoad(request, writes.edits());
+      new RetryCheck(load, catalog).requireLoad(request, writes.edits());
     }
     return new Outcome(load.version(), load.rows(), repeated);
   }

@@ -76,7 +76,7 @@ public final class LoadFactory {
           catalog.commit(
               lease, request, head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
       if (load.id() != lease.id()) {
-        new RetryCheck(load, catalog.latest()).requireAppend(request, sources, targets);
+        new RetryCheck(load, catalog).requireAppend(request, sources, targets);
       }
     }
   }
@@ -93,6 +93,6 @@ public final class LoadFactory {
    * has a signature.
    */
   public void requireRetry(LoadRecord earlier, LoadSignature signature) {
-    new RetryCheck(earlier, catalog.latest()).requireStatements(signature);
+    new RetryCheck(earlier, catalog).requireStatements(signature);
   }
 }

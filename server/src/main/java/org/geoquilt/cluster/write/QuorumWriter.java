@@ -188,6 +188,11 @@ final class QuorumWriter {
     return members.containsKey(worker) && members.get(worker).up();
   }
 
+  /** One whose disk has failed still answers from memory, but is no copy to count on. */
+  private boolean isSick(String worker) {
+    return members.containsKey(worker) && members.get(worker).sickness().isPresent();
+  }
+
   private boolean awaitsAny(Tile tile, Set<String> probed) {
     return tile.replicas().stream()
         .anyMatch(worker -> probed.contains(worker) && stateOf(worker).isUnheard());
@@ -247,7 +252,7 @@ final class QuorumWriter {
   }
 
   private KeyRanges confirmed(String worker, StagedPart staged) {
-    return stateOf(worker).answers() ? synced(worker, staged) : KeyRanges.NONE;
+    return stateOf(worker).answers() && !isSick(worker) ? synced(worker, staged) : KeyRanges.NONE;
   }
 
   private Optional<Tile> unsaved(List<StagedPart> staged) {
@@ -259,7 +264,9 @@ final class QuorumWriter {
     return shortfall(
         staged,
         (worker, each) ->
-            stateOf(worker).failure() == null && stateOf(worker).lostSpool(each).isEmpty()
+            stateOf(worker).failure() == null
+                    && !isSick(worker)
+                    && stateOf(worker).lostSpool(each).isEmpty()
                 ? KeyRanges.ALL
                 : confirmed(worker, each));
   }
@@ -289,8 +296,12 @@ final class QuorumWriter {
         layout,
         proof.keys(),
         proof.replicas(),
-        worker ->
-            hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current());
+        worker -> {
+          if (proof.replicas() > 1 && isSick(worker)) {
+            return KeyRanges.NONE;
+          }
+          return hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current();
+        });
   }
 
   private void dispatch(

@@ -10,10 +10,12 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadScript;
 import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.security.Accounts;
 
 /**
  * Idempotency keys: fails with 42710 unless a load is a retry of the one that has committed its
@@ -25,7 +27,11 @@ import org.geoquilt.metadata.LoadSignature;
  *
  * @param latest a snapshot that has the earlier load
  */
-record RetryCheck(LoadRecord earlier, Snapshot latest) {
+record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
+  RetryCheck(LoadRecord earlier, Catalog catalog) {
+    this(earlier, catalog.latest(), catalog.users().known());
+  }
+
   /** How a load asks to be remembered. */
   static LoadRequest request(WriteSet writes, String label, LoadSignature signature) {
     Stream<Table> edited =
@@ -47,6 +53,7 @@ record RetryCheck(LoadRecord earlier, Snapshot latest) {
   /** For a load whose statements have all been run. */
   void requireLoad(LoadRequest request, Collection<TableEdit> edits) {
     request.requireRetryOf(earlier);
+    requireUserExisted(request.signature().user());
     if (earlier.isTraced()) {
       requireSameTables(request.signature());
     } else {
@@ -70,6 +77,7 @@ record RetryCheck(LoadRecord earlier, Snapshot latest) {
     if (earlier.signature().isPresent()) {
       request.requireRetryOf(earlier);
     }
+    requireUserExisted(request.signature().user());
     for (Table source : sources) {
       if (source.rows() > 0 && !earlier.tableIds().contains(source.id())) {
         throw earlier.labelIsTaken("without the rows that are now in \"" + source.name() + "\"");
@@ -77,6 +85,13 @@ record RetryCheck(LoadRecord earlier, Snapshot latest) {
     }
     if (earlier.rows() > 0) {
       targets.forEach(this::requireFilled);
+    }
+  }
+
+  private void requireUserExisted(String name) {
+    if (earlier.signature().isEmpty()
+        && accounts.find(name).filter(user -> !user.inherited()).isPresent()) {
+      throw earlier.labelIsTaken("before the user \"" + name + "\" was created");
     }
   }
 

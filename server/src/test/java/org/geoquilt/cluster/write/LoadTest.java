@@ -184,6 +184,19 @@ class LoadTest {
   }
 
   @Test
+  void receiptsFromDisksThatHaveFailedDoNotCount() {
+    place("w0", "w1", "w2");
+    try (Load load = begin()) {
+      load.append(table, points(0, 100));
+      load.snapshot();
+      for (String name : List.of("w0", "w1")) {
+        catalog.members().reportSickness(name, Optional.of("the disk of " + name + " hangs"));
+      }
+      assertThatThrownBy(() -> load.commit(null)).hasMessageContaining("two replicas");
+    }
+  }
+
+  @Test
   void anAppendNeedsTwoReplicasOfItsRows() {
     place("w0", "w1", "w2");
     for (String source : List.of("first", "second")) {
