@@ -205,6 +205,23 @@ class IrregularShapesTest {
   }
 
   @Test
+  void everyKindOfSortPutsShapesInTheOrderOfTheirComparison() throws SQLException {
+    String steps = "SELECT g, lag(g) OVER (ORDER BY g) AS before FROM spots";
+    for (String gathered : List.of("DEFAULT", "0")) {
+      analyst.run("SET geoquilt.gather_rows = " + gathered);
+      answers(
+          "SELECT count(*) FILTER (WHERE before < g), avg(before <-> g) < 1 FROM (%s) s"
+              .formatted(steps),
+          "1599|t");
+      List<String> all = analyst.run("SELECT id FROM spots ORDER BY g");
+      assertThat(analyst.run("SELECT id FROM spots ORDER BY g LIMIT 9"))
+          .isEqualTo(all.subList(0, 9));
+      answers("SELECT string_agg(id::text, ',' ORDER BY g) FROM spots", String.join(",", all));
+    }
+    analyst.run("RESET geoquilt.gather_rows");
+  }
+
+  @Test
   void aBox3dTakesNoZ() throws SQLException {
     answers("SELECT count(*) FROM spots WHERE g && 'BOX3D(0 0,1 1)'::box3d AND g && g::box3d", "4");
     assertThatThrownBy(() -> analyst.run("SELECT ST_Force3D(g)::box3d FROM spots"))

@@ -20,15 +20,10 @@ import org.locationtech.jts.geom.Polygon;
 /**
  * The order of shapes, as in PostGIS: the empty ones, and then the others along a Hilbert curve
  * through the centres of their boxes. The curve's grid is the bits of two floats. Shapes with the
- * same box sort by their contents and at last by their bytes, so they are equal only if those are.
+ * same centre sort by their contents and at last by their bytes, so they are equal only if those
+ * are.
  */
-final class ShapeOrder {
-  private static final Comparator<Box> BY_SIDES =
-      Comparator.comparingDouble(Box::minX)
-          .thenComparingDouble(Box::minY)
-          .thenComparingDouble(Box::maxX)
-          .thenComparingDouble(Box::maxY);
-
+public final class ShapeOrder {
   private static final Comparator<Geometry> BY_CONTENTS =
       Comparator.comparingInt(Geometry::getSRID)
           .thenComparing(shape -> Dimensions.of(shape).hasZ())
@@ -38,20 +33,25 @@ final class ShapeOrder {
   /** In metres, more than the width of the world in Mercator's projection. */
   private static final double MERCATOR_SPAN = 0x1p26;
 
-  private ShapeOrder() {}
+  private static final Comparator<ShapeOrder> ORDER =
+      Comparator.<ShapeOrder, Boolean>comparing(key -> !key.shape.isEmpty())
+          .thenComparing((one, other) -> Long.compareUnsigned(one.position, other.position))
+          .thenComparing(key -> key.shape, BY_CONTENTS)
+          .thenComparing(key -> BinaryFormat.write(key.type, key.shape), Arrays::compareUnsigned);
 
-  static int compare(Type type, Geometry left, Geometry right) {
-    int order = Boolean.compare(right.isEmpty(), left.isEmpty());
-    if (order == 0 && !left.isEmpty()) {
-      Box one = boxOf(left);
-      Box other = boxOf(right);
-      order = Long.compareUnsigned(position(type, left, one), position(type, right, other));
-      order = order != 0 ? order : BY_SIDES.compare(one, other);
-    }
-    order = order != 0 ? order : BY_CONTENTS.compare(left, right);
-    return order != 0
-        ? order
-        : Arrays.compareUnsigned(BinaryFormat.write(type, left), BinaryFormat.write(type, right));
+  private final Type type;
+  private final Geometry shape;
+  private final long position;
+
+  /** A shape's place in the order, for one that is to be compared with many. */
+  public ShapeOrder(Type type, Geometry shape) {
+    this.type = type;
+    this.shape = shape;
+    position = shape.isEmpty() ? 0 : position(type, shape, boxOf(shape));
+  }
+
+  public static int compare(ShapeOrder left, ShapeOrder right) {
+    return ORDER.compare(left, right);
   }
 
   /**

@@ -36,7 +36,8 @@ public final class ValueOrder {
           Collation.compare(significant(type, text), significant(type, (String) right));
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case Interval interval -> interval.spanMicros().compareTo(((Interval) right).spanMicros());
-      case Geometry shape -> ShapeOrder.compare(type, shape, (Geometry) right);
+      case Geometry shape ->
+          ShapeOrder.compare(new ShapeOrder(type, shape), new ShapeOrder(type, (Geometry) right));
       case List<?> _ when type == Type.RECORD ->
           compareRecords(RowValue.of(left), RowValue.of(right));
       case List<?> elements -> compareArrays(type.element(), elements, (List<?>) right);
@@ -46,7 +47,7 @@ public final class ValueOrder {
   }
 
   public static boolean equal(Type type, Object left, Object right) {
-    return left instanceof String
+    return (left instanceof String || left instanceof Geometry)
         ? key(type, left).equals(key(type, right))
         : compare(type, left, right) == 0;
   }

@@ -69,10 +69,9 @@ class ExactAnswersTest {
 
   @Test
   void aSliverContainsNothingThatHasAnArea() {
-    judge(
-        List.of(
-            shape("POLYGON((0.6 0.5,0.3 0.3,0 0.1,0.6 0.5))"),
-            shape("POLYGON((0 0.4,0.3 0.3,0.3 0.2,0 0.4))")));
+    Geometry sliver = shape("POLYGON((0 0.1,0.3 0.3,0.6 0.5,0 0.1))");
+    Geometry plot = shape("POLYGON((0.3 0.3,0 0.4,0.3 0.2,0.3 0.3))");
+    judge(List.of(sliver, sliver.reverse(), plot, plot.reverse()));
   }
 
   @Test

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.order.ShapeOrder;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -13,6 +13,7 @@ import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.SortKey;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * A stable radix sort on normalised keys. As many of the leading keys' bits as fit are packed into
@@ -138,7 +139,7 @@ final class RadixSort {
     return Normalised.of(ranks, key);
   }
 
-  /** Only the distinct objects are compared, and a shape is written out once to that end. */
+  /** Only the distinct objects are compared, and a shape's place on the curve is found once. */
   private LongVector ranks(Type type, ObjectVector objects) {
     ColumnCoder coder = new ColumnCoder(type);
     int[] codes = coder.encode(objects);
@@ -147,8 +148,8 @@ final class RadixSort {
     Comparator<Object> byValue = (a, b) -> ValueOrder.compare(type, a, b);
     if (type.isSpatial()) {
       Arrays.setAll(
-          distinct, i -> distinct[i] == null ? null : BinaryFormat.write(type, distinct[i]));
-      byValue = (a, b) -> Arrays.compareUnsigned((byte[]) a, (byte[]) b);
+          distinct, i -> distinct[i] == null ? null : new ShapeOrder(type, (Geometry) distinct[i]));
+      byValue = (a, b) -> ShapeOrder.compare((ShapeOrder) a, (ShapeOrder) b);
     }
     Comparator<Object> withNulls = Comparator.nullsLast(byValue);
     int[] comparisons = {0};
