@@ -131,6 +131,29 @@ class EarlierBackupTest {
   }
 
   @Test
+  void timesMayLieOutsideTheRangeOfTheirTypes() throws Exception {
+    String row = "4846-03-27 BC\t5001-02-28 01:02:03.25+00 BC\t{\"4800-01-01 00:00:00 BC\"}";
+    table("t", "CREATE TABLE t (a date, b timestamp(3) with time zone, c timestamp[])", row + "\n");
+    restore();
+    trip.run(backup.resolve("again"));
+    assertThat(sql.run("SELECT a::text, b::text, c::text FROM t"))
+        .containsExactly(row.replace('\t', '|'));
+  }
+
+  @Test
+  void aViewMayHaveNoColumnsOrRowsThatItsQueryNoLongerGives() throws Exception {
+    define("broken view", "bare", "CREATE VIEW \"bare\" (\"\") AS select");
+    table("t", "CREATE TABLE t (n integer)", "1\n");
+    table(
+        "m",
+        "CREATE MATERIALIZED VIEW \"m\" (\"a\") AS select interval '5 h' + time '23:00' WITH NO DATA",
+        "28:00:00\n");
+    restore();
+    assertThat(sql.run("SELECT * FROM t, m")).containsExactly("1|28:00:00");
+    assertThat(sql.run("SELECT count(*) FROM bare")).containsExactly("1");
+  }
+
+  @Test
   void theRowsOfAnUnfinishedLoadAreLeftOut() throws Exception {
     String staging =
         "incoming_" + Hashing.sha256().hashString("may\0t", UTF_8).toString().substring(0, 12);

@@ -8,9 +8,12 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -76,18 +79,54 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
     defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
 
-    List<String> said = new ArrayList<>(defineRelations(relations));
-    for (RowFiles table : filesOf(manifest, directory)) {
-      if (staging.contains(table.table())) {
-        said.add("Left out, as it held the rows of an unfinished load: " + table.table());
-      } else {
-        table.load(connection);
-      }
-    }
+    List<RowFiles> tables =
+        filesOf(manifest, directory).stream()
+            .filter(each -> !staging.contains(each.table()))
+            .toList();
+    List<String> said = defineAndFill(relations, tables);
+    staging.forEach(
+        name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
     said.addAll(messages(connection.getWarnings()));
     connection.commit();
     said.forEach(remarks);
     return manifest;
+  }
+
+  /**
+   * Returns remarks. The rows of a materialised view may not fit the types that this release gives
+   * its query. Then all begins again with a table in its place, so such views are filled first.
+   */
+  private List<String> defineAndFill(List<Manifest.Definition> relations, List<RowFiles> tables)
+      throws IOException, SQLException {
+    Map<String, Manifest.Definition> untyped = new HashMap<>();
+    relations.stream()
+        .filter(Restore::isUntypedView)
+        .forEach(view -> untyped.put(view.name(), view));
+    connection.clearWarnings();
+    List<String> said = new ArrayList<>(defineRelations(relations));
+    for (RowFiles table :
+        tables.stream()
+            .sorted(Comparator.comparing(each -> !untyped.containsKey(each.table())))
+            .toList()) {
+      try {
+        table.load(connection);
+      } catch (SQLException e) {
+        Manifest.Definition view = untyped.get(table.table());
+        if (view == null || e.getSQLState() == null || !e.getSQLState().startsWith("22")) {
+          throw e;
+        }
+        connection.rollback();
+        List<String> again =
+            defineAndFill(
+                relations.stream()
+                    .map(each -> each.equals(view) ? asTableOfTexts(view) : each)
+                    .toList(),
+                tables);
+        again.add("Made a table of texts, as its query now has other types: " + view.sql());
+        return again;
+      }
+    }
+    return said;
   }
 
   /** Rows, counters and comments must not go to a table that the cluster has already. */

@@ -25,7 +25,7 @@ import org.locationtech.jts.geom.Geometry;
 /** Values in the binary format of PostgreSQL's protocol and COPY. No value here is NULL. */
 public final class BinaryFormat {
   /** PostgreSQL counts from 2000-01-01. */
-  private static final long EPOCH_DAYS = 10_957;
+  static final long EPOCH_DAYS = 10_957;
 
   private static final String JSONB_VERSION = "\1";
   private static final short NEGATIVE = 0x4000;

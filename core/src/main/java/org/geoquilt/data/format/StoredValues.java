@@ -2,8 +2,14 @@ package org.geoquilt.data.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -12,6 +18,10 @@ import org.locationtech.jts.geom.Geometry;
  * build, or than they were when it was stored. No value here is NULL.
  */
 public final class StoredValues {
+  private static final Pattern PRINTED_TIME =
+      Pattern.compile(
+          "(?<year>\\d{4,9})(?<day>-\\d\\d-\\d\\d)(?: (?<time>[\\d:.]{8,15})(?:\\+00)?)?(?<era> BC)?");
+
   private StoredValues() {}
 
   /** The inverse of {@link BinaryFormat#write}. */
@@ -23,6 +33,15 @@ public final class StoredValues {
     return switch (type) {
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, BOX2D -> parse(type, bytes, from, to);
       case JSONB -> parse(type, bytes, Math.min(from + 1, to), to);
+      case DATE ->
+          BinaryFormat.whole(type, bytes, from, to, in -> in.getInt() + BinaryFormat.EPOCH_DAYS);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          BinaryFormat.whole(
+              type,
+              bytes,
+              from,
+              to,
+              in -> in.getLong() + BinaryFormat.EPOCH_DAYS * Times.MICROS_PER_DAY);
       case GEOMETRY -> BinaryFormat.whole(type, bytes, from, to, EwkbReader::readStored);
       case GEOGRAPHY -> {
         Geometry shape = (Geometry) decode(Type.GEOMETRY, bytes, from, to);
@@ -43,7 +62,30 @@ public final class StoredValues {
           new String(text, from, to - from, UTF_8);
       case GEOMETRY, GEOGRAPHY -> Ewkb.readStored(Hex.decode(text, from, to));
       case BOX2D -> TextFormat.parseCorners(text, from, to);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> parseLong(type, text, from, to);
       default -> TextFormat.parse(type, text, from, to);
     };
+  }
+
+  /**
+   * For a type that is held in a long. Release 0.1 stored times outside the range of their types.
+   */
+  public static long parseLong(Type type, byte[] text, int from, int to) {
+    try {
+      return TextFormat.parseLong(type, text, from, to);
+    } catch (SqlException refused) {
+      Matcher parts = PRINTED_TIME.matcher(new String(text, from, to - from, UTF_8));
+      if (!parts.matches() || (type == Type.DATE) != (parts.group("time") == null)) {
+        throw refused;
+      }
+      int year = Integer.parseInt(parts.group("year"));
+      long day =
+          MonthDay.parse("-" + parts.group("day"))
+              .atYear(parts.group("era") == null ? year : 1 - year)
+              .toEpochDay();
+      return type == Type.DATE
+          ? day
+          : day * Times.MICROS_PER_DAY + LocalTime.parse(parts.group("time")).toNanoOfDay() / 1000;
+    }
   }
 }

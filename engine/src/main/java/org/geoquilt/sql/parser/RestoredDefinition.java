@@ -23,11 +23,16 @@ record RestoredDefinition(String kind, String name) {
       Pattern.compile(
           "(?s)(ALTER ROLE (?:ALL|%1$s) SET )(%1$s(?:\\.%1$s)*+)( TO .*)".formatted(QUOTED));
 
+  /** As earlier releases wrote a view of no columns. */
+  private static final Pattern HIDDEN_COLUMN =
+      Pattern.compile("^(CREATE (?:MATERIALIZED )?VIEW " + QUOTED + ") \\(\"\"\\)");
+
   /** The types are those of a view's columns, or null. */
   Statement parse(String sql, String types) {
     Optional<? extends Statement> statement =
         switch (kind) {
-          case "table", "view" -> RestoredRelationGrammar.parse(sql, types);
+          case "table", "view" ->
+              RestoredRelationGrammar.parse(HIDDEN_COLUMN.matcher(sql).replaceFirst("$1"), types);
           case "setting" -> setting(sql);
           default -> single(sql);
         };

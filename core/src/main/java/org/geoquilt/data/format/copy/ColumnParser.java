@@ -43,7 +43,10 @@ final class ColumnParser {
 
   void parse(int row, byte[] bytes, int from, int to) {
     if (longs != null) {
-      longs[row] = TextFormat.parseLong(type, bytes, from, to);
+      longs[row] =
+          stored
+              ? StoredValues.parseLong(type, bytes, from, to)
+              : TextFormat.parseLong(type, bytes, from, to);
     } else if (doubles != null) {
       doubles[row] = TextFormat.parseDouble(type, bytes, from, to);
     } else {
