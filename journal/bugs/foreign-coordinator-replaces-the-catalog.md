@@ -20,7 +20,7 @@ A server that was only paused or cut off still votes. So each also asks the winn
 One that learns so that it was given up withdraws, and begins again as if it had just started.
 
 A log may end with one version that was only proposed, and it would be wrong to bring that back. So the last version counts as committed only if a start follows it, a quorum has
-logged it, or the node's lineage file names it. If none of these holds, it yields to a copy that is ahead, and is kept in `superseded-N`.
+logged it, or the node's lineage file or a coordinator's pin names it, which takes about a second. If none of these holds, it yields to a copy that is ahead, and is kept in `superseded-N`.
 Changes of users make no version, so a history that differs only by those is not told apart.
 
 **Test.** `CatalogForksTest`, with real servers. `HistoryRuleTest` runs a model with old, empty and foreign disks, pauses, uncommitted proposals and forced recoveries, for three and five coordinators.

@@ -37,11 +37,17 @@ public record CopyHistory(
     if (head.isEmpty() || identity.isEmpty()) {
       return NONE;
     }
+    long pinned =
+        read(copy, CopyPins.PATH, CatalogProto.CopyVersions.parser()).stream()
+            .flatMap(copies -> copies.getSpansMap().values().stream())
+            .mapToLong(CatalogProto.CopyVersions.Span::getFirst)
+            .reduce(0, Math::max);
     return of(
         identity.get().getCluster(),
         ForcedRecoveries.tokens(identity.get()),
         head.get().getVersion(),
-        CoordinatorStarts.listed(read(copy, CoordinatorStarts.PATH, CatalogProto.Starts.parser())));
+        CoordinatorStarts.listed(read(copy, CoordinatorStarts.PATH, CatalogProto.Starts.parser())))
+        .committedUpTo(pinned);
   }
 
   /** Whoever proposes a version, or a start, has read the version before, so that is committed. */

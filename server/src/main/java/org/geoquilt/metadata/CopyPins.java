@@ -21,7 +21,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * the versions of a few seconds.
  */
 public final class CopyPins {
-  private static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "copies");
+  static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "copies");
 
   /** How many looks in a row must find that a copy is behind, and has not moved. */
   static final int STALLED_LOOKS = 10;

@@ -1,5 +1,8 @@
 package org.geoquilt.node;
 
+import java.time.Duration;
+import java.util.Optional;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
@@ -55,8 +58,8 @@ class CatalogForksTest {
         .containsExactlyInAnyOrder("myid", "version-2");
   }
 
-  @Test
-  void aGivenUpCopyThatReturnsIsKeptAsideAndUndoesNothing() throws IOException {
+  /** The third is given up, with commits and elections that the others never saw. */
+  private void recoverWithoutTheThird() {
     copies.kill(1);
     copies.commit(3, "given_up", "too");
     copies.kill(2, 3);
@@ -64,6 +67,26 @@ class CatalogForksTest {
     copies.wipe(2);
     copies.force(1, 2);
     copies.commit(1, "later");
+  }
+
+  @Test
+  void aGivenUpServerThatNeverStoppedVotingWinsButIsNotFollowed() {
+    recoverWithoutTheThird();
+    copies.kill(2);
+
+    try (EmbeddedZooKeeper _ = copies.withoutRule(3);
+        ZooKeeperStore store =
+            new ZooKeeperStore(cluster.ensemble().server(3), Duration.ofSeconds(8), Optional.empty())) {
+      assertThat(store.canCommit()).isFalse();
+    }
+
+    copies.start(2, 3);
+    assertThat(copies.tables(3)).containsExactly("later");
+  }
+
+  @Test
+  void aGivenUpCopyThatReturnsIsKeptAsideAndUndoesNothing() throws IOException {
+    recoverWithoutTheThird();
     copies.kill(1, 2);
     Directories.loseLineage(copies.directory(1));
     Directories.loseLineage(copies.directory(2));

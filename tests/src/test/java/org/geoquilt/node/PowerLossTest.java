@@ -58,6 +58,9 @@ class PowerLossTest {
       stopAfterALongRecord(copies, 1, 2, 3);
       for (int number = 1; number <= 3; number++) {
         tear(copies, number, true);
+        // The next log was begun at that moment too.
+        Path next = copies.disk(number).directory().resolve("version-2/log.7f00000001");
+        Files.write(next, new byte[number == 3 ? 0 : 4096]);
       }
 
       copies.start(1, 2, 3);

@@ -98,12 +98,15 @@ public record ZooKeeperDirectory(Path directory) {
    * servers write it at the same moment, so no other copy may be whole.
    */
   private void cutTornTail() throws IOException {
-    List<Path> logs = files("log");
-    if (!logs.isEmpty()) {
-      LogFile last = new LogFile(logs.getLast());
-      if (last.hasTornTail()) {
-        LOG.warn("cutting off the torn end of {}", logs.getLast());
-        last.cutAtFirstBadRecord();
+    for (Path path : files("log").reversed()) {
+      LogFile log = new LogFile(path);
+      if (log.hasTornTail()) {
+        LOG.warn("cutting off the torn end of {}", path);
+        log.cutAtFirstBadRecord();
+      }
+      // A log that was begun but holds nothing is gone now, and was synced with the one before.
+      if (Files.exists(path)) {
+        return;
       }
     }
   }
