@@ -43,10 +43,11 @@ public record CopyHistory(
             .mapToLong(CatalogProto.CopyVersions.Span::getFirst)
             .reduce(0, Math::max);
     return of(
-        identity.get().getCluster(),
-        ForcedRecoveries.tokens(identity.get()),
-        head.get().getVersion(),
-        CoordinatorStarts.listed(read(copy, CoordinatorStarts.PATH, CatalogProto.Starts.parser())))
+            identity.get().getCluster(),
+            ForcedRecoveries.tokens(identity.get()),
+            head.get().getVersion(),
+            CoordinatorStarts.listed(
+                read(copy, CoordinatorStarts.PATH, CatalogProto.Starts.parser())))
         .committedUpTo(pinned);
   }
 

@@ -66,7 +66,10 @@ final class Membership {
     if (catalog.members().mayBeShownAsDown() && verify()) {
       LOG.info("{} lost its session with the catalog, and joins again", self.name());
       if (!catalog.members().rejoin(self)) {
-        node.fail("another process has joined the cluster as " + self.name());
+        node.fail(
+            "another process has joined the cluster as "
+                + self.name()
+                + ", or a forced recovery has lost its joining");
       }
     }
     catalog.members().reportSickness(self.name(), node.sickness());

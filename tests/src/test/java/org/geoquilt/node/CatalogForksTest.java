@@ -1,16 +1,16 @@
 package org.geoquilt.node;
 
-import java.time.Duration;
-import java.util.Optional;
-import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -76,7 +76,8 @@ class CatalogForksTest {
 
     try (EmbeddedZooKeeper _ = copies.withoutRule(3);
         ZooKeeperStore store =
-            new ZooKeeperStore(cluster.ensemble().server(3), Duration.ofSeconds(8), Optional.empty())) {
+            new ZooKeeperStore(
+                cluster.ensemble().server(3), Duration.ofSeconds(8), Optional.empty())) {
       assertThat(store.canCommit()).isFalse();
     }
 
