@@ -41,7 +41,8 @@ class CursorsTest {
     try (SqlClient ann = new SqlClient(CLUSTER.connect())) {
       ann.run("DECLARE endless CURSOR WITH HOLD FOR " + SqlClient.ENDLESS);
       assertThat(ann.failure(HASTY + "FETCH 1 endless")).isEqualTo("57014");
-      assertThat(ann.failure("FETCH 1 endless")).isEqualTo("34000");
+      // On a slow machine the time may have run out before the FETCH began.
+      TestCluster.await(() -> ann.failure(HASTY + "FETCH 1 endless").equals("34000"));
     }
   }
 

@@ -64,6 +64,7 @@ class RandomTransactionsTest {
     log.clear();
     log.add("seed " + seed);
     Client first = clients.getFirst();
+    first.run("SET LOCAL lock_timeout = 0");
     for (String table : TABLES) {
       first.run("DROP TABLE IF EXISTS " + table);
       first.run("CREATE TABLE " + table + " (id int, n int, geom geometry)");
