@@ -7,7 +7,9 @@
 column's schema.
 
 **Fix** `OuterNames` binds the name to its relation where it is written, and `OuterColumn` is captured until a query has that very relation. A name
-with a schema means only a table without an alias.
+with a schema means only a table without an alias. Three more ways to the wrong relation were closed: an `ON` after a comma and a lateral relation saw
+the relations before the comma; a name that a relation had twice was looked for further out; and so was one that a lateral relation read from before
+its bracketed join, which is now refused.
 
 **Test** The transcript `scopes.sql`.
 

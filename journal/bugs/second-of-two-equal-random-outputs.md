@@ -5,7 +5,8 @@ from the output that it named.
 
 **Cause** A name was replaced by its expression, which Calcite matches with the first equal output. A key of `DISTINCT ON` matched none.
 
-**Fix** `SelectNames` wraps a volatile output that a key names, so that it equals that key and nothing else.
+**Fix** `SelectNames` wraps a volatile output that a key names, so that it equals that key and nothing else. The other way round, windows that share
+`ORDER BY random()` each drew their own; now they share the key.
 
 **Test** The transcript `draws.sql`.
 

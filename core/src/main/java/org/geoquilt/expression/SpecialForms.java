@@ -113,7 +113,10 @@ final class SpecialForms {
     return form("case", parts, type);
   }
 
-  /** A time, and a char(n) beside anything but text, is compared as it is and keeps its type. */
+  /**
+   * A time, and a char(n) beside anything but text or a name, is compared as it is and keeps its
+   * type.
+   */
   private static Expr nullIf(List<Expr> operands) {
     Type compared =
         BuiltinFunctions.REGISTRY
@@ -121,8 +124,10 @@ final class SpecialForms {
             .parameters()
             .getFirst();
     Type given = operands.getFirst().type();
-    boolean padded = given == Type.BPCHAR && operands.getLast().type() != TEXT;
-    Type type = Casts.TIMES.contains(given) || padded ? given : compared;
+    Type type = Casts.TIMES.contains(given) || given == Type.BPCHAR ? given : compared;
+    if (type == Type.BPCHAR && Set.of(TEXT, Type.NAME).contains(operands.getLast().type())) {
+      type = TEXT;
+    }
     Expr nothing = new Expr.Constant(null, type);
     return conditional(
         List.of(

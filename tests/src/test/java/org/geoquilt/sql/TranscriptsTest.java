@@ -50,6 +50,7 @@ class TranscriptsTest {
         "SELECT count(*) OVER (ORDER BY v RANGE BETWEEN 1 PRECEDING AND 9223372036854775807 FOLLOWING) FROM a",
         "SELECT id, ST_Union(geom, 0.5) FROM zones GROUP BY id",
         "SELECT (WITH d AS (SELECT random() + a.id AS x) SELECT sum((SELECT x FROM d WHERE b.id > 0)) FROM b) FROM a",
+        "SELECT (SELECT min(x) FROM a, (b CROSS JOIN LATERAL (SELECT a.id AS x) l)) FROM a",
         "SELECT format_type(1043, id + 1000) FROM a"
       })
   void refusesWhatItMightAnswerOtherwise(String sql) {

@@ -42,6 +42,14 @@ SELECT count(*) FROM lot WHERE id NOT IN (SELECT id FROM lot ORDER BY random() L
   -- (count int8) [1593]
 SELECT count(*) FILTER (WHERE drawn) FROM (SELECT id IN (SELECT id FROM lot ORDER BY random() LIMIT 7) AS drawn FROM lot) t
   -- (count int8) [7]
+SELECT bool_and(a = b) FROM (SELECT row_number() OVER w a, rank() OVER w b FROM lot WINDOW w AS (ORDER BY random())) t
+  -- (bool_and bool) [t]
+SELECT bool_and(a = b) FROM (SELECT row_number() OVER (ORDER BY random()) a, rank() OVER (ORDER BY random()) b FROM lot) t
+  -- (bool_and bool) [t]
+SELECT count(*) FROM (SELECT lag(id) OVER w a, row_number() OVER w b FROM lot WINDOW w AS (PARTITION BY floor(3*random()) ORDER BY id)) t WHERE (a IS NULL) <> (b = 1)
+  -- (count int8) [0]
+SELECT count(DISTINCT x) > 300 FROM lot, LATERAL (WITH d AS (SELECT random() + lot.id AS x) SELECT x FROM d) l
+  -- (?column? bool) [t]
 CREATE VIEW noise AS SELECT random() AS x
   -- changed 0
 WITH RECURSIVE d AS (SELECT x FROM noise), r(n, x) AS (SELECT 1, x FROM d UNION ALL SELECT n + 1, d.x FROM r, d WHERE n < 4) SELECT count(DISTINCT x) FROM r

@@ -102,3 +102,33 @@ SELECT (SELECT ARRAY["N", n, u.n] FROM c GROUP BY "N", u.n) FROM (SELECT 1 AS "N
   -- (array _int4) [{1,2,2}]
 SELECT (SELECT ARRAY["N", n] FROM c GROUP BY n) FROM (SELECT 1 AS "N", 2 AS n) t
   -- (array _int4) [{1,2}]
+SELECT (SELECT (SELECT k) FROM (SELECT 7 k, 8 k) t) FROM a
+  -- error 42702
+SELECT (SELECT count(*) FROM b, c JOIN LATERAL (SELECT c.k) n ON n.k = id) FROM a
+  -- (count int8) [0, 0, 5, 5, 5, 5]
+SELECT (SELECT count(*) FROM b, generate_series(1,1) o JOIN c n ON n.k = id) FROM a
+  -- (count int8) [0, 0, 5, 5, 5, 5]
+WITH RECURSIVE p AS (WITH q AS (SELECT 1 i) SELECT * FROM q), q AS (SELECT * FROM p) SELECT * FROM q
+  -- (i int4) [1]
+WITH RECURSIVE p AS (WITH p AS (SELECT 1 i) SELECT * FROM p) SELECT * FROM p
+  -- (i int4) [1]
+SELECT (SELECT ROW(t.*)::text) FROM (SELECT 1 q, 2 q) t
+  -- (row text) [(1,2)]
+SELECT (SELECT count(*) FROM b, unnest(ARRAY[1]) o JOIN c ON EXISTS (SELECT WHERE c.k = id)) FROM a
+  -- (count int8) [0, 0, 5, 5, 5, 5]
+SELECT count(*) FROM a, unnest(ARRAY[a.id]) o JOIN c ON k = o
+  -- (count int8) [4]
+SELECT count(*) FROM a, (b CROSS JOIN LATERAL (SELECT k AS n FROM c WHERE value = b.id) l)
+  -- (count int8) [18]
+CREATE TABLE scoped AS SELECT id, k FROM b
+  -- changed 5
+UPDATE scoped SET k = (SELECT count(*) FROM a scoped WHERE scoped.id < public.scoped.id)
+  -- changed 5
+DELETE FROM public.scoped WHERE EXISTS (SELECT FROM a scoped WHERE scoped.id = public.scoped.id + 3)
+  -- changed 2
+SELECT * FROM scoped
+  -- (id int8, k int4) [3|2, 6|6, 7|6]
+DROP TABLE scoped
+  -- changed 0
+SELECT count(*) FROM nothing value, c CROSS JOIN generate_series(1, value)
+  -- (count int8) [0]

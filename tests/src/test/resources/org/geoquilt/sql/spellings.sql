@@ -40,5 +40,7 @@ SELECT concat(nullif(s::char(3), 'y'::text), '|'), concat(nullif(s::char(3), 'y'
   -- (concat text, concat text, concat text) [x||x  ||x  |, x||x  ||x  |, z||z  ||z  |, z||z  ||z  |, |||||, |||||]
 SELECT nullif('p'::char(2), s), nullif(s, 'x'::char(2)) FROM a
   -- (nullif text, nullif text) [p|null, p|null, p|null, p|y, p|z, p|z]
+SELECT nullif(s::char(3), 'x'::name), concat_ws(NULL::char(2), 'a') FROM b
+  -- (nullif text, concat_ws text) [null|null, null|null, q|null, y|null, z|null]
 DROP TABLE permit
   -- changed 0

@@ -33,6 +33,7 @@ import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 import org.apache.calcite.sql2rel.StandardConvertletTable;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.apache.calcite.util.Litmus;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.Checkpoint;
@@ -65,6 +66,7 @@ final class AlgebraConverter extends SqlToRelConverter {
   private final IdentityHashMap<SqlNode, Integer> depths = new IdentityHashMap<>();
 
   private final Map<Integer, Hoisted> hoisted = new HashMap<>();
+  private final IdentityHashMap<Blackboard, List<DrawnKey>> drawnKeys = new IdentityHashMap<>();
   private int relations;
   private int closures;
   private int volatileCalls;
@@ -79,6 +81,9 @@ final class AlgebraConverter extends SqlToRelConverter {
       this.query = query;
     }
   }
+
+  /** A window's key with a volatile call. */
+  private record DrawnKey(SqlNode written, RexNode value) {}
 
   /** An aggregate that a subquery reads, and the query that it belongs to. */
   private record Hoisted(Blackboard query, RexNode value) {}
@@ -122,7 +127,34 @@ final class AlgebraConverter extends SqlToRelConverter {
       // Calcite would compute equal calls once.
       operator = new OpaqueOperator.Scalar("volatile" + volatileCalls++, function);
     }
-    return call(operator, call.getOperandList().stream().map(query::convertExpression).toList());
+    int firstKey =
+        OpaqueOperator.meaningOf(node) instanceof CallMeaning.Windowed window
+            ? window.function().operandCount()
+            : call.operandCount();
+    List<RexNode> operands = new ArrayList<>();
+    for (SqlNode operand : call.getOperandList()) {
+      operands.add(
+          operands.size() < firstKey
+              ? query.convertExpression(operand)
+              : windowKey(operand, query));
+    }
+    return call(operator, operands);
+  }
+
+  /** The windows of one query share a key that they have in common, even if it calls random(). */
+  private RexNode windowKey(SqlNode key, Blackboard query) {
+    List<DrawnKey> drawn = drawnKeys.computeIfAbsent(query, _ -> new ArrayList<>());
+    for (DrawnKey earlier : drawn) {
+      if (earlier.written.equalsDeep(key, Litmus.IGNORE)) {
+        return earlier.value;
+      }
+    }
+    int volatileBefore = volatileCalls;
+    RexNode value = query.convertExpression(key);
+    if (volatileCalls > volatileBefore) {
+      drawn.add(new DrawnKey(key, value));
+    }
+    return value;
   }
 
   /** Null for a column of the query itself, which Calcite converts. */

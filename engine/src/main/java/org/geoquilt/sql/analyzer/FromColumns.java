@@ -85,7 +85,8 @@ final class FromColumns {
     } else {
       join.setOperand(
           CONDITION,
-          both.spellOut(join.getCondition(), new OuterNames(validator.getJoinScope(join), nodes)));
+          both.without(nodes.hiddenFrom(join))
+              .spellOut(join.getCondition(), new OuterNames(validator.getJoinScope(join), nodes)));
     }
   }
 

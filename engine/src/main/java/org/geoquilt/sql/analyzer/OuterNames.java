@@ -1,18 +1,22 @@
 package org.geoquilt.sql.analyzer;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.validate.DelegatingScope;
 import org.apache.calcite.sql.validate.ListScope;
+import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.tree.ColumnAliases;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -33,6 +37,14 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
       return indexOf(column) >= 0;
     }
 
+    /** Also if it has several columns of that name. */
+    boolean offers(String column) {
+      return has(column)
+          || namespace.getRowType().getFieldNames().stream()
+              .map(ColumnNames::shown)
+              .anyMatch(column::equals);
+    }
+
     int indexOf(String column) {
       return namespace.getRowType().getFieldNames().indexOf(column);
     }
@@ -43,11 +55,14 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
     String column = name.names.getLast();
     List<Relation> found =
         name.isSimple()
-            ? nearest(relation -> relation.has(column))
+            ? nearest(relation -> relation.offers(column))
             : nearest(relation -> isCalled(relation, name.names.getFirst()));
-    return found.size() == 1 && found.getFirst().has(column)
-        ? OuterColumn.of(found.getFirst(), column)
-        : OuterColumn.unresolved(name);
+    if (found.stream().noneMatch(relation -> relation.offers(column))) {
+      return OuterColumn.unresolved(name);
+    } else if (found.size() > 1 || !found.getFirst().has(column)) {
+      throw VisibleColumns.ambiguous(column);
+    }
+    return OuterColumn.of(found.getFirst(), column);
   }
 
   /** The qualifier without its schema, unless a nearer relation has that alias. */
@@ -68,20 +83,43 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
 
   /** Those that are wanted, of the innermost query that has any. */
   private List<Relation> nearest(Predicate<Relation> wanted) {
-    List<Relation> found = new ArrayList<>();
+    List<Relation> found = List.of();
     SqlValidatorScope level = scope;
     for (int depth = 0; found.isEmpty() && level instanceof DelegatingScope inner; depth++) {
       if (inner instanceof ListScope list) {
-        List<SqlValidatorNamespace> children = list.getChildren();
-        for (int position = 0; position < children.size(); position++) {
-          Optional.of(new Relation(children.get(position), depth, position))
-              .filter(wanted)
-              .ifPresent(found::add);
-        }
+        Set<String> hidden = nodes.hiddenFrom(list.getNode());
+        found =
+            relations(list, depth)
+                .filter(each -> !hidden.contains(each.alias()))
+                .filter(wanted)
+                .toList();
+        refuseBeyondBrackets(list, wanted);
       }
       level = inner.getParent();
     }
     return found;
+  }
+
+  private static Stream<Relation> relations(ListScope scope, int depth) {
+    List<SqlValidatorNamespace> children = scope.getChildren();
+    return IntStream.range(0, children.size())
+        .mapToObj(i -> new Relation(children.get(i), depth, i));
+  }
+
+  /**
+   * A lateral relation in a nested join is given only that join's relations. A name of an earlier
+   * one must not be looked for further out instead.
+   */
+  private static void refuseBeyondBrackets(ListScope level, Predicate<Relation> wanted) {
+    Validator validator = (Validator) level.getValidator();
+    if (level.getNode() instanceof SqlSelect select
+        && !(level instanceof SelectScope)
+        && relations(validator.getRawSelectScope(select), 0)
+            .filter(each -> !level.getChildren().contains(each.namespace))
+            .filter(each -> validator.hasValidated(each.namespace.getEnclosingNode()))
+            .anyMatch(wanted)) {
+      throw SqlException.unsupported("a lateral reference out of a nested join");
+    }
   }
 
   /** Those of the nearest relation of this name, hidden ones included; none if there is no such. */
@@ -112,6 +150,6 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
   }
 
   boolean hasColumn(SqlIdentifier name) {
-    return !nearest(relation -> relation.has(name.getSimple())).isEmpty();
+    return !nearest(relation -> relation.offers(name.getSimple())).isEmpty();
   }
 }

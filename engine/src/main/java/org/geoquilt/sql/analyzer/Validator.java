@@ -1,6 +1,8 @@
 package org.geoquilt.sql.analyzer;
 
+import com.google.common.collect.Sets;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlCall;
@@ -32,6 +34,7 @@ final class Validator extends SqlValidatorImpl {
   private final NodeFactory nodes;
   private final FromColumns columns;
   private final FunctionalDependency keys;
+  private final Set<SqlNode> validated = Sets.newIdentityHashSet();
 
   Validator(
       SqlValidatorCatalogReader catalog,
@@ -42,6 +45,17 @@ final class Validator extends SqlValidatorImpl {
     this.nodes = nodes;
     columns = new FromColumns(this, nodes);
     keys = new FunctionalDependency(this, tables);
+  }
+
+  @Override
+  protected void validateFrom(SqlNode node, RelDataType rowType, SqlValidatorScope scope) {
+    super.validateFrom(node, rowType, scope);
+    validated.add(node);
+  }
+
+  /** The items of a FROM are validated from left to right. */
+  boolean hasValidated(SqlNode relation) {
+    return validated.contains(relation);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -34,10 +35,30 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
   Optional<Named> find(String name) {
     List<Named> found = unqualified.stream().filter(column -> column.name.equals(name)).toList();
     if (found.size() > 1) {
-      throw new SqlException(
-          SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+      throw ambiguous(name);
     }
     return found.stream().findFirst();
+  }
+
+  static SqlException ambiguous(String name) {
+    return new SqlException(
+        SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+  }
+
+  /** Less the columns of some relations. */
+  VisibleColumns without(Set<String> aliases) {
+    Predicate<Named> kept = column -> !aliases.contains(aliasOf(column.value));
+    return new VisibleColumns(
+        unqualified.stream().filter(kept).toList(),
+        qualified.stream().filter(kept).toList(),
+        optional);
+  }
+
+  /** Of a column, or of one of the columns that USING has merged. */
+  private static String aliasOf(SqlNode value) {
+    return value instanceof SqlCall merged
+        ? aliasOf(merged.operand(0))
+        : ((SqlIdentifier) value).names.getFirst();
   }
 
   /** What {@code *} or {@code alias.*} stands for. */
@@ -173,8 +194,8 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
     private boolean namesRelation(SqlIdentifier name) {
       return name.isSimple()
           && find(name.getSimple()).isEmpty()
-          && !outer.columnsOf(name.getSimple()).isEmpty()
-          && !outer.hasColumn(name);
+          && !outer.hasColumn(name)
+          && !outer.columnsOf(name.getSimple()).isEmpty();
     }
   }
 }

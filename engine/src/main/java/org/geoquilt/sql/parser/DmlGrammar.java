@@ -2,6 +2,8 @@ package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -88,9 +90,9 @@ final class DmlGrammar {
   static Statement.Delete delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
     String table = storedTable(tokens);
-    String alias = Quoting.name(tokens.accept("as") || tokens.atName() ? tokens.name() : table);
-    List<Token> select = selectRows(alias);
-    select.addAll(Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias));
+    String alias = tokens.accept("as") || tokens.atName() ? tokens.name() : null;
+    List<Token> select = selectRows(table, alias);
+    select.addAll(Lexer.tokens(from(table, alias, tokens)));
     boolean using = tokens.accept("using");
     List<Token> rest = remainder(tokens, using);
     List<Token> start = PlanBuilder.concat(with, select);
@@ -113,9 +115,10 @@ final class DmlGrammar {
   static Statement update(List<Token> with, Tokens tokens) {
     tokens.expect("update");
     String table = storedTable(tokens);
-    String alias = Quoting.name(tokens.accept("as") || !tokens.at("set") ? tokens.name() : table);
+    String alias = tokens.accept("as") || !tokens.at("set") ? tokens.name() : null;
     tokens.expect("set");
-    List<Token> select = selectRows(alias);
+    String from = from(table, alias, tokens);
+    List<Token> select = selectRows(table, alias);
     List<String> columns = new ArrayList<>();
     int values = 0;
     do {
@@ -137,8 +140,7 @@ final class DmlGrammar {
       }
     } while (tokens.accept(","));
     boolean joined = tokens.accept("from");
-    select.addAll(
-        Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias + (joined ? "," : "")));
+    select.addAll(Lexer.tokens(from + (joined ? "," : "")));
     select.addAll(remainder(tokens, joined));
     return new Statement.Update(
         table, columns, wholeQuery(PlanBuilder.concat(with, select)), joined);
@@ -149,8 +151,27 @@ final class DmlGrammar {
     return expression(tokens);
   }
 
-  /** The start of a query for each row's id and columns. */
-  private static List<Token> selectRows(String alias) {
+  /**
+   * The FROM for the table that is changed. An alias would hide it from a column that is written
+   * with its schema. Other statements keep theirs, since the signatures of stored labels have it.
+   */
+  private static String from(String table, String alias, Tokens rest) {
+    boolean withSchema =
+        IntStream.range(0, rest.rest().size())
+            .anyMatch(
+                i ->
+                    rest.peek(i).is(".")
+                        && rest.peek(i + 1).names(table)
+                        && rest.peek(i + 2).is("."));
+    String from = "FROM public." + Quoting.name(table);
+    return alias == null && withSchema
+        ? from
+        : from + " " + Quoting.name(Objects.requireNonNullElse(alias, table));
+  }
+
+  /** The start of a query for each row's id and columns. The written alias may be null. */
+  private static List<Token> selectRows(String table, String written) {
+    String alias = Quoting.name(Objects.requireNonNullElse(written, table));
     List<Token> select = new ArrayList<>(Lexer.tokens("SELECT " + alias + "."));
     select.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
     select.addAll(Lexer.tokens(", " + alias + ".*"));

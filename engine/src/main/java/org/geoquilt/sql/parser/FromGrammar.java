@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -62,8 +64,15 @@ final class FromGrammar {
         throw SqlException.unsupported("this join between a comma and LATERAL, or after them,");
       }
       all = nextJoin(all);
+      nodes.hideFrom(all, aliases(before).collect(Collectors.toSet()));
     }
     return all;
+  }
+
+  private static Stream<String> aliases(SqlNode from) {
+    return from instanceof SqlJoin join
+        ? Stream.concat(aliases(join.getLeft()), aliases(join.getRight()))
+        : Stream.of(((SqlCall) from).<SqlIdentifier>operand(1).getSimple());
   }
 
   private boolean joinsLateral() {

@@ -76,6 +76,10 @@ public final class QueryGrammar {
           depth++;
           List<SqlNode> named = tokens.accept("with") ? withItems(outermost) : List.of();
           SqlNode body = arranged(union());
+          nodes
+              .withNames()
+              .subList(nodes.withNames().size() - named.size(), nodes.withNames().size())
+              .clear();
           windows = enclosing;
           depth--;
           return named.isEmpty() ? body : new SqlWith(NOWHERE, NodeFactory.list(named), body);
@@ -104,6 +108,7 @@ public final class QueryGrammar {
       throw SqlException.unsupported("a change of data in WITH");
     }
     SqlSelect query = nodes.withRowMarker(nodes.renamed(tokens.bracketed(this::query), columns));
+    nodes.withNames().add(name.getSimple());
     query.setOffset(fenced ? nodes.number("0") : null);
     return new SqlWithItem(NOWHERE, name, null, query, SqlLiteral.createBoolean(false, NOWHERE));
   }

@@ -5,21 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.tree.NodeFactory;
-import org.geoquilt.sql.tree.TableName;
 
 /**
  * One query of a WITH RECURSIVE, in which each may read any other.
  *
  * @param text all of it, from its name on
  * @param body its query
- * @param reads the names without a schema in its FROM clauses
+ * @param reads the names in its FROM clauses that may be those of the items
  */
 record WithItem(
     String name, List<String> columns, List<Token> text, List<Token> body, Set<String> reads) {
@@ -64,10 +62,7 @@ record WithItem(
   static Set<String> readBy(List<Token> query) {
     NodeFactory nodes = new NodeFactory();
     new QueryGrammar(new Tokens(query), nodes).query();
-    return nodes.tables().stream()
-        .filter(table -> table.schema() == null)
-        .map(TableName::name)
-        .collect(Collectors.toSet());
+    return nodes.freeNames();
   }
 
   boolean isRecursive() {

@@ -153,6 +153,14 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
    */
   private List<Expr> windowOperands(CallMeaning.Aggregation function, List<RexNode> operands) {
     ExpressionTranslator all = new ExpressionTranslator(relations, row);
+    for (RexNode key : operands.subList(function.operandCount(), operands.size())) {
+      // Another window may have the same key, and must sort by the same draws.
+      if (OpaqueCalls.count(
+              key, meaning -> meaning instanceof CallMeaning.Function call && call.isVolatile())
+          > 0) {
+        row.remember(key, row.computed(all.translate(key)));
+      }
+    }
     if (!function.filtered()) {
       return all.translate(operands);
     }

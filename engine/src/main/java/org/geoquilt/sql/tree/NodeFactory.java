@@ -1,6 +1,7 @@
 package org.geoquilt.sql.tree;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -39,6 +40,9 @@ public final class NodeFactory {
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
   private final Set<SqlNode> unaliased = Sets.newIdentityHashSet();
+  private final IdentityHashMap<SqlNode, Set<String>> hidden = new IdentityHashMap<>();
+  private final List<String> withNames = new ArrayList<>();
+  private final Set<String> freeNames = new HashSet<>();
   private final Collations collations = new Collations();
   private int aliases;
   private boolean takesAllColumns;
@@ -176,7 +180,33 @@ public final class NodeFactory {
 
   public SqlNode table(TableName table) {
     tables.add(table);
+    if (table.schema() == null && !withNames.contains(table.name())) {
+      freeNames.add(table.name());
+    }
     return name(table.key());
+  }
+
+  /** The names of the WITH queries that the parser has in scope. */
+  public List<String> withNames() {
+    return withNames;
+  }
+
+  /**
+   * The names without a schema in the FROM clauses, less those that mean a WITH query of the text.
+   */
+  public Set<String> freeNames() {
+    return freeNames;
+  }
+
+  /**
+   * Says that a join's ON does not see some of its relations, since a comma was written after them.
+   */
+  public void hideFrom(SqlNode join, Set<String> relations) {
+    hidden.put(join, relations);
+  }
+
+  public Set<String> hiddenFrom(SqlNode join) {
+    return hidden.getOrDefault(join, Set.of());
   }
 
   public void noteUnaliased(SqlNode relation) {
