@@ -132,3 +132,19 @@ DROP TABLE scoped
   -- changed 0
 SELECT count(*) FROM nothing value, c CROSS JOIN generate_series(1, value)
   -- (count int8) [0]
+SELECT (SELECT n + t.n), (SELECT t::text), (SELECT ROW(t.*)::text) FROM (SELECT 1 AS n UNION SELECT 2) t
+  -- (?column? int4, t text, row text) [2|(1)|(1), 4|(2)|(2)]
+SELECT (SELECT max((SELECT t.id)) FROM (SELECT 8 AS id UNION ALL SELECT 9) t) FROM a t
+  -- (max int4) [9, 9, 9, 9, 9, 9]
+SELECT (SELECT n + t.n) FROM (WITH w AS (SELECT 1 AS n) TABLE w) t
+  -- (?column? int4) [2]
+SELECT (SELECT n + t.n + m + u.m) FROM (WITH w AS (SELECT 1 AS n) TABLE w UNION TABLE w) t, LATERAL (SELECT n AS m EXCEPT SELECT 5) u
+  -- (?column? int4) [4]
+SELECT (SELECT column1 + t.column1 + g + g.g) FROM (VALUES (1), (2)) t, generate_series(1, column1) g
+  -- (?column? int4) [4, 6, 8]
+SELECT (SELECT v + j.w) FROM (a JOIN b USING (id)) j
+  -- (?column? numeric) [11.5, 22.5, null]
+WITH w AS (SELECT 1 AS n UNION SELECT 2) SELECT (SELECT n + w.n + x.m) FROM w, w x(m)
+  -- (?column? int4) [3, 4, 5, 6]
+SELECT (SELECT n + m) FROM (SELECT 1 AS n INTERSECT SELECT 1) t FULL JOIN LATERAL (WITH w AS (SELECT 1 AS m) TABLE w) u ON n = m
+  -- (?column? int4) [2]

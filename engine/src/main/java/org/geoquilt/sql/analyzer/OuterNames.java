@@ -28,9 +28,9 @@ import org.geoquilt.sql.tree.TableName;
  */
 record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
   /** An item of FROM, so many scopes further out, and at a position there. */
-  record Relation(SqlValidatorNamespace namespace, int depth, int position) {
+  record Relation(SqlNode item, SqlValidatorNamespace namespace, int depth, int position) {
     String alias() {
-      return SqlValidatorUtil.alias(namespace.getEnclosingNode());
+      return SqlValidatorUtil.alias(item);
     }
 
     boolean has(String column) {
@@ -77,8 +77,7 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
     TableName name = TableName.ofKey(qualifier);
     return name.name().equals(relation.alias())
         && (name.schema() == null
-            || (nodes.isUnaliased(relation.namespace.getEnclosingNode())
-                && relation.namespace.getTable() != null));
+            || (nodes.isUnaliased(relation.item) && relation.namespace.getTable() != null));
   }
 
   /** Those that are wanted, of the innermost query that has any. */
@@ -100,10 +99,13 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
     return found;
   }
 
+  /** Those that have been validated. */
   private static Stream<Relation> relations(ListScope scope, int depth) {
+    Validator validator = (Validator) scope.getValidator();
     List<SqlValidatorNamespace> children = scope.getChildren();
     return IntStream.range(0, children.size())
-        .mapToObj(i -> new Relation(children.get(i), depth, i));
+        .mapToObj(i -> new Relation(validator.itemOf(children.get(i)), children.get(i), depth, i))
+        .filter(relation -> relation.item != null);
   }
 
   /**
@@ -111,12 +113,11 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
    * one must not be looked for further out instead.
    */
   private static void refuseBeyondBrackets(ListScope level, Predicate<Relation> wanted) {
-    Validator validator = (Validator) level.getValidator();
+
     if (level.getNode() instanceof SqlSelect select
         && !(level instanceof SelectScope)
-        && relations(validator.getRawSelectScope(select), 0)
+        && relations(level.getValidator().getRawSelectScope(select), 0)
             .filter(each -> !level.getChildren().contains(each.namespace))
-            .filter(each -> validator.hasValidated(each.namespace.getEnclosingNode()))
             .anyMatch(wanted)) {
       throw SqlException.unsupported("a lateral reference out of a nested join");
     }

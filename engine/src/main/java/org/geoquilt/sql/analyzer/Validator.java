@@ -1,13 +1,13 @@
 package org.geoquilt.sql.analyzer;
 
-import com.google.common.collect.Sets;
+import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -15,6 +15,7 @@ import org.apache.calcite.sql.validate.SqlAbstractConformance;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
@@ -34,7 +35,7 @@ final class Validator extends SqlValidatorImpl {
   private final NodeFactory nodes;
   private final FromColumns columns;
   private final FunctionalDependency keys;
-  private final Set<SqlNode> validated = Sets.newIdentityHashSet();
+  private final IdentityHashMap<SqlValidatorNamespace, SqlNode> items = new IdentityHashMap<>();
 
   Validator(
       SqlValidatorCatalogReader catalog,
@@ -50,12 +51,14 @@ final class Validator extends SqlValidatorImpl {
   @Override
   protected void validateFrom(SqlNode node, RelDataType rowType, SqlValidatorScope scope) {
     super.validateFrom(node, rowType, scope);
-    validated.add(node);
+    if (node.getKind() == SqlKind.AS) {
+      items.put(getNamespace(node), node);
+    }
   }
 
-  /** The items of a FROM are validated from left to right. */
-  boolean hasValidated(SqlNode relation) {
-    return validated.contains(relation);
+  /** A relation with its alias; null until it has been validated, which goes from left to right. */
+  SqlNode itemOf(SqlValidatorNamespace relation) {
+    return items.get(relation);
   }
 
   @Override
