@@ -18,7 +18,7 @@ comparing the functions alone on the same kind of shapes, not taken from those q
 | case | how often | who is right | now |
 |---|---|---|---|
 | predicates on shapes that are not simple, such as Crosses for Overlaps | 129 of 1,308,672 pairs | RelateNG, in the one worked by hand | PostGIS gets only simple shapes |
-| a hole touches the middle of an edge that a neighbour shares: Overlaps for Touches | 3 more | **PostGIS** | fixed: `RingTouches` puts that vertex into the edge first, and so does the reference |
+| a hole touches the middle of an edge that a neighbour shares: Overlaps for Touches | 3 more | **PostGIS** | fixed (since, by the exact arrangement): `RingTouches` put that vertex into the edge first, and so does the reference |
 | geography lines on opposite sides of the globe | 974 of 90,000 pairs differ | the reference, in the eight looked at: PostGIS says 0 m | PostGIS gets no line against line |
 | `ST_DWithin` on geography between shapes whose parts lie far apart | 1 of 1,000 queries | the reference: PostGIS's tree says 6,449 km, its own brute force 2,512 | PostGIS is asked for `_ST_DWithinUnCached` |
 
