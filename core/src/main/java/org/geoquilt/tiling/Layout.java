@@ -2,8 +2,6 @@ package org.geoquilt.tiling;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -146,17 +144,6 @@ public record Layout(List<Tile> tiles) {
 
   public double weight() {
     return tiles.stream().mapToDouble(Tile::weight).sum();
-  }
-
-  /**
-   * Of some work for each tile, the most that one worker is the first replica of, over the mean.
-   */
-  public double busiest(double[] work) {
-    Map<String, Double> loads = new TreeMap<>();
-    for (int tile = 0; tile < work.length; tile++) {
-      loads.merge(tiles.get(tile).replicas().getFirst(), work[tile], Double::sum);
-    }
-    return Collections.max(loads.values()) * workers().size() / Arrays.stream(work).sum();
   }
 
   public double rowWeight() {

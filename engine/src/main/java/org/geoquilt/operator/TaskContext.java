@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
-import java.util.function.LongSupplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.OperatorContext;
@@ -63,9 +62,6 @@ public interface TaskContext extends OperatorContext {
 
   /** Offers how much of a scan has been read, from 0 to 1, to be asked on the task's own thread. */
   default void watchScan(DoubleSupplier fractionRead) {}
-
-  /** Offers the key that a scan has reached, or -1, to be asked on the task's own thread. */
-  default void watchPosition(LongSupplier key) {}
 
   /** Counts rows that were joined in a certain way, for EXPLAIN ANALYZE. */
   default void count(String way, long rows) {}

@@ -14,7 +14,6 @@ public final class ScanProgress {
 
   private final List<SegmentScan> scans;
   private int begun;
-  private long key = -1;
   private RowRanges unread = new RowRanges();
   private int wanted;
 
@@ -31,12 +30,6 @@ public final class ScanProgress {
     unread = rows;
     wanted = rows.rows();
     return rows;
-  }
-
-  /** The home of the next row to be read, or else the last such; -1 if there has been none. */
-  public long key() {
-    key = unread.isEmpty() ? key : scans.get(begun - 1).segment.homeKey(unread.first());
-    return key;
   }
 
   /** From 0 to 1. */

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
+import org.geoquilt.cluster.replication.Consolidator;
 import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.warmup.IndexPrebuilder;
 import org.geoquilt.cluster.warmup.JitWarmUp;
@@ -20,6 +21,8 @@ import org.geoquilt.storage.store.SegmentStore;
 /** A node that stores segments and runs tasks on them. */
 public final class Worker {
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(15);
+
+  private static final Duration CONSOLIDATION_PAUSE = Duration.ofSeconds(10);
 
   private Worker() {}
 
@@ -50,6 +53,8 @@ public final class Worker {
     node.own(
         new SegmentService(
             store, node.server(), node.routes(), tasks::isBusy, prebuilder::afterMerging));
+    node.repeatRarely(
+        "join segments", CONSOLIDATION_PAUSE, new Consolidator(store, tasks::isBusy)::step);
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);

@@ -24,15 +24,14 @@ final class Baselines {
   }
 
   /**
-   * The curve cut into ranges of equal weight, so many a worker, each copied to the next two
-   * workers.
+   * The curve cut into ranges of equal weight, one a worker, each copied to the next two workers.
    */
-  static Layout hilbertRanges(Layout layout, List<String> workers, int each) {
-    double share = layout.weight() / workers.size() / each;
+  static Layout hilbertRanges(Layout layout, List<String> workers) {
+    double share = layout.weight() / workers.size();
     double before = 0;
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : layout.tiles()) {
-      int first = Math.min(each * workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
+      int first = Math.min(workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
       List<String> replicas =
           IntStream.range(first, first + Placement.REPLICAS)
               .mapToObj(worker -> workers.get(worker % workers.size()))

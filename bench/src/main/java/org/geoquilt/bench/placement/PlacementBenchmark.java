@@ -31,8 +31,7 @@ public final class PlacementBenchmark {
         workerCount, placed.tiles().size(), took.toMillis());
     printTable(
         Figures.of(Baselines.random(placed, workers), workers, unseen),
-        Figures.of(Baselines.hilbertRanges(placed, workers, 1), workers, unseen),
-        Figures.of(Baselines.hilbertRanges(placed, workers, Placement.REGIONS), workers, unseen),
+        Figures.of(Baselines.hilbertRanges(placed, workers), workers, unseen),
         Figures.of(placed, workers, unseen),
         out);
     Layout grown = Placement.plan(placed, seen, Sample.NONE, hosts(workers(workerCount + 1)), 0);
@@ -54,16 +53,12 @@ public final class PlacementBenchmark {
   private static void printTable(
       Map<String, String> random,
       Map<String, String> hilbert,
-      Map<String, String> asManyRanges,
       Map<String, String> gainLoss,
       PrintWriter out) {
-    String row = "| %-52s | %8s | %15s | %16s | %9s |%n";
-    out.printf(
-        row, "", "random", "a Hilbert range", Placement.REGIONS + " Hilbert ranges", "gain-loss");
-    out.println("|---|--:|--:|--:|--:|");
+    String row = "| %-52s | %8s | %14s | %9s |%n";
+    out.printf(row, "", "random", "Hilbert ranges", "gain-loss");
+    out.println("|---|--:|--:|--:|");
     gainLoss.forEach(
-        (name, figure) ->
-            out.printf(
-                row, name, random.get(name), hilbert.get(name), asManyRanges.get(name), figure));
+        (name, figure) -> out.printf(row, name, random.get(name), hilbert.get(name), figure));
   }
 }

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class PlacementBenchmarkTest {
-  /** Random, one Hilbert range a worker, several, and gain-loss, from one line of the report. */
+  /** Random, Hilbert ranges and gain-loss, from one line of the report. */
   private static List<Double> figures(String report, String name) {
     String line =
         report.lines().filter(each -> each.startsWith("| " + name)).findFirst().orElseThrow();
-    return List.of(line.split("\\|", -1)).subList(2, 6).stream()
+    return List.of(line.split("\\|", -1)).subList(2, 5).stream()
         .map(figure -> Double.valueOf(figure.replace("%", "")))
         .toList();
   }
@@ -25,13 +25,13 @@ class PlacementBenchmarkTest {
     StringWriter out = new StringWriter();
     PlacementBenchmark.run(new Atlas(0.05, 1), 20, new PrintWriter(out));
     String report = out.toString();
-    assertThat(figures(report, "busiest / mean, replica 1").get(3)).isLessThan(1.05);
+    assertThat(figures(report, "busiest / mean, replica 1").get(2)).isLessThan(1.05);
     for (String table : List.of("parcels", "burns", "reserves")) {
       List<Double> cut = figures(report, table + " on several workers, replica 1");
-      assertThat(cut.get(3)).as(report).isLessThan(cut.get(2));
-      assertThat(figures(report, table + " that their reader").get(3))
+      assertThat(cut.get(2)).as(report).isLessThan(cut.get(1));
+      assertThat(figures(report, table + " that their reader").get(2))
           .as(report)
-          .isLessThan(Math.min(cut.get(1), cut.get(3)) / 4);
+          .isLessThan(cut.get(2) / 4);
     }
   }
 }

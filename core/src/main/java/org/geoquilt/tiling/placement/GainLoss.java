@@ -33,17 +33,9 @@ final class GainLoss {
   private final List<IntSet> tilesByWorker;
   private final double[] loads;
   private final Regions regions;
-  final boolean copies;
   private final double meanLoad;
 
-  /** Unless it {@code copies}, a tile may only go to a worker that holds it. */
-  GainLoss(
-      TileGraph graph,
-      CurrentReplicas currentReplicas,
-      int[] readers,
-      int workers,
-      boolean copies) {
-    this.copies = copies;
+  GainLoss(TileGraph graph, CurrentReplicas currentReplicas, int[] readers, int workers) {
     this.graph = graph;
     this.currentReplicas = currentReplicas;
     this.readers = readers.clone();
@@ -125,8 +117,7 @@ final class GainLoss {
   }
 
   boolean mayRead(int tile, int worker) {
-    return !graph.striped.contains(tile)
-        && (copies || currentReplicas.holders(tile).contains(worker));
+    return !graph.striped.contains(tile);
   }
 
   int workers() {

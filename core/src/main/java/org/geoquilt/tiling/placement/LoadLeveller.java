@@ -19,6 +19,10 @@ final class LoadLeveller {
   private static final double TARGET_LOAD = 1.02;
 
   private static final int ROUNDS = 64;
+
+  /** For a new worker. One seed takes too little, and grows too slowly. */
+  private static final int SEEDS = 2;
+
   private static final int UNREACHED = Integer.MAX_VALUE;
 
   /** The best quarter of a border's tiles move before the others are scored again. */
@@ -42,7 +46,7 @@ final class LoadLeveller {
   static void level(TileGraph graph, GainLoss placement) {
     LoadLeveller levelling = new LoadLeveller(graph, placement);
     IntStream.range(0, placement.workers())
-        .filter(worker -> placement.copies && placement.tilesOf(worker).isEmpty())
+        .filter(worker -> placement.tilesOf(worker).isEmpty())
         .forEach(levelling::seed);
     int round = 0;
     while (round < ROUNDS && levelling.flow()) {
@@ -51,9 +55,7 @@ final class LoadLeveller {
   }
 
   private void seed(int worker) {
-    // One seed takes too little, and grows too slowly.
-    int regions = Math.max(2, RegionDealer.regionsPerWorker(graph, placement.workers()));
-    for (int region = 0; region < regions; region++) {
+    for (int seed = 0; seed < SEEDS; seed++) {
       int[] tiles =
           IntStream.range(0, placement.workers())
               .filter(other -> other != worker && placement.tilesOf(other).size() > 1)
@@ -61,7 +63,7 @@ final class LoadLeveller {
               .max(Comparator.comparingDouble(placement::load))
               .map(busiest -> placement.tilesOf(busiest).toIntArray())
               .orElseThrow();
-      int parts = Math.min(tiles.length, regions + 1);
+      int parts = Math.min(tiles.length, SEEDS + 1);
       for (int tile : new RStarSplit(graph).divide(tiles, parts).getLast()) {
         placement.move(tile, worker);
       }

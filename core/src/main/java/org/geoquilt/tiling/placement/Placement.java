@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
@@ -19,14 +18,11 @@ import org.geoquilt.tiling.sampling.Sample;
  * have for some rows.
  *
  * <p>{@link TileSplitter} makes the tiles. Their readers are then chosen twice: afresh, by {@link
- * RegionDealer}, and by amending the present ones. {@link GainLoss} reinsertion improves both, and
+ * RStarSplit}, and by amending the present ones. {@link GainLoss} reinsertion improves both, and
  * the cheaper is taken. {@link ReplicaPlacer} adds the other replicas.
  */
 public final class Placement {
   public static final int REPLICAS = 3;
-
-  /** How many compact regions a worker reads, unless there are too few tiles. */
-  public static final int REGIONS = 4;
 
   /** Cutting one more percent of the tied work is as bad as moving this many of the rows. */
   private static final double CUT_PRICE = 3;
@@ -80,31 +76,9 @@ public final class Placement {
     return new Layout(tiles);
   }
 
-  /**
-   * Evens out the weights without copying a row: each tile keeps its replicas, and another of them
-   * may become its reader.
-   */
-  public static Layout reassign(Layout current, Sample stored) {
-    List<String> names = current.workers().stream().sorted().toList();
-    Layout cut = TileSplitter.split(current, stored, names.size());
-    TileGraph graph = new TileGraph(cut, stored, names.size());
-    CurrentReplicas holders = new CurrentReplicas(cut, names, stored);
-    int[] present =
-        IntStream.range(0, graph.size()).map(tile -> holders.holders(tile).getInt(0)).toArray();
-    GainLoss placement = new GainLoss(graph, holders, present, names.size(), false);
-    LoadLeveller.level(graph, placement);
-    placement.reinsert();
-    List<Tile> tiles = new ArrayList<>();
-    for (Tile tile : cut.tiles()) {
-      Stream<String> reader = Stream.of(names.get(placement.reader(tiles.size())));
-      tiles.add(
-          tile.withReplicas(Stream.concat(reader, tile.replicas().stream()).distinct().toList()));
-    }
-    return new Layout(tiles);
-  }
-
   private int[] readers(boolean anyStored) {
-    int[] afresh = matched(RegionDealer.deal(graph, workers));
+    int[] afresh =
+        matched(new RStarSplit(graph).divide(IntStream.range(0, graph.size()).toArray(), workers));
     GainLoss best = improved(afresh);
     if (anyStored) {
       int[] present = new int[afresh.length];
@@ -119,7 +93,7 @@ public final class Placement {
 
   private GainLoss improved(int[] readers) {
     GainLoss placement =
-        new GainLoss(graph, currentReplicas, graph.striped.evened(readers), workers, true);
+        new GainLoss(graph, currentReplicas, graph.striped.evened(readers), workers);
     LoadLeveller.level(graph, placement);
     placement.reinsert();
     return placement;

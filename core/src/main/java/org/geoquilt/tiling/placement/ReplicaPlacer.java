@@ -1,5 +1,8 @@
 package org.geoquilt.tiling.placement;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -38,6 +41,9 @@ final class ReplicaPlacer {
 
   /** In gain. Low, since a tile missing from a halo costs every query a round trip. */
   private static final double MOVE_PRICE = 0.1;
+
+  /** In a cluster with plenty of workers, so many share the tiles of one that is lost. */
+  private static final int LEAST_PARTNERS = 5;
 
   private static final int NOBODY = -1;
 
@@ -89,6 +95,12 @@ final class ReplicaPlacer {
     }
     if (Arrays.stream(placer.stored).anyMatch(weight -> weight < placer.ofMean(LEAST_STORED))) {
       placer.scatter(placer.copies - 1, shared, 1);
+    }
+    if (hosts.size() > 2 * LEAST_PARTNERS) {
+      IntStream.range(0, readers.length).boxed()
+          .collect(Collectors.groupingBy(tile -> readers[tile]))
+          .values()
+          .forEach(tiles -> placer.spread(tiles, shared));
     }
     return placer.replicas;
   }
@@ -163,7 +175,7 @@ final class ReplicaPlacer {
         continue;
       }
       if (taker == NOBODY || run >= RUN * share || !allowed(tile, rank, taker)) {
-        taker = leastStored(tile, rank);
+        taker = leastStored(tile, rank, IntSet.of());
         run = 0;
       }
       if (holder == NOBODY) {
@@ -175,10 +187,32 @@ final class ReplicaPlacer {
     }
   }
 
-  private int leastStored(int tile, int rank) {
+  /** Gives a reader with few neighbours more partners: each gets a run that is in no halo. */
+  private void spread(List<Integer> tiles, List<Int2DoubleMap> shared) {
+    IntSet partners = new IntOpenHashSet();
+    tiles.forEach(tile -> partners.addAll(replicas.get(tile)));
+    int rank = copies - 1;
+    int taker = NOBODY;
+    double run = 0;
+    for (int tile : tiles) {
+      if (taker == NOBODY || run >= RUN * share) {
+        taker = partners.size() > LEAST_PARTNERS ? NOBODY : leastStored(tile, rank, partners);
+        run = 0;
+      }
+      if (taker != NOBODY
+          && !shared.get(tile).containsKey(replicas.get(tile).getInt(rank))
+          && allowed(tile, rank, taker)) {
+        replace(tile, rank, taker);
+        partners.add(taker);
+        run += graph.rowWeight(tile);
+      }
+    }
+  }
+
+  private int leastStored(int tile, int rank, IntSet excluded) {
     int least = NOBODY;
     for (int worker = 0; worker < stored.length; worker++) {
-      if ((least == NOBODY || stored[worker] < stored[least]) && allowed(tile, rank, worker)) {
+      if ((least == NOBODY || stored[worker] < stored[least]) && !excluded.contains(worker) && allowed(tile, rank, worker)) {
         least = worker;
       }
     }

@@ -9,9 +9,8 @@ import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * The cost model: how {@linkplain Tile#dearness dear} the rows of each tile are. At first that is
- * estimated from the pairs that they make, and later it follows what queries spend on them. Either
- * way all tiles together weigh about as much as their rows.
+ * The cost model: how {@linkplain Tile#dearness dear} the rows of each tile are. That is estimated
+ * from the pairs that they make. All tiles together weigh about as much as their rows.
  */
 public final class TileCosts {
   private static final double LEAST_DEARNESS = 1.0 / 16;
@@ -23,9 +22,6 @@ public final class TileCosts {
 
   /** What a pair costs, over the row that makes it. Fitted to measured weights, roughly. */
   private static final double PAIR_COST = 0.25;
-
-  /** How far a weight goes towards a new measurement. */
-  private static final double GAIN = 0.75;
 
   /** A shape on more tiles than this is a giant, whose box says little of what it covers. */
   private static final int LARGEST_SHAPE = 64;
@@ -50,12 +46,7 @@ public final class TileCosts {
     double[] work = new double[depths.length];
 
     Arrays.setAll(work, tile -> tiles.get(tile).rowWeight() * (1 + PAIR_COST * depths[tile]));
-    return forCopying(towards(layout, work, 1));
-  }
-
-  /** The same tiles on the same workers, weighed mostly by the work that was measured on them. */
-  public static Layout measured(Layout layout, Sample work) {
-    return towards(layout, work.weigh(layout.cells()), GAIN);
+    return forCopying(towards(layout, work));
   }
 
   /** For a placement that copies rows, and so must mind the disks however few ask for them. */
@@ -70,20 +61,20 @@ public final class TileCosts {
             .toList());
   }
 
-  private static Layout towards(Layout layout, double[] work, double gain) {
+  private static Layout towards(Layout layout, double[] work) {
     double scale = layout.rowWeight() / Arrays.stream(work).sum();
     return new Layout(
         IntStream.range(0, work.length)
-            .mapToObj(tile -> towards(layout.tiles().get(tile), scale * work[tile], gain))
+            .mapToObj(tile -> towards(layout.tiles().get(tile), scale * work[tile]))
             .toList());
   }
 
-  private static Tile towards(Tile tile, double weight, double gain) {
+  private static Tile towards(Tile tile, double weight) {
     double dearness = weight / tile.rowWeight();
     if (!Double.isFinite(dearness)) {
       return tile;
     }
     double wanted = Math.clamp(dearness, LEAST_DEARNESS, MOST_DEARNESS);
-    return tile.withDearness(gain * wanted + (1 - gain) * tile.dearness());
+    return tile.withDearness(wanted);
   }
 }

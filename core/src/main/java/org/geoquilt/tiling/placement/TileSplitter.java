@@ -35,11 +35,6 @@ final class TileSplitter {
   /** Tiles on different workers merge only this far below the limit, since their rows must move. */
   private static final double COSTLY_MERGE = 0.25;
 
-  /**
-   * Measured work wavers, and a tile that splits by it may stay so, so it must be this far over.
-   */
-  private static final double SPLIT_AGAIN = 2;
-
   private static final Box WORLD = new Box(-180, -90, 180, 90);
 
   /**
@@ -78,16 +73,6 @@ final class TileSplitter {
     double limit = limit(sample.weight(), workers, minTiles);
     int leastTiles = Math.max(minTiles, workers * LEAST_TILES_PER_WORKER);
     List<Cell> cells = new TileSplitter(sample).cells(current, limit, leastTiles);
-    return weighed(cells, current, rows);
-  }
-
-  /** The same, but no tiles merge, so all stay on their workers. */
-  static Layout split(Layout current, Sample rows, int workers) {
-    Sample work = current.workOf(rows);
-    TileSplitter splitter = new TileSplitter(work);
-    double limit = SPLIT_AGAIN * limit(work.weight(), workers, 0);
-    List<Cell> cells = new ArrayList<>();
-    current.cells().forEach(cell -> splitter.split(cell, limit, cells));
     return weighed(cells, current, rows);
   }
 

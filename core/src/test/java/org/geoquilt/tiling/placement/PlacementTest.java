@@ -2,7 +2,6 @@ package org.geoquilt.tiling.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private static final Sample SKEWED = Clouds.skewed();
-
-  /** Enough for 16 workers to get several regions each. */
-  private static final Sample LARGE = SKEWED.times(1.6e8 / SKEWED.weight());
 
   private static double busiest(Layout layout, int replicas) {
     Map<String, Double> loads = new HashMap<>();
@@ -188,36 +184,6 @@ class PlacementTest {
   }
 
   @Test
-  void measuredWorkIsEvenedOutWithoutCopyingAndThenStaysPut() {
-    Sample work = Sample.merge(List.of(Clouds.square(0, 0, 10, 8e9), Clouds.square(1, 6, 2, 1e9)));
-    Layout first = Clouds.placed(LARGE, 16);
-    assertThat(first.busiest(work.weigh(first.cells()))).isGreaterThan(1.25);
-    Layout layout = first;
-    for (int round = 0; round < 4; round++) {
-      layout = Placement.reassign(TileCosts.measured(layout, work), LARGE);
-    }
-    assertThat(layout.busiest(work.weigh(layout.cells()))).isLessThan(1.1);
-    assertThat(layout.weightCopiedFrom(first)).isZero();
-    assertSound(layout, Clouds.hosts(16, 1));
-
-    Layout again = Placement.reassign(TileCosts.measured(layout, work), LARGE);
-    Layout before = layout;
-    assertThat(
-            again.tiles().stream()
-                .filter(
-                    tile ->
-                        !tile.replicas()
-                            .equals(
-                                before
-                                    .tiles()
-                                    .get(before.indexOf(tile.cell().firstKey()))
-                                    .replicas()))
-                .mapToDouble(Tile::weight)
-                .sum())
-        .isLessThan(0.02 * again.weight());
-  }
-
-  @Test
   void rowsUnderManyShapesAreDearBeforeAnyQuery() {
     Sample points = Clouds.square(0, 0, 10, 1e6);
     Sample.Shape pile = new Sample.Shape(new Box(2, 2, 3, 3), 1000, 20);
@@ -228,15 +194,25 @@ class PlacementTest {
     assertThat(busiest(layout, 1)).isLessThan(1.05);
   }
 
+  /** Each border makes remote probes, and a production share once had four regions. */
   @Test
-  void everyWorkerGetsSomeOfTheCityAndSomeOfTheCountry() {
-    Box city = new Box(3, 3, 3.3, 3.3);
-    Layout layout =
-        Clouds.placed(
-            Sample.merge(List.of(Clouds.square(0, 0, 10, 8e7), Clouds.square(3, 3, 0.3, 8e7))), 16);
-    double[] inCity = new double[layout.tiles().size()];
-    Arrays.stream(layout.touching(city))
-        .forEach(tile -> inCity[tile] = layout.tiles().get(tile).weight());
-    assertThat(layout.busiest(inCity)).isLessThan(1.5);
+  void aLargeShareIsAsCompactAsASmallOne() {
+    assertThat(runsOfOneReader(4e9)).isLessThan(1.2 * runsOfOneReader(4e6));
+  }
+
+  /** Along lines across the map. */
+  private static double runsOfOneReader(double rows) {
+    Layout layout = Clouds.placed(Clouds.square(0, 0, 10, rows), 16);
+    int runs = 0;
+    for (int y = 0; y < 100; y++) {
+      String last = "";
+      for (int x = 0; x < 100; x++) {
+        long key = Grid.key(0.05 + x / 10.0, 0.05 + y / 10.0);
+        String reader = layout.tiles().get(layout.indexOf(key)).replicas().getFirst();
+        runs += reader.equals(last) ? 0 : 1;
+        last = reader;
+      }
+    }
+    return runs;
   }
 }

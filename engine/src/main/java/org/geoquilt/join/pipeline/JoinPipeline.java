@@ -10,7 +10,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
@@ -34,7 +33,6 @@ import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.ScanProgress;
 import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
-import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -124,7 +122,6 @@ final class JoinPipeline implements BatchSource {
     }
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
-    task.context.watchPosition(progress::key);
     return Iterators.concat(
         Iterators.transform(
             splits.iterator(),
@@ -246,15 +243,7 @@ final class JoinPipeline implements BatchSource {
     }
     double all = Math.max(1, batches.size());
     task.context.watchScan(() -> 1 - batches.size() / all);
-    Batch[] current = {null};
-    task.context.watchPosition(() -> current[0] == null ? -1 : anyHome(current[0]));
-    return Iterators.transform(
-        Iterators.consumingIterator(batches.iterator()), batch -> current[0] = batch);
-  }
-
-  private static long anyHome(Batch batch) {
-    StoredColumn rows = (StoredColumn) batch.column(0);
-    return rows.segment.homeKey(rows.rows[ThreadLocalRandom.current().nextInt(rows.size())]);
+    return Iterators.consumingIterator(batches.iterator());
   }
 
   @Override

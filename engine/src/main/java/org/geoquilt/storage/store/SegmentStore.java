@@ -1,5 +1,6 @@
 package org.geoquilt.storage.store;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
+
+  /** For the new file and its scratch file, with enough left for loads. */
+  private static final int AMPLE_ROOM = 3;
 
   /** The bytes of a segment file, or none. */
   public interface Content {
@@ -290,6 +295,31 @@ public final class SegmentStore implements AutoCloseable {
     }
     if (kept.isEmpty() && !isVoid(version)) {
       directory.deleteQuarantined(part, KeyRanges.ALL);
+    }
+  }
+
+  /** The parts that lie in several segments, each with their number. */
+  public synchronized Map<Long, Long> scattered() {
+    Map<Long, Long> counts =
+        segmentSet.all().stream()
+            .collect(
+                Collectors.groupingBy(stored -> stored.segment().part(), Collectors.counting()));
+    return Map.copyOf(Maps.filterValues(counts, count -> count > 1));
+  }
+
+  /**
+   * Rewrites a part's segments as one, if the disk has ample room. It takes no key away, and any
+   * that it brings back from a concurrent {@link #trim} is trimmed again.
+   */
+  public void consolidate(long part, Runnable pause) {
+    try (SegmentRefs refs = newRefs()) {
+      List<StoredSegment> segments = refs.segments(part);
+      long bytes = segments.stream().mapToLong(StoredSegment::bytes).sum();
+      if (segments.size() > 1
+          && SegmentSet.alike(segments).equals(segments)
+          && directory.scratch().path().toFile().getUsableSpace() > AMPLE_ROOM * bytes) {
+        add(part, out -> export(part, KeyRanges.ALL, out, pause));
+      }
     }
   }
 

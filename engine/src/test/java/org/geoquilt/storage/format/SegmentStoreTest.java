@@ -121,6 +121,18 @@ class SegmentStoreTest {
   }
 
   @Test
+  void overlappingSegmentsOfAPartBecomeOne() throws IOException {
+    KeyRanges some = RandomRows.ranges(random);
+    add(rows, 1, KeyRanges.ALL.minus(some));
+    add(rows, 1, some.union(RandomRows.ranges(random)));
+    assertThat(store.scattered()).isEqualTo(Map.of(1L, 2L));
+    store.consolidate(1, () -> {});
+    assertThat(files()).hasSize(1);
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
+    checkOnlySegment(rows, FIRST);
+  }
+
+  @Test
   void aTrimmedSegmentStaysReadableUnderItsLease() throws IOException {
     add(rows, 1, KeyRanges.ALL);
     KeyRanges kept = RandomRows.ranges(random);

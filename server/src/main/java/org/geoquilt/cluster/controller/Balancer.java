@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -14,7 +13,6 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.LayoutDrift;
 import org.geoquilt.tiling.placement.Placement;
-import org.geoquilt.tiling.placement.TileCosts;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
@@ -66,8 +64,6 @@ final class Balancer {
   private final WorkerFanOut fanOut;
   private final TileMover mover;
   private final TileWeights weights;
-  private final MeasuredWork work;
-  private final Imbalance imbalance = new Imbalance();
   private final FailureDetector detector;
   private final IntSupplier minTiles;
   private final LongSupplier nanos;
@@ -81,7 +77,6 @@ final class Balancer {
       WorkerFanOut fanOut,
       TileMover mover,
       TileWeights weights,
-      MeasuredWork work,
       FailureDetector detector,
       IntSupplier minTiles,
       LongSupplier nanos) {
@@ -89,7 +84,6 @@ final class Balancer {
     this.fanOut = fanOut;
     this.mover = mover;
     this.weights = weights;
-    this.work = work;
     this.detector = detector;
     this.minTiles = minTiles;
     this.nanos = nanos;
@@ -104,9 +98,6 @@ final class Balancer {
     if (!eligible.equals(lastEligible)) {
       lastEligible = eligible;
       nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
-    }
-    if (eligible.whole() && inStep(snapshot.layout(), eligible) && follow(snapshot, eligible)) {
-      return;
     }
     Inputs inputs =
         new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
@@ -129,46 +120,6 @@ final class Balancer {
     return ReplicaSelector.workersOf(layout).equals(eligible.hosts().keySet());
   }
 
-  /** Weighs the tiles by measured work, if that has long been uneven. Whether it did. */
-  private boolean follow(Snapshot snapshot, EligibleWorkers eligible) {
-    Layout layout = snapshot.layout();
-    Optional<Imbalance.Finding> found =
-        work.poll(eligible.hosts().keySet()).flatMap(window -> imbalance.judge(layout, window));
-    if (found.isEmpty()
-        || weights.anyAnnounced()
-        || LayoutReservation.active(catalog).isPresent()) {
-      return false;
-    }
-    Sample rows = weigh(snapshot);
-    Layout measured = TileCosts.measured(layout.reweighed(rows), found.get().work());
-    Optional<Layout> reassigned = reassigned(measured, rows, eligible);
-    if (reassigned.isEmpty() && !found.get().isWorthCopying()) {
-      return false;
-    }
-    Layout target =
-        reassigned.orElseGet(
-            () ->
-                Placement.plan(measured, rows, Sample.NONE, eligible.hosts(), minTiles.getAsInt()));
-    LOG.info(
-        "one worker's tiles cost {}% of the mean: weighing all anew, and copying {}% of the rows",
-        Math.round(100 * found.get().busiest()),
-        Math.round(100 * target.weightCopiedFrom(layout) / Math.max(1, target.rowWeight())));
-    imbalance.followed(found.get());
-    mover.move(target, unhurried(eligible));
-    return true;
-  }
-
-  /** With other readers among the same replicas, if that is all that the layout needs. */
-  private Optional<Layout> reassigned(Layout layout, Sample rows, EligibleWorkers eligible) {
-    return Optional.of(layout)
-        .filter(present -> inStep(present, eligible))
-        .map(present -> Placement.reassign(present, rows))
-        .filter(
-            target ->
-                LayoutDrift.of(target, rows, eligible.hosts(), minTiles.getAsInt())
-                    != LayoutDrift.PLACEMENT);
-  }
-
   private CopyRate unhurried(EligibleWorkers eligible) {
     return CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / WORKERS_PER_FETCHER));
   }
@@ -183,10 +134,7 @@ final class Balancer {
       case PLACEMENT -> {
         // Mere imbalance can wait until a worker that is down has come back, or been given up.
         boolean waits = !eligible.whole() && inStep(layout, eligible);
-        yield waits
-            || reassigned(layout, rows, eligible)
-                .map(target -> mover.move(target, rate))
-                .orElseGet(() -> place(layout, rows, Sample.NONE, eligible, rate));
+        yield waits || place(layout, rows, Sample.NONE, eligible, rate);
       }
     };
   }

@@ -6,20 +6,16 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import org.geoquilt.cluster.health.WorkProfile;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
-import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.Relay;
 import org.geoquilt.rpc.RpcClient;
@@ -120,16 +116,7 @@ public final class Controller implements AutoCloseable {
   /** Has a worker pass on calls from and to the controller, for those who have no link. */
   public static void relay(RpcServer server, RpcClient client) {
     Relay.offer(server, client, WeightSurvey.METHOD);
-    Relay.offer(server, client, WorkProfile.DRAIN);
     Relay.offer(server, client, REBALANCE);
-  }
-
-  private Map<String, WorkProfile> profiles(Set<String> workers) {
-    Duration limit = WorkerFanOut.ANSWER_LIMIT;
-    return fanOut.each(
-        workers,
-        limit,
-        worker -> routes.call(worker, WorkProfile.DRAIN, new EmptyMessage(), limit));
   }
 
   public boolean isLeading() {
@@ -191,7 +178,6 @@ public final class Controller implements AutoCloseable {
               term,
               fanOut,
               surveys,
-              this::profiles,
               detector,
               settings.minTiles(),
               this::inBackground,

@@ -1,15 +1,11 @@
 package org.geoquilt.cluster.controller;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.health.WorkProfile;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Retention;
@@ -34,7 +30,6 @@ final class Reconciler {
       Lease term,
       WorkerFanOut fanOut,
       BiFunction<String, WeightSurvey.Request, Sample> surveys,
-      Function<Set<String>, Map<String, WorkProfile>> profiles,
       FailureDetector detector,
       IntSupplier minTiles,
       Executor background,
@@ -47,14 +42,7 @@ final class Reconciler {
     mover = new TileMover(catalog, term, fanOut);
     balancer =
         new Balancer(
-            catalog,
-            fanOut,
-            mover,
-            new TileWeights(fanOut, surveys),
-            new MeasuredWork(profiles, nanos),
-            detector,
-            minTiles,
-            nanos);
+            catalog, fanOut, mover, new TileWeights(fanOut, surveys), detector, minTiles, nanos);
   }
 
   /** Does whatever is due. */

@@ -12,7 +12,6 @@ import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
-import org.geoquilt.cluster.health.WorkProfile;
 import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -35,7 +34,7 @@ public final class TaskService {
   private record QueryMemory(MemoryBudget memory, int tasks) {}
 
   /** The rows that a task reads, and the queue that it waits in and is accounted to. */
-  private record Environment(SegmentStore store, TaskScheduler scheduler, KeyProfiler profiler) {}
+  private record Environment(SegmentStore store, TaskScheduler scheduler) {}
 
   public static final Duration INSPECTION_PAUSE = Duration.ofMillis(500);
 
@@ -52,7 +51,6 @@ public final class TaskService {
   private final MemoryBudget memory;
   private final TaskScheduler scheduler;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
-  private final KeyProfiler profiler = new KeyProfiler();
 
   private volatile Environment warmUp;
 
@@ -83,7 +81,6 @@ public final class TaskService {
   public void serveOn(RpcServer server) {
     dispatcher.serveOn(server);
     server.serveDetached(Task.RUN, this::queue);
-    server.serve(WorkProfile.DRAIN, _ -> profiler.drain());
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
   }
 
@@ -116,7 +113,7 @@ public final class TaskService {
    */
   public void runWarmUpTask(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
     if (warmUp == null || !warmUp.store.equals(rows)) {
-      warmUp = new Environment(rows, new TaskScheduler(1, memory), new KeyProfiler());
+      warmUp = new Environment(rows, new TaskScheduler(1, memory));
     }
     Map<Long, byte[]> tables = new HashMap<>();
     snapshot
@@ -148,8 +145,7 @@ public final class TaskService {
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
-    Environment environment =
-        task.query() == WARM_UP ? warmUp : new Environment(store, scheduler, profiler);
+    Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler);
     TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.shares());
     WorkerScope scope =
         new WorkerScope(
@@ -158,7 +154,6 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
-            environment.profiler.newTrace(),
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =
         new TaskClaim(

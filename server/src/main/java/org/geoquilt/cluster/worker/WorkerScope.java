@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -53,7 +52,6 @@ final class WorkerScope extends QueryScope {
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
-  private final KeyProfiler.Trace trace;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
@@ -68,7 +66,6 @@ final class WorkerScope extends QueryScope {
       Consumer<TaskReply> caller,
       TaskScheduler.TaskHandle handle,
       SegmentRefs refs,
-      KeyProfiler.Trace trace,
       MemoryBudget memory) {
     super(
         dispatcher,
@@ -82,7 +79,6 @@ final class WorkerScope extends QueryScope {
     this.caller = caller;
     this.handle = handle;
     this.refs = refs;
-    this.trace = trace;
   }
 
   @Override
@@ -126,7 +122,6 @@ final class WorkerScope extends QueryScope {
   public void checkpoint() {
     Checkpoint.reached();
     handle.checkpoint();
-    trace.sample(handle.cpuNanos());
     throwIfCancelled();
     if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
       flush();
@@ -177,15 +172,7 @@ final class WorkerScope extends QueryScope {
         .orElseGet(progress()::fraction);
   }
 
-  @Override
-  public void watchPosition(LongSupplier key) {
-    trace.follow(key);
-  }
-
   ResourceUsage unreportedUsage() {
-    if (!views.isEmpty()) {
-      trace.charge(handle.cpuNanos(), task.ranges());
-    }
     meter().addWork(node(), handle.cpuNanos() - reportedCpuNanos, memory());
     reportedCpuNanos = handle.cpuNanos();
     return meter().drain();

@@ -92,7 +92,6 @@ public final class SimulatedController {
               term,
               fanOut,
               (_, _) -> Sample.NONE,
-              _ -> Map.of(),
               detector,
               () -> 0,
               Runnable::run,

@@ -145,7 +145,6 @@ class SlowWorkersTest {
         term,
         fanOut,
         surveys,
-        _ -> Map.of(),
         detector,
         () -> 0,
         Thread::startVirtualThread,

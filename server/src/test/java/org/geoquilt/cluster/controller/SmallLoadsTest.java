@@ -113,7 +113,6 @@ class SmallLoadsTest implements Replicas {
               surveyed.add(worker);
               return Sample.NONE;
             },
-            _ -> Map.of(),
             new FailureDetector(catalog.members(), fanOut, Duration.ZERO, () -> nanos),
             () -> 0,
             Runnable::run,

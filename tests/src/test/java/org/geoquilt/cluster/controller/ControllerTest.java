@@ -190,7 +190,7 @@ class ControllerTest {
     try (SqlClient open = new SqlClient(cluster.connect());
         SqlClient other = new SqlClient(cluster.connect())) {
       other.run("CREATE TABLE dots AS " + dots);
-      open.run("BEGIN; INSERT INTO dots " + dots);
+      open.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO dots " + dots);
       other.run("TRUNCATE dots");
       cluster.start("worker-6", "worker-7", "worker-8");
       IntStream.rangeClosed(1, 5).forEach(number -> control.drain("worker-" + number, () -> {}));
