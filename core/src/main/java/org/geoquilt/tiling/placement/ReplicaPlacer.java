@@ -1,15 +1,15 @@
 package org.geoquilt.tiling.placement;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -97,7 +97,8 @@ final class ReplicaPlacer {
       placer.scatter(placer.copies - 1, shared, 1);
     }
     if (hosts.size() > 2 * LEAST_PARTNERS) {
-      IntStream.range(0, readers.length).boxed()
+      IntStream.range(0, readers.length)
+          .boxed()
           .collect(Collectors.groupingBy(tile -> readers[tile]))
           .values()
           .forEach(tiles -> placer.spread(tiles, shared));
@@ -212,7 +213,9 @@ final class ReplicaPlacer {
   private int leastStored(int tile, int rank, IntSet excluded) {
     int least = NOBODY;
     for (int worker = 0; worker < stored.length; worker++) {
-      if ((least == NOBODY || stored[worker] < stored[least]) && !excluded.contains(worker) && allowed(tile, rank, worker)) {
+      if ((least == NOBODY || stored[worker] < stored[least])
+          && !excluded.contains(worker)
+          && allowed(tile, rank, worker)) {
         least = worker;
       }
     }
