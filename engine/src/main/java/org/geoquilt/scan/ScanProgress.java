@@ -12,13 +12,11 @@ public final class ScanProgress {
   /** Of each split. Counting them reads its keys, so it is done once, and only if somebody asks. */
   private final Supplier<int[]> rowsAtHome;
 
-  private final List<SegmentScan> scans;
   private int begun;
   private RowRanges unread = new RowRanges();
   private int wanted;
 
   public ScanProgress(List<SegmentScan> scans, KeyRanges homes) {
-    this.scans = scans;
     rowsAtHome =
         Suppliers.memoize(
             () -> scans.stream().mapToInt(scan -> scan.atHome(homes).rows()).toArray());
