@@ -76,7 +76,6 @@ public final class Controller implements AutoCloseable {
   private final WorkerFanOut fanOut;
   private final FailureDetector detector;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
-  private final PeerRoutes routes;
   private final ControlSettings settings;
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
   private final Cache<Ticket, CompletableFuture<Progress>> rebalances =
@@ -89,7 +88,6 @@ public final class Controller implements AutoCloseable {
     this.name = name;
     this.catalog = catalog;
     this.settings = settings;
-    this.routes = routes;
     fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
     detector =
         new FailureDetector(catalog.members(), fanOut, settings.gracePeriod(), System::nanoTime);
