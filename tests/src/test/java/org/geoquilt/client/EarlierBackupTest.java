@@ -10,42 +10,11 @@ import com.github.luben.zstd.Zstd;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.SqlClient;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Backups of format 1, with what earlier releases accepted and this one would not. */
-class EarlierBackupTest {
-  private static TestCluster cluster;
-  private static SqlClient sql;
-  private static RoundTrip trip;
-  @TempDir Path backup;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    cluster = new TestCluster(3);
-    sql = new SqlClient(cluster.connect());
-    trip = new RoundTrip(cluster, sql);
-  }
-
-  @AfterEach
-  void empty() throws SQLException {
-    trip.empty();
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    sql.close();
-    cluster.close();
-  }
-
+class EarlierBackupTest extends RestoreFixture {
   private final ObjectNode content = new ObjectMapper().createObjectNode();
   private final ArrayNode definitions = content.putArray("definitions");
   private final ArrayNode files = content.putArray("tables");

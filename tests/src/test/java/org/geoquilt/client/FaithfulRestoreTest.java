@@ -3,7 +3,6 @@ package org.geoquilt.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -14,41 +13,13 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
-import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a cluster has accepted comes back from its backup as it was. */
-class FaithfulRestoreTest {
-  private static TestCluster cluster;
-  private static SqlClient sql;
-  private static RoundTrip trip;
-  @TempDir Path backup;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    cluster = new TestCluster(3);
-    sql = new SqlClient(cluster.connect());
-    trip = new RoundTrip(cluster, sql);
-  }
-
-  @AfterEach
-  void empty() throws SQLException {
-    trip.empty();
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    sql.close();
-    cluster.close();
-  }
-
+class FaithfulRestoreTest extends RestoreFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -2,7 +2,6 @@ package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,40 +11,11 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.geoquilt.data.format.Quoting;
-import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.SqlClient;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Any schema and rows survive a backup and a restore. -Dbackup.seeds=N tries more. */
-class RandomBackupTest {
-  private static TestCluster cluster;
-  private static SqlClient sql;
-  private static RoundTrip trip;
-  @TempDir Path backup;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    cluster = new TestCluster(3);
-    sql = new SqlClient(cluster.connect());
-    trip = new RoundTrip(cluster, sql);
-  }
-
-  @AfterEach
-  void empty() throws SQLException {
-    trip.empty();
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    sql.close();
-    cluster.close();
-  }
-
+class RandomBackupTest extends RestoreFixture {
   /** Each line has a type, and then values of it that may read the row's number, n. */
   private static final List<List<String>> TYPES =
       """
