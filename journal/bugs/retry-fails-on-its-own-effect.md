@@ -4,7 +4,7 @@
 
 **Cause** The label was looked at only at the commit, and the retry ran against the first attempt's result.
 
-**Fix** When a write fails, the label is looked up. If it is committed, the transaction gives up its changes, the write is answered as if it had changed no rows, and the commit decides by the signature: a retry, 42710, or the first error if it was no load at all. A `COPY` hashes the rest of its lines. Running no statement under a committed label would be simpler, but would break the retries that read what they have written. A query that fails in such a transaction gets 55000, "already committed", and so does a failed retry under a label of release 0.1, which cannot be compared. `faults/` sends no `IF NOT EXISTS` now.
+**Fix** When a write fails, the label is looked up. If it is committed, the transaction gives up its changes, the write is answered as if it had changed no rows, and the commit decides by the signature: a retry, 42710, or the first error if it was no load at all. A `COPY` hashes the rest of its lines. Running no statement under a committed label would be simpler, but would break the retries that read what they have written. A query that fails in such a transaction gets 55000, "already committed", and so does a failed retry under a label of release 0.1, which cannot be compared. A conflict under an earlier release's label stays 40001: `faults/check --upgrade-from`, seed 4401, found it turned into 55000. `faults/` sends no `IF NOT EXISTS` now.
 
 **Test** `LabelRetriesTest.aRetrySucceedsThoughItMeetsItsOwnEffects` and the tests after it.
 

@@ -40,6 +40,11 @@ class EarlierLabelsTest {
       loader.run("CREATE USER carol PASSWORD '" + StoredRelease.PASSWORD + "' IN ROLE loader");
       try (SqlClient carol = logIn(cluster, "carol")) {
         assertThat(carol.failure(LABEL + NOTES)).isEqualTo("42710");
+
+        loader.run(LABEL + "BEGIN; INSERT INTO counts VALUES (1)");
+        carol.run("DROP TABLE counts");
+        assertThat(loader.failure(NOTES)).as("a conflict, which passes").isEqualTo("40001");
+        loader.run("ROLLBACK");
       }
 
       loader.run("DROP MATERIALIZED VIEW frozen, unfilled");

@@ -51,9 +51,14 @@ final class TransactionLabel {
 
   /** The load that has committed the label, if its effects could have caused this failure. */
   Optional<LoadRecord> possibleCause(SqlException failure) {
+    // A conflict passes, and only a script can be compared without running the statements.
+    boolean conflict = failure.state() == SqlState.SERIALIZATION_FAILURE;
     return NEVER_EXCUSED.matcher(failure.state().code()).matches()
         ? Optional.empty()
-        : services.catalog().load(name == null ? settings.loadLabel() : name);
+        : services
+            .catalog()
+            .load(name == null ? settings.loadLabel() : name)
+            .filter(found -> !conflict || found.isTraced());
   }
 
   /** Throws the failure, unless the commit can tell whether this is a retry. */
