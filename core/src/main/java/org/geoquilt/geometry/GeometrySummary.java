@@ -18,7 +18,8 @@ import org.locationtech.jts.geom.Geometry;
  * @param span the greatest width or height of any of their boxes
  * @param bulge in degrees, the farthest that any of them strays from its planar self when its edges
  *     are read as geodesics
- * @param extents by SRID, each within the extent
+ * @param extents by SRID, each within the extent. Of many SRIDs only the least are listed, and
+ *     {@link #OTHER_SRIDS} stands for the rest
  * @param widest some of the shapes, widest first
  */
 public record GeometrySummary(
@@ -35,6 +36,12 @@ public record GeometrySummary(
     Map<Integer, Box> extents,
     List<WideShape> widest) {
   public static final GeometrySummary NONE = placeless(false);
+
+  /** No shape has it, so it equals none of theirs. */
+  public static final int OTHER_SRIDS = Integer.MAX_VALUE;
+
+  /** The catalog has them for each part. */
+  private static final int MOST_SRIDS = 32;
 
   /** Each task carries the keys, for each part of each table that it reads. */
   private static final int FEW = 32;
@@ -132,8 +139,13 @@ public record GeometrySummary(
 
   /** Once it is known that only rows with these SRIDs count. */
   public GeometrySummary withSrids(Set<Integer> srids) {
-    Map<Integer, Box> kept = new TreeMap<>(extents);
-    kept.keySet().retainAll(srids);
+    Map<Integer, Box> kept = new TreeMap<>();
+    for (int srid : srids) {
+      Box box = extents.getOrDefault(srid, extents.get(OTHER_SRIDS));
+      if (box != null) {
+        kept.put(srid, box);
+      }
+    }
     Box around = kept.values().stream().reduce(Box.EMPTY, Box::union);
     return new GeometrySummary(
         around,
@@ -200,7 +212,18 @@ public record GeometrySummary(
         area + other.area,
         Math.max(span, other.span),
         Math.max(bulge, other.bulge),
-        both,
+        abridged(both),
         WideShape.merge(widest, other.widest, around));
+  }
+
+  /** Lists the least SRIDs, so that one that a summary leaves out is listed in no merger of it. */
+  public static Map<Integer, Box> abridged(Map<Integer, Box> extents) {
+    if (extents.size() <= MOST_SRIDS) {
+      return extents;
+    }
+    Map<Integer, Box> few = new TreeMap<>();
+    new TreeMap<>(extents)
+        .forEach((srid, box) -> few.merge(few.size() < MOST_SRIDS ? srid : OTHER_SRIDS, box, Box::union));
+    return few;
   }
 }

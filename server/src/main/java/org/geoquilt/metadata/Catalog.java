@@ -35,6 +35,7 @@ public final class Catalog implements AutoCloseable {
   private final VersionReader versions;
   private final SnapshotPins pins;
   private final CopyPins copyPins;
+  private final CatalogSpace space;
   private final Leases leases;
   private final LoadRecords loads;
   private final Members members;
@@ -48,6 +49,7 @@ public final class Catalog implements AutoCloseable {
     versions = new VersionReader(entries);
     pins = new SnapshotPins(entries, versions);
     copyPins = new CopyPins(entries, versions);
+    space = new CatalogSpace(entries);
     leases = new Leases(entries);
     loads = new LoadRecords(entries);
     members = new Members(entries);
@@ -175,6 +177,10 @@ public final class Catalog implements AutoCloseable {
     return copyPins;
   }
 
+  public CatalogSpace space() {
+    return space;
+  }
+
   public Members members() {
     return members;
   }
@@ -280,11 +286,15 @@ public final class Catalog implements AutoCloseable {
    */
   public LoadRecord commit(
       Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
+    long deadline = CatalogSpace.deadline();
     return CatalogEntries.retry(
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          return loads.labelled(request.label()).or(() -> tryCommit(head, load, request, decide));
+          return loads.labelled(request.label()).or(() -> {
+            Snapshot base = versions.load(head.value()).snapshot();
+            return space.admit(base, decide.apply(base), deadline).flatMap(change -> tryCommit(head, load, request, change));
+          });
         });
   }
 
@@ -292,10 +302,8 @@ public final class Catalog implements AutoCloseable {
       CatalogEntries.Read<CatalogProto.Root> head,
       Lease lease,
       LoadRequest request,
-      Function<Snapshot, CatalogChange> decide) {
-    Snapshot base = versions.load(head.value()).snapshot();
-    CatalogChange change = decide.apply(base);
-    definitions.charge(base, change.next(), System.nanoTime());
+      CatalogChange change) {
+    definitions.charge(versions.load(head.value()).snapshot(), change.next(), System.nanoTime());
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     List<StoreOperation> alongside = new ArrayList<>(LoadRecords.store(load));
@@ -382,11 +390,16 @@ public final class Catalog implements AutoCloseable {
 
   /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
   public void trim() {
-    long head = versions.head().value().getVersion();
-    versions.forgetBefore(head - SPARE_VERSIONS, copyPins.with(pins.anywhere(head))::includes);
+    trimVersions(SPARE_VERSIONS);
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();
     sequences().forgetDropped(firstOpenId, latest());
+  }
+
+  /** Deletes the versions that nobody has pinned, but for so many. It is as safe. */
+  public void trimVersions(int spare) {
+    long head = versions.head().value().getVersion();
+    versions.forgetBefore(head - spare, copyPins.with(pins.anywhere(head))::includes);
   }
 
   /** Ends this node's pins, leases and membership at once. */

@@ -82,7 +82,7 @@ final class ChunkMessages {
         summary.giants() == 0 ? summary : summary.withUnboundedBulge());
   }
 
-  private static CatalogProto.Statistics message(TableStatistics statistics) {
+  static CatalogProto.Statistics message(TableStatistics statistics) {
     CatalogProto.Statistics.Builder message =
         CatalogProto.Statistics.newBuilder().setRows(statistics.rows());
     for (ColumnStatistics column : statistics.columns()) {
@@ -97,7 +97,7 @@ final class ChunkMessages {
     return message.build();
   }
 
-  private static TableStatistics statistics(CatalogProto.Statistics statistics) {
+  static TableStatistics statistics(CatalogProto.Statistics statistics) {
     return new TableStatistics(
         statistics.getRows(),
         statistics.getColumnsList().stream()
@@ -131,6 +131,16 @@ final class ChunkMessages {
         column.getNotNull(),
         column.getSerial(),
         column.getTiling());
+  }
+
+  static CatalogProto.RuleRun ruleRun(List<TableRule> rules) {
+    return CatalogProto.RuleRun.newBuilder()
+        .addAllRules(Lists.transform(rules, ChunkMessages::message))
+        .build();
+  }
+
+  static List<TableRule> rules(CatalogProto.RuleRun run) {
+    return run.getRulesList().stream().map(ChunkMessages::rule).toList();
   }
 
   private static CatalogProto.Rule message(TableRule rule) {
@@ -180,7 +190,7 @@ final class ChunkMessages {
       case VIEW ->
           new TableRule.View(
               view.getQuery(), view.getUsesList(), view.getMaterialised(), view.getReadable());
-      case KIND_NOT_SET -> throw EntryFormat.unknown("a table's rule");
+      case RUN, KIND_NOT_SET -> throw EntryFormat.unknown("a table's rule");
     };
   }
 
@@ -283,7 +293,7 @@ final class ChunkMessages {
         summary.getArea(),
         summary.getSpan(),
         summary.getBulge(),
-        extents,
+        GeometrySummary.abridged(extents),
         summary.getWidestList().stream()
             .map(wide -> new WideShape(wide.getHomeKey(), wide.getSpan()))
             .toList());

@@ -1,5 +1,9 @@
 package org.geoquilt.metadata;
 
+import java.util.Optional;
+import com.google.common.collect.Streams;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.metadata.ListChunking.Chunk;
@@ -9,10 +13,20 @@ import org.geoquilt.metadata.ListChunking.Chunk;
  * messages.
  *
  * @param id of the index chunk
+ * @param rules if they are so long that they have a chunk of their own, which loads share
+ * @param statistics likewise; its one element
  */
-record ChunkedEntry<V, E>(long id, V value, List<Chunk<E>> chunks) {
+record ChunkedEntry<V, E>(long id, V value, List<Chunk<E>> chunks, Optional<Chunk<TableRule>> rules, Optional<Chunk<TableStatistics>> statistics) {
+  ChunkedEntry(long id, V value, List<Chunk<E>> chunks) {
+    this(id, value, chunks, Optional.empty(), Optional.empty());
+  }
+
+  /** All that the index points to. */
+  Stream<Chunk<?>> allChunks() {
+    return Streams.concat(chunks.stream(), rules.stream(), statistics.stream());
+  }
 
   Stream<Long> chunkIds() {
-    return Stream.concat(Stream.of(id), chunks.stream().map(Chunk::id));
+    return Stream.concat(Stream.of(id), allChunks().map(Chunk::id));
   }
 }

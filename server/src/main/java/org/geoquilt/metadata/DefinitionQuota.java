@@ -30,7 +30,7 @@ final class DefinitionQuota {
   private double tokens = BURST_CHARACTERS;
   private long counted = System.nanoTime();
 
-  /** A token bucket on the text that this node rewrites, since old versions stay for a while. */
+  /** A token bucket on the definitions that this node changes, since old versions stay for a while. */
   synchronized void charge(Snapshot base, Snapshot next, long now) {
     if (size(next) <= FREE_CHARACTERS) {
       return;
@@ -38,7 +38,7 @@ final class DefinitionQuota {
     Map<Long, Table> before = Maps.uniqueIndex(base.tables(), Table::id);
     long written =
         next.tables().stream()
-            .filter(table -> !table.equals(before.get(table.id())))
+            .filter(table -> !hasDefinitionOf(table, before.get(table.id())))
             .mapToLong(DefinitionQuota::size)
             .sum();
     tokens =
@@ -53,6 +53,11 @@ final class DefinitionQuota {
           null);
     }
     tokens -= cost;
+  }
+
+  /** The other may be null. */
+  static boolean hasDefinitionOf(Table table, Table other) {
+    return other != null && table.isDefinedAs(other) && table.comments().equals(other.comments());
   }
 
   /**

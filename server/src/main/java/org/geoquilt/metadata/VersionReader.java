@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
@@ -94,7 +96,7 @@ final class VersionReader {
 
   private void remember(ChunkedEntry<?, ?> stored) {
     if (decoded.putIfAbsent(stored.id(), stored) == null) {
-      stored.chunks().forEach(chunk -> decoded.putIfAbsent(chunk.id(), chunk));
+      stored.allChunks().forEach(chunk -> decoded.putIfAbsent(chunk.id(), chunk));
     }
   }
 
@@ -120,8 +122,31 @@ final class VersionReader {
           CatalogProto.TableIndex index = chunk(id, CatalogProto.TableIndex.parser());
           List<Chunk<Part>> runs =
               runs(index.getPartRunsList(), CatalogProto.PartRun.parser(), ChunkMessages::parts);
-          return new ChunkedEntry<>(id, ChunkMessages.table(index, joined(runs)), runs);
+          Optional<Chunk<TableRule>> rules =
+              index.getRulesList().stream()
+                  .filter(CatalogProto.Rule::hasRun)
+                  .findAny()
+                  .map(rule -> run(rule.getRun(), CatalogProto.RuleRun.parser(), ChunkMessages::rules));
+          Optional<Chunk<TableStatistics>> statistics = statistics(index);
+          Table table =
+              rules.isEmpty()
+                  ? ChunkMessages.table(index, joined(runs))
+                  : ChunkMessages.table(index.toBuilder().clearRules().build(), joined(runs))
+                      .withRules(rules.get().elements());
+          return new ChunkedEntry<>(
+              id,
+              statistics.map(one -> table.withStatistics(one.elements().getFirst())).orElse(table),
+              runs,
+              rules,
+              statistics);
         });
+  }
+
+  private Optional<Chunk<TableStatistics>> statistics(CatalogProto.TableIndex index) {
+    return index.hasStatisticsChunk()
+        ? Optional.of(
+            run(index.getStatisticsChunk(), CatalogProto.Statistics.parser(), message -> List.of(ChunkMessages.statistics(message))))
+        : Optional.empty();
   }
 
   private ChunkedEntry<Layout, Tile> layout(long id) {
@@ -137,11 +162,11 @@ final class VersionReader {
 
   private <R, T> List<Chunk<T>> runs(
       List<Long> ids, Parser<R> type, Function<R, List<T>> elements) {
-    List<Chunk<T>> runs = new ArrayList<>();
-    for (long id : ids) {
-      runs.add(once(id, () -> new Chunk<>(id, elements.apply(chunk(id, type)))));
-    }
-    return runs;
+    return ids.stream().map(id -> run(id, type, elements)).toList();
+  }
+
+  private <R, T> Chunk<T> run(long id, Parser<R> type, Function<R, List<T>> elements) {
+    return once(id, () -> new Chunk<>(id, elements.apply(chunk(id, type))));
   }
 
   private static <T> List<T> joined(List<Chunk<T>> runs) {

@@ -1,5 +1,9 @@
 package org.geoquilt.metadata;
 
+import java.util.Optional;
+import java.util.function.Function;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +31,9 @@ final class VersionWriter {
   /** Few, because every load rewrites the last chunk. */
   private static final int PARTS_PER_CHUNK = 32;
 
+  /** Larger rules or statistics have a chunk of their own, so that not every load writes them. */
+  private static final int MOST_INLINE_BYTES = 4 << 10;
+
   private final List<StoreOperation> operations = new ArrayList<>();
   private final CatalogVersion version;
   private final CatalogProto.Root root;
@@ -44,7 +51,7 @@ final class VersionWriter {
     for (Table table : next.tables()) {
       ChunkedEntry<Table, Part> old = before.get(table.id());
       boolean same = old != null && old.value().equals(table);
-      tables.add(same ? old : store(table, old == null ? List.of() : old.chunks()));
+      tables.add(same ? old : store(table, old == null ? new ChunkedEntry<>(0, table, List.of()) : old));
     }
     ChunkedEntry<Layout, Tile> layout = base.layout();
     if (!layout.value().equals(next.layout())) {
@@ -67,15 +74,30 @@ final class VersionWriter {
     return List.copyOf(operations);
   }
 
-  private ChunkedEntry<Table, Part> store(Table table, List<Chunk<Part>> old) {
+  private ChunkedEntry<Table, Part> store(Table table, ChunkedEntry<Table, Part> old) {
     List<Chunk<Part>> runs =
         ListChunking.cut(
             table.parts(),
-            old,
+            old.chunks(),
             PARTS_PER_CHUNK,
             parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
-    long id = storeChunk(ChunkMessages.tableIndex(table, idsOf(runs)));
-    return new ChunkedEntry<>(id, table, runs);
+    Optional<Chunk<TableRule>> rules = storeIfLarge(table.rules(), old.rules(), ChunkMessages::ruleRun);
+    Optional<Chunk<TableStatistics>> statistics =
+        storeIfLarge(List.of(table.statistics()), old.statistics(), one -> ChunkMessages.message(one.getFirst()));
+    CatalogProto.TableIndex.Builder index = ChunkMessages.tableIndex(table, idsOf(runs)).toBuilder();
+    rules.ifPresent(apart -> index.clearRules().addRulesBuilder().setRun(apart.id()));
+    statistics.ifPresent(apart -> index.clearStatistics().setStatisticsChunk(apart.id()));
+    return new ChunkedEntry<>(storeChunk(index.build()), table, runs, rules, statistics);
+  }
+
+  private <T> Optional<Chunk<T>> storeIfLarge(
+      List<T> elements, Optional<Chunk<T>> old, Function<List<T>, MessageLite> encode) {
+    if (old.isPresent() && old.get().elements().equals(elements)) {
+      return old;
+    }
+    return Optional.of(encode.apply(elements))
+        .filter(message -> message.getSerializedSize() > MOST_INLINE_BYTES)
+        .map(message -> new Chunk<>(storeChunk(message), elements));
   }
 
   private ChunkedEntry<Layout, Tile> store(Layout layout, List<Chunk<Tile>> old) {

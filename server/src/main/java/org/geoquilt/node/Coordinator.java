@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.cluster.controller.CoordinatorHealth;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -98,6 +99,10 @@ public final class Coordinator {
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
     own.filter(_ -> options.ensemble.get().size() > 1)
         .ifPresent(copy -> CopyPinKeeper.start(node, copy));
+    Optional<CopyMonitor> monitor = own.map(copy -> CopyMonitor.start(node, copy));
+    CoordinatorHealth.serve(
+        node.server(),
+        () -> monitor.map(CopyMonitor::isCurrent).orElse(true) && !node.directory().status().equals(NodeStatus.STOPPING));
     awaitGateway.run();
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import java.util.function.Function;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -126,6 +127,11 @@ final class QuorumRejoin implements AutoCloseable {
   CopyReport applied() {
     EmbeddedZooKeeper running = server;
     return running == null ? known : running.read(copy -> describe(copy, true)).orElse(known);
+  }
+
+  /** Nothing while it does not vote, or is being replaced by the leader's. */
+  <T> Optional<T> read(Function<StoreImage, T> reader) {
+    return Optional.ofNullable(server).flatMap(running -> running.read(reader));
   }
 
   boolean isInQuorum() {

@@ -240,6 +240,11 @@ public final class ControlClient implements LoadPreparation {
     return others;
   }
 
+  /** The coordinators as they are now; see {@link CoordinatorHealth}. */
+  public List<Member> coordinators() {
+    return CoordinatorHealth.ask(catalog, client);
+  }
+
   /** What the workers hold now. Take it after the snapshot that it is to be compared with. */
   public ReplicaReports replicaReports() {
     return fanOut.reports();

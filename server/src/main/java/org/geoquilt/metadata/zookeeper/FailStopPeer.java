@@ -129,7 +129,7 @@ class FailStopPeer extends QuorumPeer {
     }
   }
 
-  private final class GuardedTree extends ZKDatabase {
+  private final class GuardedTree extends BoundedDatabase {
     GuardedTree(FileTxnSnapLog files) {
       super(files);
     }

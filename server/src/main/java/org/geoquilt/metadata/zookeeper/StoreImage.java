@@ -19,6 +19,11 @@ public final class StoreImage {
     return new LogPosition(epoch, tree.lastProcessedZxid);
   }
 
+  /** Of all its paths and values. */
+  public long bytes() {
+    return tree.cachedApproximateDataSize();
+  }
+
   public Optional<byte[]> read(String path) {
     return Optional.ofNullable(tree.getNode(path)).map(DataNode::getData);
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,6 +51,15 @@ public final class ZooKeeperStore implements MetadataStore {
   private final Optional<Certificates> certificates;
   private final List<Watch> watches = new CopyOnWriteArrayList<>();
   private final AtomicReference<Long> offlineSince = new AtomicReference<>();
+
+  /**
+   * Whether a write went unanswered, and none has been answered since. Servers that cannot commit,
+   * as when one of the last two has a disk that hangs, still take connections. So until a probe has
+   * been committed this counts as being offline, and all requests share that one time limit.
+   */
+  private volatile boolean stalled;
+
+  private final AtomicBoolean probing = new AtomicBoolean();
   private ZooKeeper handle;
   private boolean closed;
 
@@ -97,7 +107,9 @@ public final class ZooKeeperStore implements MetadataStore {
   private void observe(WatchedEvent event) {
     if (event.getState() == Watcher.Event.KeeperState.SyncConnected
         && event.getType() == Watcher.Event.EventType.None) {
-      offlineSince.set(null);
+      if (!stalled) {
+        offlineSince.set(null);
+      }
       watches.forEach(this::register);
     }
     for (Watch watch : watches) {
@@ -122,7 +134,24 @@ public final class ZooKeeperStore implements MetadataStore {
   @Override
   public long session() {
     ZooKeeper current = handle();
-    return current.getState().isConnected() ? current.getSessionId() : 0;
+    return isOnline(current) ? current.getSessionId() : 0;
+  }
+
+  /** It does not wait. */
+  private boolean isOnline(ZooKeeper current) {
+    boolean connected = current.getState().isConnected();
+    if (connected && stalled && probing.compareAndSet(false, true)) {
+      current.multi(List.of(Op.check("/", -1)), (code, _, _, _) -> endProbe(code), null);
+    }
+    return connected && !stalled;
+  }
+
+  private void endProbe(int code) {
+    if (code == KeeperException.Code.OK.intValue()) {
+      offlineSince.set(null);
+      stalled = false;
+    }
+    probing.set(false);
   }
 
   /** Whether the servers could commit a write just now. It changes nothing. */
@@ -171,6 +200,8 @@ public final class ZooKeeperStore implements MetadataStore {
               | KeeperException.BadVersionException e) {
             return Outcome.REFUSED;
           } catch (KeeperException e) {
+            stalled = true;
+            offlineSince.compareAndSet(null, System.nanoTime());
             return Outcome.UNKNOWN;
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -221,7 +252,7 @@ public final class ZooKeeperStore implements MetadataStore {
     while (isWorthWaiting(start) && !Thread.currentThread().isInterrupted()) {
       ZooKeeper current = handle();
       try {
-        if (current.getState().isConnected()) {
+        if (isOnline(current)) {
           offlineSince.set(null);
           return request.send(current);
         }

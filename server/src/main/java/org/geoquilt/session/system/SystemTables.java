@@ -102,9 +102,9 @@ public record SystemTables(GatewayServices services, AccessControl access) {
   }
 
   private Stream<Object[]> coordinators() {
+    List<Member> coordinators = services.control().coordinators();
     String leader = services.catalog().controller().orElse(null);
-    return services.catalog().members().all().stream()
-        .filter(member -> member.role() == Member.Role.COORDINATOR)
+    return coordinators.stream()
         .map(member -> row(member.name(), member.state(), member.name().equals(leader)));
   }
 

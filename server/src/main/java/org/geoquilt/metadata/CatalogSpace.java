@@ -1,0 +1,112 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * Backpressure on the catalog's bytes, old versions included, all of which every coordinator holds
+ * in its heap. Each one measures its own copy, and raises a flag that lasts no longer than its
+ * session. Clients' commits obey the flags; the controller's do not, since they make room.
+ */
+public final class CatalogSpace {
+  /** Over half of the limit. Loads leave the statistics as they are, which are most of their bytes. */
+  private static final String CROWDED = CatalogEntries.escapedPath(CatalogEntries.NOTES, "crowded");
+
+  /** Over the limit. Commits that add anything wait, and then fail. */
+  private static final String FULL = CatalogEntries.escapedPath(CatalogEntries.NOTES, "full");
+
+  /** Longer than it takes to close the pin of a coordinator that has stopped, and to trim. */
+  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(15);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final CatalogEntries entries;
+
+  CatalogSpace(CatalogEntries entries) {
+    this.entries = entries;
+  }
+
+  /** For a coordinator, several times a second. */
+  public void report(long bytes, long limit) {
+    show(CROWDED, bytes > limit / 2);
+    show(FULL, bytes > limit);
+  }
+
+  /** Only the one that raised a flag lowers it, since the others may have larger heaps. */
+  private void show(String flag, boolean raised) {
+    Optional<MetadataStore.Entry> shown = entries.store().read(flag);
+    if (raised && shown.isEmpty()) {
+      byte[] data = CatalogEntries.encode(CatalogEntries.scalar(1));
+      entries.apply(List.of(new StoreOperation.Create(flag, data, true)));
+    } else if (!raised && shown.isPresent() && shown.get().owner() == entries.store().session()) {
+      entries.apply(List.of(new StoreOperation.Delete(flag, StoreOperation.ANY)));
+    }
+  }
+
+  private boolean isRaised(String flag) {
+    return entries.store().read(flag).isPresent();
+  }
+
+  /** When a commit that begins now gives up waiting for room. */
+  static long deadline() {
+    return System.nanoTime() + USUAL_PATIENCE.toNanos();
+  }
+
+  /**
+   * What may be committed for this change. Nothing, after a pause, if it must be decided again.
+   *
+   * @throws SqlException 53400 if there is no room by the deadline
+   */
+  Optional<CatalogChange> admit(Snapshot base, CatalogChange change, long deadline) {
+    if (!isRaised(CROWDED)) {
+      return Optional.of(change);
+    }
+    Map<Long, Table> before = Maps.uniqueIndex(base.tables(), Table::id);
+    Snapshot next = change.next();
+    if (isRaised(FULL) && next.tables().stream().anyMatch(table -> grows(before.get(table.id()), table))) {
+      awaitRoom(deadline);
+      return Optional.empty();
+    }
+    List<Table> tables =
+        next.tables().stream().map(table -> withoutNewStatistics(before.get(table.id()), table)).toList();
+    return Optional.of(
+        new CatalogChange(new Snapshot(next.version(), tables, next.layout()), change.reliedOn(), change.restores()));
+  }
+
+  private static boolean grows(Table old, Table table) {
+    return !DefinitionQuota.hasDefinitionOf(table, old) || !Set.copyOf(old.parts()).containsAll(table.parts());
+  }
+
+  private static Table withoutNewStatistics(Table old, Table table) {
+    boolean stillApt = old != null && old.columns().equals(table.columns()) && table.rows() > 0;
+    return old != null && old.statistics().equals(table.statistics())
+        ? table
+        : table.withStatistics(stillApt ? old.statistics() : TableStatistics.NONE);
+  }
+
+  private void awaitRoom(long deadline) {
+    do {
+      if (System.nanoTime() - deadline > 0) {
+        throw new SqlException(
+            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+            "the catalog is full: it may take a quarter of a coordinator's heap",
+            "Nothing was changed. End old transactions, start the coordinators that are down, drop"
+                + " tables, or give the coordinators more memory.",
+            null);
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    } while (isRaised(FULL));
+  }
+}

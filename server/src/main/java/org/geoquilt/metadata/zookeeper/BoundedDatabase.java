@@ -1,0 +1,51 @@
+package org.geoquilt.metadata.zookeeper;
+
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.txn.MultiTxn;
+
+/**
+ * Bounds in bytes the latest transactions that a server keeps for followers that are behind.
+ * ZooKeeper keeps 500, of any size. A follower that lacks an earlier one is sent the whole tree.
+ */
+class BoundedDatabase extends ZKDatabase {
+  static final long MOST_RECENT_BYTES = 8 << 20;
+
+  BoundedDatabase(FileTxnSnapLog files) {
+    super(files);
+  }
+
+  @Override
+  public void addCommittedProposal(Request request) {
+    logLock.writeLock().lock();
+    try {
+      super.addCommittedProposal(asLogged(request));
+      long bytes = committedLog.stream().mapToLong(BoundedDatabase::bytesOf).sum();
+      while (bytes > MOST_RECENT_BYTES && committedLog.size() > 1) {
+        bytes -= bytesOf(committedLog.remove());
+        minCommittedLog = committedLog.element().getZxid();
+      }
+    } finally {
+      logLock.writeLock().unlock();
+    }
+  }
+
+  /** Without what the client sent, which is large also if it was refused and little was logged. */
+  private static Request asLogged(Request request) {
+    if (!(request.getTxn() instanceof MultiTxn multi)) {
+      return request;
+    }
+    Request logged = new Request(0, request.cxid, request.type, request.getHdr(), multi, request.zxid);
+    logged.setTxnDigest(request.getTxnDigest());
+    return logged;
+  }
+
+  /** All of the catalog's writes are of this kind. */
+  private static long bytesOf(Leader.Proposal proposal) {
+    return proposal.getRequest().getTxn() instanceof MultiTxn multi
+        ? multi.getTxns().stream().mapToLong(step -> step.getData().length).sum()
+        : 0;
+  }
+}

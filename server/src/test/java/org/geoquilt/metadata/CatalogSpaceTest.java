@@ -1,0 +1,148 @@
+package org.geoquilt.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.ColumnStatistics;
+import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.junit.jupiter.api.Test;
+
+class CatalogSpaceTest {
+  private static final int LONG = 1 << 20;
+  private static final int SKETCH_BYTES = 100_000;
+
+  private final MemoryEnsemble ensemble = new MemoryEnsemble();
+  private final Catalog gateway = new Catalog(ensemble.connect());
+  private final Catalog coordinator = new Catalog(ensemble.connect());
+
+  private void commit(UnaryOperator<Snapshot> change) {
+    try (Lease lease = gateway.openLoad(null)) {
+      gateway.commit(lease, new LoadRequest(null, LoadSignature.of("ann"), Set.of(0L), 1), base -> new CatalogChange(change.apply(base)));
+    }
+  }
+
+  private void load(UnaryOperator<Table> alongside) {
+    long part = gateway.newId();
+    commit(
+        base -> {
+          Snapshot next = CatalogTest.withPart(base, part);
+          return next.withTable(alongside.apply(next.requireTable("t")));
+        });
+  }
+
+  private static Table checked(Table table, int number) {
+    return table.withRules(List.of(new TableRule.Check("c" + number, "x".repeat(LONG))));
+  }
+
+  private static Table sketched(Table table) {
+    ColumnStatistics column = new ColumnStatistics(0, 0, new byte[SKETCH_BYTES], new byte[0], new byte[0]);
+    return table.withStatistics(new TableStatistics(table.rows(), List.of(column)));
+  }
+
+  @Test
+  void loadsNeitherPayForALongDefinitionNorWriteItAgain() {
+    load(table -> sketched(checked(table, 0)));
+    for (int i = 0; i < 50; i++) {
+      load(table -> table);
+    }
+    assertThat(ensemble.bytes()).isLessThan(2 * LONG);
+    assertThat(coordinator.latest()).isEqualTo(gateway.latest());
+  }
+
+  @Test
+  void changesToALongDefinitionAreStillLimited() {
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 200; i++) {
+                int number = i;
+                load(table -> checked(table, number));
+              }
+            })
+        .hasMessageContaining("changed too often");
+  }
+
+  @Test
+  void sharedChunksOutliveTheirVersionsAndThenGo() {
+    load(table -> sketched(checked(table, 0)));
+    try (SnapshotPin pin = gateway.pin()) {
+      load(table -> table);
+      load(CatalogSpaceTest::sketched);
+      load(table -> checked(table, 1));
+      load(table -> table);
+      gateway.maintain();
+      coordinator.trimVersions(0);
+      assertThat(new Catalog(ensemble.connect()).retention().snapshots()).containsExactly(pin.snapshot(), gateway.latest());
+    }
+    gateway.maintain();
+    coordinator.trimVersions(0);
+    CatalogEntries entries = new CatalogEntries(ensemble.connect());
+    VersionReader versions = new VersionReader(entries);
+    assertThat(new HashSet<>(entries.numbers(CatalogEntries.CHUNKS))).isEqualTo(versions.load(versions.head().value()).chunkIds());
+  }
+
+  @Test
+  void whileItIsCrowdedLoadsLeaveTheStatisticsAlone() {
+    long limit = 20L * SKETCH_BYTES;
+    for (int i = 0; i < 50; i++) {
+      load(CatalogSpaceTest::sketched);
+      coordinator.space().report(ensemble.bytes(), limit);
+    }
+    assertThat(ensemble.bytes()).isLessThan(limit);
+    assertThat(gateway.latest().requireTable("t").rows()).isEqualTo(50);
+    assertThat(gateway.latest().requireTable("t").statistics().rows()).isBetween(1L, 10L);
+
+    coordinator.space().report(0, limit);
+    load(CatalogSpaceTest::sketched);
+    assertThat(gateway.latest().requireTable("t").statistics().rows()).isEqualTo(51);
+  }
+
+  @Test
+  void whileItIsFullOnlyWhatAddsNothingIsAdmitted() {
+    load(table -> table);
+    coordinator.space().report(2, 1);
+    gateway.space().report(2, 100);
+    Snapshot base = gateway.latest();
+    Table table = base.requireTable("t");
+    long past = System.nanoTime() - 1;
+
+    for (Snapshot next : List.of(CatalogTest.withPart(base, 999), base.withTable(checked(table, 0)))) {
+      assertThatThrownBy(() -> gateway.space().admit(base, new CatalogChange(next), past))
+          .extracting("state")
+          .isEqualTo(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+    }
+    commit(latest -> latest.withTable(table.withParts(List.of())));
+    commit(latest -> latest.withoutTable(table.id()));
+    assertThat(coordinator.latest().tables()).isEmpty();
+  }
+
+  @Test
+  void aLoadWaitsForRoomAndAFlagEndsWithItsCoordinator() throws InterruptedException {
+    coordinator.space().report(2, 1);
+    CountDownLatch decided = new CountDownLatch(1);
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(
+            () ->
+                load(
+                    table -> {
+                      decided.countDown();
+                      return table;
+                    }));
+    decided.await();
+    assertThat(coordinator.latest().tables()).isEmpty();
+
+    coordinator.close();
+    load.join();
+    assertThat(gateway.latest().requireTable("t").rows()).isOne();
+  }
+}
