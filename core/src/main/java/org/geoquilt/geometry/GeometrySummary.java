@@ -223,7 +223,9 @@ public record GeometrySummary(
     }
     Map<Integer, Box> few = new TreeMap<>();
     new TreeMap<>(extents)
-        .forEach((srid, box) -> few.merge(few.size() < MOST_SRIDS ? srid : OTHER_SRIDS, box, Box::union));
+        .forEach(
+            (srid, box) ->
+                few.merge(few.size() < MOST_SRIDS ? srid : OTHER_SRIDS, box, Box::union));
     return few;
   }
 }

@@ -291,10 +291,15 @@ public final class Catalog implements AutoCloseable {
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          return loads.labelled(request.label()).or(() -> {
-            Snapshot base = versions.load(head.value()).snapshot();
-            return space.admit(base, decide.apply(base), deadline).flatMap(change -> tryCommit(head, load, request, change));
-          });
+          return loads
+              .labelled(request.label())
+              .or(
+                  () -> {
+                    Snapshot base = versions.load(head.value()).snapshot();
+                    return space
+                        .admit(base, decide.apply(base), deadline)
+                        .flatMap(change -> tryCommit(head, load, request, change));
+                  });
         });
   }
 

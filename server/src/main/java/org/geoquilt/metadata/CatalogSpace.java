@@ -21,7 +21,9 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * session. Clients' commits obey the flags; the controller's do not, since they make room.
  */
 public final class CatalogSpace {
-  /** Over half of the limit. Loads leave the statistics as they are, which are most of their bytes. */
+  /**
+   * Over half of the limit. Loads leave the statistics as they are, which are most of their bytes.
+   */
   private static final String CROWDED = CatalogEntries.escapedPath(CatalogEntries.NOTES, "crowded");
 
   /** Over the limit. Commits that add anything wait, and then fail. */
@@ -75,18 +77,25 @@ public final class CatalogSpace {
     }
     Map<Long, Table> before = Maps.uniqueIndex(base.tables(), Table::id);
     Snapshot next = change.next();
-    if (isRaised(FULL) && next.tables().stream().anyMatch(table -> grows(before.get(table.id()), table))) {
+    if (isRaised(FULL)
+        && next.tables().stream().anyMatch(table -> grows(before.get(table.id()), table))) {
       awaitRoom(deadline);
       return Optional.empty();
     }
     List<Table> tables =
-        next.tables().stream().map(table -> withoutNewStatistics(before.get(table.id()), table)).toList();
+        next.tables().stream()
+            .map(table -> withoutNewStatistics(before.get(table.id()), table))
+            .toList();
     return Optional.of(
-        new CatalogChange(new Snapshot(next.version(), tables, next.layout()), change.reliedOn(), change.restores()));
+        new CatalogChange(
+            new Snapshot(next.version(), tables, next.layout()),
+            change.reliedOn(),
+            change.restores()));
   }
 
   private static boolean grows(Table old, Table table) {
-    return !DefinitionQuota.hasDefinitionOf(table, old) || !Set.copyOf(old.parts()).containsAll(table.parts());
+    return !DefinitionQuota.hasDefinitionOf(table, old)
+        || !Set.copyOf(old.parts()).containsAll(table.parts());
   }
 
   private static Table withoutNewStatistics(Table old, Table table) {

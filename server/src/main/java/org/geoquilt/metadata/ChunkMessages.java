@@ -33,6 +33,9 @@ final class ChunkMessages {
     if (!table.statistics().equals(TableStatistics.NONE)) {
       index.setStatistics(message(table.statistics()));
     }
+    if (table.ancestry().first() != table.id()) {
+      index.setFirstId(table.ancestry().first());
+    }
     return index
         .setId(table.id())
         .setName(table.name())
@@ -40,7 +43,6 @@ final class ChunkMessages {
         .addAllRules(Lists.transform(table.rules(), ChunkMessages::message))
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
-        .setFirstId(table.ancestry().first())
         .setAncestryIsComplete(table.ancestry().complete())
         .setOverlapsExamined(hasGiantGeographies(table.columns(), table.parts()))
         .addAllPartRuns(partRuns)

@@ -1,11 +1,11 @@
 package org.geoquilt.metadata;
 
-import java.util.Optional;
 import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.statistics.TableStatistics;
-import java.util.List;
-import java.util.stream.Stream;
 import org.geoquilt.metadata.ListChunking.Chunk;
 
 /**
@@ -16,7 +16,12 @@ import org.geoquilt.metadata.ListChunking.Chunk;
  * @param rules if they are so long that they have a chunk of their own, which loads share
  * @param statistics likewise; its one element
  */
-record ChunkedEntry<V, E>(long id, V value, List<Chunk<E>> chunks, Optional<Chunk<TableRule>> rules, Optional<Chunk<TableStatistics>> statistics) {
+record ChunkedEntry<V, E>(
+    long id,
+    V value,
+    List<Chunk<E>> chunks,
+    Optional<Chunk<TableRule>> rules,
+    Optional<Chunk<TableStatistics>> statistics) {
   ChunkedEntry(long id, V value, List<Chunk<E>> chunks) {
     this(id, value, chunks, Optional.empty(), Optional.empty());
   }

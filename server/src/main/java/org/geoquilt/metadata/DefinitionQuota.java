@@ -30,7 +30,9 @@ final class DefinitionQuota {
   private double tokens = BURST_CHARACTERS;
   private long counted = System.nanoTime();
 
-  /** A token bucket on the definitions that this node changes, since old versions stay for a while. */
+  /**
+   * A token bucket on the definitions that this node changes, since old versions stay for a while.
+   */
   synchronized void charge(Snapshot base, Snapshot next, long now) {
     if (size(next) <= FREE_CHARACTERS) {
       return;

@@ -1,7 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.catalog.statistics.TableStatistics;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
@@ -16,6 +14,8 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.ListChunking.Chunk;
@@ -126,7 +126,9 @@ final class VersionReader {
               index.getRulesList().stream()
                   .filter(CatalogProto.Rule::hasRun)
                   .findAny()
-                  .map(rule -> run(rule.getRun(), CatalogProto.RuleRun.parser(), ChunkMessages::rules));
+                  .map(
+                      rule ->
+                          run(rule.getRun(), CatalogProto.RuleRun.parser(), ChunkMessages::rules));
           Optional<Chunk<TableStatistics>> statistics = statistics(index);
           Table table =
               rules.isEmpty()
@@ -145,7 +147,10 @@ final class VersionReader {
   private Optional<Chunk<TableStatistics>> statistics(CatalogProto.TableIndex index) {
     return index.hasStatisticsChunk()
         ? Optional.of(
-            run(index.getStatisticsChunk(), CatalogProto.Statistics.parser(), message -> List.of(ChunkMessages.statistics(message))))
+            run(
+                index.getStatisticsChunk(),
+                CatalogProto.Statistics.parser(),
+                message -> List.of(ChunkMessages.statistics(message))))
         : Optional.empty();
   }
 

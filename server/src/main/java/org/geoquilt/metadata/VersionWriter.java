@@ -1,19 +1,19 @@
 package org.geoquilt.metadata;
 
-import java.util.Optional;
-import java.util.function.Function;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.catalog.statistics.TableStatistics;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -51,7 +51,8 @@ final class VersionWriter {
     for (Table table : next.tables()) {
       ChunkedEntry<Table, Part> old = before.get(table.id());
       boolean same = old != null && old.value().equals(table);
-      tables.add(same ? old : store(table, old == null ? new ChunkedEntry<>(0, table, List.of()) : old));
+      tables.add(
+          same ? old : store(table, old == null ? new ChunkedEntry<>(0, table, List.of()) : old));
     }
     ChunkedEntry<Layout, Tile> layout = base.layout();
     if (!layout.value().equals(next.layout())) {
@@ -81,10 +82,15 @@ final class VersionWriter {
             old.chunks(),
             PARTS_PER_CHUNK,
             parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
-    Optional<Chunk<TableRule>> rules = storeIfLarge(table.rules(), old.rules(), ChunkMessages::ruleRun);
+    Optional<Chunk<TableRule>> rules =
+        storeIfLarge(table.rules(), old.rules(), ChunkMessages::ruleRun);
     Optional<Chunk<TableStatistics>> statistics =
-        storeIfLarge(List.of(table.statistics()), old.statistics(), one -> ChunkMessages.message(one.getFirst()));
-    CatalogProto.TableIndex.Builder index = ChunkMessages.tableIndex(table, idsOf(runs)).toBuilder();
+        storeIfLarge(
+            List.of(table.statistics()),
+            old.statistics(),
+            one -> ChunkMessages.message(one.getFirst()));
+    CatalogProto.TableIndex.Builder index =
+        ChunkMessages.tableIndex(table, idsOf(runs)).toBuilder();
     rules.ifPresent(apart -> index.clearRules().addRulesBuilder().setRun(apart.id()));
     statistics.ifPresent(apart -> index.clearStatistics().setStatisticsChunk(apart.id()));
     return new ChunkedEntry<>(storeChunk(index.build()), table, runs, rules, statistics);

@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.cluster.controller.CoordinatorHealth;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.cluster.controller.Controller;
+import org.geoquilt.cluster.controller.CoordinatorHealth;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.Ensemble;
@@ -102,7 +102,9 @@ public final class Coordinator {
     Optional<CopyMonitor> monitor = own.map(copy -> CopyMonitor.start(node, copy));
     CoordinatorHealth.serve(
         node.server(),
-        () -> monitor.map(CopyMonitor::isCurrent).orElse(true) && !node.directory().status().equals(NodeStatus.STOPPING));
+        () ->
+            monitor.map(CopyMonitor::isCurrent).orElse(true)
+                && !node.directory().status().equals(NodeStatus.STOPPING));
     awaitGateway.run();
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
   }

@@ -29,8 +29,10 @@ final class CopyMonitor {
   /** For a coordinator whose copy has caught up. */
   static CopyMonitor start(Node node, QuorumRejoin own) {
     CopyMonitor monitor = new CopyMonitor(node, own);
-    VoteWatch votes = new VoteWatch(monitor::applied, monitor::hasVotedFor, monitor::tryWrite, System.nanoTime());
-    node.repeat("watch its vote", VOTE_PAUSE, () -> node.reportSickness(votes.check(System.nanoTime())));
+    VoteWatch votes =
+        new VoteWatch(monitor::applied, monitor::hasVotedFor, monitor::tryWrite, System.nanoTime());
+    node.repeat(
+        "watch its vote", VOTE_PAUSE, () -> node.reportSickness(votes.check(System.nanoTime())));
     node.repeat("measure the catalog", SPACE_PAUSE, monitor::reportSpace);
     node.repeat("make room in the catalog", SPACE_PAUSE, monitor::makeRoom);
     return monitor;

@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
  * commit without one whose disk hangs, even if it leads, and it can use their servers too.
  */
 final class VoteWatch {
-  static final String SICKNESS = "its copy of the catalog is out of the quorum, or its disk does not answer";
+  static final String SICKNESS =
+      "its copy of the catalog is out of the quorum, or its disk does not answer";
 
   /** Longer than an election, or a sync on a busy disk. */
   static final Duration PATIENCE = Duration.ofSeconds(10);

@@ -28,7 +28,10 @@ class CatalogSpaceTest {
 
   private void commit(UnaryOperator<Snapshot> change) {
     try (Lease lease = gateway.openLoad(null)) {
-      gateway.commit(lease, new LoadRequest(null, LoadSignature.of("ann"), Set.of(0L), 1), base -> new CatalogChange(change.apply(base)));
+      gateway.commit(
+          lease,
+          new LoadRequest(null, LoadSignature.of("ann"), Set.of(0L), 1),
+          base -> new CatalogChange(change.apply(base)));
     }
   }
 
@@ -46,7 +49,8 @@ class CatalogSpaceTest {
   }
 
   private static Table sketched(Table table) {
-    ColumnStatistics column = new ColumnStatistics(0, 0, new byte[SKETCH_BYTES], new byte[0], new byte[0]);
+    ColumnStatistics column =
+        new ColumnStatistics(0, 0, new byte[SKETCH_BYTES], new byte[0], new byte[0]);
     return table.withStatistics(new TableStatistics(table.rows(), List.of(column)));
   }
 
@@ -82,13 +86,15 @@ class CatalogSpaceTest {
       load(table -> table);
       gateway.maintain();
       coordinator.trimVersions(0);
-      assertThat(new Catalog(ensemble.connect()).retention().snapshots()).containsExactly(pin.snapshot(), gateway.latest());
+      assertThat(new Catalog(ensemble.connect()).retention().snapshots())
+          .containsExactly(pin.snapshot(), gateway.latest());
     }
     gateway.maintain();
     coordinator.trimVersions(0);
     CatalogEntries entries = new CatalogEntries(ensemble.connect());
     VersionReader versions = new VersionReader(entries);
-    assertThat(new HashSet<>(entries.numbers(CatalogEntries.CHUNKS))).isEqualTo(versions.load(versions.head().value()).chunkIds());
+    assertThat(new HashSet<>(entries.numbers(CatalogEntries.CHUNKS)))
+        .isEqualTo(versions.load(versions.head().value()).chunkIds());
   }
 
   @Test
@@ -116,7 +122,8 @@ class CatalogSpaceTest {
     Table table = base.requireTable("t");
     long past = System.nanoTime() - 1;
 
-    for (Snapshot next : List.of(CatalogTest.withPart(base, 999), base.withTable(checked(table, 0)))) {
+    for (Snapshot next :
+        List.of(CatalogTest.withPart(base, 999), base.withTable(checked(table, 0)))) {
       assertThatThrownBy(() -> gateway.space().admit(base, new CatalogChange(next), past))
           .extracting("state")
           .isEqualTo(SqlState.CONFIGURATION_LIMIT_EXCEEDED);

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 /** What {@code settle} reads. */
 @Tag("slow")
 class CoordinatorHealthTest {
-  private static final String DOWN = "SELECT name FROM system.coordinators WHERE state <> 'up' ORDER BY 1";
+  private static final String DOWN =
+      "SELECT name FROM system.coordinators WHERE state <> 'up' ORDER BY 1";
 
   @Test
   void aSessionWithTheCatalogDoesNotShowACoordinatorAsUp() throws SQLException {

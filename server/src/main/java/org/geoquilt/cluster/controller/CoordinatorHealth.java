@@ -38,7 +38,9 @@ public final class CoordinatorHealth {
     // A write, which tries the disks of an idle cluster too.
     catalog.pin().close();
     List<Member> listed =
-        catalog.members().all().stream().filter(member -> member.role() == Member.Role.COORDINATOR).toList();
+        catalog.members().all().stream()
+            .filter(member -> member.role() == Member.Role.COORDINATOR)
+            .toList();
     Set<String> up = listed.stream().filter(Member::up).map(Member::name).collect(toSet());
     Map<String, Vote> votes = client.callAll(up, METHOD, new EmptyMessage(), ANSWER_LIMIT);
     return listed.stream()

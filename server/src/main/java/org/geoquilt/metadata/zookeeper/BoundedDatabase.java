@@ -37,7 +37,8 @@ class BoundedDatabase extends ZKDatabase {
     if (!(request.getTxn() instanceof MultiTxn multi)) {
       return request;
     }
-    Request logged = new Request(0, request.cxid, request.type, request.getHdr(), multi, request.zxid);
+    Request logged =
+        new Request(0, request.cxid, request.type, request.getHdr(), multi, request.zxid);
     logged.setTxnDigest(request.getTxnDigest());
     return logged;
   }

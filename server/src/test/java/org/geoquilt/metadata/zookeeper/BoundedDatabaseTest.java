@@ -36,13 +36,17 @@ class BoundedDatabaseTest {
   @Test
   void itKeepsTheLastFewMebibytesAndSaysWhereTheyBegin() throws IOException {
     ZKDatabase database = after(20, _ -> 2);
-    assertThat(database.getCommittedLog()).extracting(Leader.Proposal::getZxid).containsExactly(17L, 18L, 19L, 20L);
+    assertThat(database.getCommittedLog())
+        .extracting(Leader.Proposal::getZxid)
+        .containsExactly(17L, 18L, 19L, 20L);
     assertThat(database.getminCommittedLog()).isEqualTo(17);
     assertThat(database.getmaxCommittedLog()).isEqualTo(20);
   }
 
   @Test
   void itKeepsTheLastHoweverLarge() throws IOException {
-    assertThat(after(3, id -> id == 3 ? 12 : 0).getCommittedLog()).extracting(Leader.Proposal::getZxid).containsExactly(3L);
+    assertThat(after(3, id -> id == 3 ? 12 : 0).getCommittedLog())
+        .extracting(Leader.Proposal::getZxid)
+        .containsExactly(3L);
   }
 }

@@ -28,7 +28,8 @@ class HungLogTest {
   }
 
   @Test
-  void afterOneLostWriteRequestsFailUnsentUntilItCommitsAgain(@TempDir File directory) throws Exception {
+  void afterOneLostWriteRequestsFailUnsentUntilItCommitsAgain(@TempDir File directory)
+      throws Exception {
     EmbeddedZooKeeper.configureProcess();
     FileTxnSnapLog log =
         new FileTxnSnapLog(directory, directory) {
@@ -41,12 +42,17 @@ class HungLogTest {
     int port = FreePorts.take(1);
     ServerCnxnFactory server = ServerCnxnFactory.createFactory(FreePorts.onLoopback(port), 10);
     server.startup(new ZooKeeperServer(log, 500, ""));
-    try (ZooKeeperStore store = new ZooKeeperStore("127.0.0.1:" + port, Duration.ofSeconds(4), Optional.empty())) {
+    try (ZooKeeperStore store =
+        new ZooKeeperStore("127.0.0.1:" + port, Duration.ofSeconds(4), Optional.empty())) {
       awaitCommit(store);
       disk = new CompletableFuture<>();
       assertThat(store.apply(creating("/first"))).isEqualTo(MetadataStore.Outcome.UNKNOWN);
-      assertThatThrownBy(() -> store.apply(creating("/second"))).extracting("state").isEqualTo(SqlState.UNAVAILABLE);
-      assertThatThrownBy(() -> store.read("/first")).extracting("state").isEqualTo(SqlState.UNAVAILABLE);
+      assertThatThrownBy(() -> store.apply(creating("/second")))
+          .extracting("state")
+          .isEqualTo(SqlState.UNAVAILABLE);
+      assertThatThrownBy(() -> store.read("/first"))
+          .extracting("state")
+          .isEqualTo(SqlState.UNAVAILABLE);
       assertThat(store.session()).isZero();
 
       disk.complete(null);

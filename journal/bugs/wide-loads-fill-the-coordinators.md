@@ -1,0 +1,14 @@
+# Loads into wide tables ran the coordinators out of heap
+
+**Shown by** `wide-loads-fill-the-coordinators`: transactions that add a row to each of 100 tables of 32 numbers gave coordinators of 384 MiB an `OutOfMemoryError`, and the load 08007.
+
+**Cause.** Each commit wrote the sketches of all its tables again, up to 4 MiB. What kept those bytes was bounded only by counts: 64 spare versions, any number of pinned ones, and ZooKeeper's last 500 transactions.
+
+**Fix.** Bounds in bytes, whatever the bytes are of. `BoundedDatabase` keeps 8 MiB of recent transactions. Each coordinator measures its tree (`CopyMonitor`) and raises the flags of `CatalogSpace`: beyond an eighth of its heap
+loads leave the statistics alone, which then cost nothing, since large ones have a chunk of their own. Beyond a quarter it deletes the spare versions itself, and commits that add anything wait, and after 15 s get 53400.
+Counting bytes in the commits would have spared the flags, but every trim would then conflict with every commit, and the limit would not follow the heap.
+
+**Test.** `CatalogSpaceTest`, `BoundedDatabaseTest`.
+
+**Cost.** One more read of the catalog for each commit, and ten a second for each coordinator; not measured. A follower that is more than 8 MiB behind is sent the whole tree. Statistics miss the loads that come while the catalog is crowded.
+Pins that hold a quarter of the heap stop all loads until they end. Format: `TableIndex.statistics_chunk`. Earlier builds do not know it, and must not trim beside this one.
