@@ -349,7 +349,8 @@ public final class Catalog implements AutoCloseable {
   public Retention retention() {
     // In this order: a write that has ended by now is in the head that is read next, or aborted.
     long firstOpenId = leases.firstOpenId();
-    long head = versions.head().value().getVersion();
+    Snapshot latest = latest();
+    long head = latest.version();
     SnapshotPins.Pinned pinned = copyPins.with(pins.anywhere(head));
     long oldest = pinned.oldest();
     List<Snapshot> snapshots = new ArrayList<>();
@@ -358,7 +359,7 @@ public final class Catalog implements AutoCloseable {
         versions.read(version).ifPresent(each -> snapshots.add(each.snapshot()));
       }
     }
-    snapshots.add(versions.read(head).orElseThrow(VersionReader::forgotten).snapshot());
+    snapshots.add(latest);
     return Retention.of(
         firstOpenId,
         snapshots,

@@ -38,6 +38,12 @@ public record Member(
         name, role, address, host, incarnation, false, draining, revision, Optional.empty());
   }
 
+  /** For one who has found it unfit, whatever it says of itself. */
+  public Member asSick(String reason) {
+    return new Member(
+        name, role, address, host, incarnation, false, draining, revision, Optional.of(reason));
+  }
+
   /** As {@code system.workers} shows it. */
   public String state() {
     return !up ? "down" : draining ? "draining" : "up";

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,8 +85,10 @@ public final class Members {
     reading.lock();
     try {
       watch();
+      // Not the one from above: another thread may have read a later one while this one waited.
+      Member listedAs = known.get(name);
       Member fresh = reread(name);
-      if (fresh == null ? last != null : !fresh.equals(last)) {
+      if (!Objects.equals(fresh, listedAs)) {
         all = null;
       }
       return Optional.ofNullable(fresh);

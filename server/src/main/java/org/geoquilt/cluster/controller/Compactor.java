@@ -148,7 +148,8 @@ final class Compactor {
 
   private Snapshot commit(Lease write, Compaction compaction, Part merged, ReplicaReports reports) {
     CutoverPriority.respect(catalog);
-    return catalog.update(
+    return CutoverPriority.update(
+        catalog,
         write,
         base -> {
           List<Member> reporters = reports.reporters(catalog.members().workers());

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.controller;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Leader election: a coordinator's bid to be the controller. While it is elected it runs a {@link
- * Reconciler}, which also serves the gateways' requests, and beside that a {@link Repairer} and a
- * {@link Compactor}.
+ * Reconciler}, which also serves the gateways' requests, and beside that a {@link Repairer}, a
+ * {@link Compactor} and the trimming of the catalog. {@link Candidacy} says when it gives way.
  */
 public final class Controller implements AutoCloseable {
   /** How a request stands. */
@@ -60,6 +61,10 @@ public final class Controller implements AutoCloseable {
 
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
+
+  /** Out of reach of the workers for this long, or for the grace period, a controller resigns. */
+  private static final Duration CUT_OFF_LIMIT = Duration.ofSeconds(20);
+
   private static final int MOST_REQUESTS = 256;
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
@@ -75,6 +80,7 @@ public final class Controller implements AutoCloseable {
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
   private final FailureDetector detector;
+  private final Candidacy candidacy;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final ControlSettings settings;
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
@@ -91,6 +97,8 @@ public final class Controller implements AutoCloseable {
     fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
     detector =
         new FailureDetector(catalog.members(), fanOut, settings.gracePeriod(), System::nanoTime);
+    candidacy =
+        new Candidacy(Comparators.min(CUT_OFF_LIMIT, settings.gracePeriod()), System::nanoTime);
     surveys =
         (worker, request) ->
             routes.call(worker, WeightSurvey.METHOD, request, WorkerFanOut.WORK_LIMIT);
@@ -108,6 +116,8 @@ public final class Controller implements AutoCloseable {
         new Repairer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
     controller.repeat("compactor", () -> controller.ifLeading(compactor::step));
+    PollInterval trimming = new PollInterval(System::nanoTime);
+    controller.repeat("trimmer", () -> controller.ifLeading(() -> trim(catalog, trimming)));
     return controller;
   }
 
@@ -115,6 +125,13 @@ public final class Controller implements AutoCloseable {
   public static void relay(RpcServer server, RpcClient client) {
     Relay.offer(server, client, WeightSurvey.METHOD);
     Relay.offer(server, client, REBALANCE);
+  }
+
+  /** It asks no worker, so it waits for nothing else and is as frequent in any cluster. */
+  private static void trim(Catalog catalog, PollInterval interval) {
+    if (interval.isDue(0)) {
+      catalog.trim();
+    }
   }
 
   public boolean isLeading() {
@@ -159,7 +176,7 @@ public final class Controller implements AutoCloseable {
 
   private void campaign() {
     detector.poll();
-    if (catalog.controller().filter(other -> !other.equals(name)).isEmpty()) {
+    if (candidacy.stands(catalog.controller().filter(other -> !other.equals(name)).isEmpty())) {
       catalog.tryLead(name).ifPresent(this::lead);
     }
   }
@@ -182,6 +199,10 @@ public final class Controller implements AutoCloseable {
               System::nanoTime);
       while (!closed && term.isHeld()) {
         attempt(reconciler::step);
+        if (candidacy.resigns(catalog.members().all(), fanOut::isPresent)) {
+          LOG.warn("{} resigns as the controller, since it cannot reach the workers", name);
+          return;
+        }
         attempt(() -> serve(reconciler));
       }
     } finally {

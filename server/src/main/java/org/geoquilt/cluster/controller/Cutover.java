@@ -1,11 +1,15 @@
 package org.geoquilt.cluster.controller;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.placement.Placement;
 
 /**
  * The cutover of a live migration: decides how much of a wanted change to the catalog is safe,
@@ -25,10 +29,56 @@ final class Cutover {
   static Layout towards(Layout current, Layout target, List<Part> parts, ReplicaReports reports) {
     int[] healthyNow = reports.healthyReplicas(current, parts);
     int[] healthyThen = reports.healthyReplicas(target, parts);
+    return mixed(
+        current,
+        target,
+        (old, fresh) ->
+            !ready(
+                current.tiles().get(old),
+                healthyNow[old],
+                target.tiles().get(fresh),
+                healthyThen[fresh]),
+        false);
+  }
+
+  /** The target's tiles wherever a current one is on one of these workers, and no other change. */
+  static Layout without(Set<String> workers, Layout current, Layout target) {
+    return mixed(
+        current,
+        target,
+        (old, _) -> !Collections.disjoint(current.tiles().get(old).replicas(), workers),
+        true);
+  }
+
+  /**
+   * Gives a tile with one replica the target's as well, before they have any rows. No copy is given
+   * up, and loads, which need two replicas once there are two workers, need not wait for the move.
+   */
+  static Layout widened(Layout current, Layout target) {
+    List<Tile> tiles = new ArrayList<>();
+    for (Tile tile : current.tiles()) {
+      List<String> next = target.tiles().get(target.indexOf(tile.cell().firstKey())).replicas();
+      Stream<String> both = Stream.concat(tile.replicas().stream(), next.stream()).distinct();
+      tiles.add(
+          tile.replicas().size() == 1
+              ? tile.withReplicas(both.limit(Placement.REPLICAS).toList())
+              : tile);
+    }
+    return new Layout(tiles);
+  }
+
+  /**
+   * Takes each cell from one of two layouts.
+   *
+   * @param marks given the positions of a current tile and a target's tile that overlap
+   * @param markedMove whether the target's tiles are taken where any pair is marked, or where none
+   */
+  private static Layout mixed(
+      Layout current, Layout target, BiPredicate<Integer, Integer> marks, boolean markedMove) {
     List<Tile> tiles = new ArrayList<>();
     int nextOld = 0;
     int nextNew = 0;
-    while (nextOld < healthyNow.length) {
+    while (nextOld < current.tiles().size()) {
       // Of two cells that start together, one holds the other. That one cuts over whole, or not at
       // all.
       long endKey =
@@ -37,19 +87,14 @@ final class Cutover {
               target.tiles().get(nextNew).cell().endKey());
       int endOld = current.indexOf(endKey - 1) + 1;
       int endNew = target.indexOf(endKey - 1) + 1;
-      boolean ready = true;
+      boolean marked = false;
       for (int old = nextOld; old < endOld; old++) {
         for (int fresh = nextNew; fresh < endNew; fresh++) {
-          ready &=
-              ready(
-                  current.tiles().get(old),
-                  healthyNow[old],
-                  target.tiles().get(fresh),
-                  healthyThen[fresh]);
+          marked |= marks.test(old, fresh);
         }
       }
       tiles.addAll(
-          ready
+          marked == markedMove
               ? target.tiles().subList(nextNew, endNew)
               : current.tiles().subList(nextOld, endOld));
       nextOld = endOld;

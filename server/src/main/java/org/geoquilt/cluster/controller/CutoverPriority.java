@@ -2,14 +2,20 @@ package org.geoquilt.cluster.controller;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
 
 /**
  * Starvation avoidance: keeps a stream of loads from starving a move. A move cuts over only if no
  * load has committed since it last caught up. Once it has lost that race it claims priority, and
- * loads wait a moment before they commit. This is only courtesy: safety rests on the catalog's
- * versions.
+ * loads wait a moment before they commit. So does any change of the controller's that keeps losing
+ * the race for the catalog's head, such as a merge's. This is only courtesy: safety rests on the
+ * catalog's versions.
  */
 final class CutoverPriority {
   /** For how many pauses a load waits at most, in case the controller has died with its claim. */
@@ -21,7 +27,32 @@ final class CutoverPriority {
   private static final Duration FIRST_CLAIM_PER_WORKER = Duration.ofMillis(10);
   private static final Duration LONGEST_CLAIM = Duration.ofSeconds(16);
 
+  /** After so many lost races for the head, a change claims priority. */
+  private static final int LOST_COMMITS = 3;
+
+  /** No move claims just this long, so a change can tell its own claim from a move's. */
+  private static final long COMMIT_CLAIM = Duration.ofSeconds(1).dividedBy(PAUSE);
+
   private CutoverPriority() {}
+
+  /** As {@link Catalog#update}, for a change that takes longer to decide than a small load does. */
+  static Snapshot update(Catalog catalog, Lease lease, Function<Snapshot, CatalogChange> decide) {
+    AtomicInteger attempts = new AtomicInteger();
+    try {
+      return catalog.update(
+          lease,
+          base -> {
+            if (attempts.incrementAndGet() > LOST_COMMITS && claimed(catalog) == 0) {
+              catalog.putNote(NOTE, COMMIT_CLAIM);
+            }
+            return decide.apply(base);
+          });
+    } finally {
+      if (attempts.get() > LOST_COMMITS && claimed(catalog) == COMMIT_CLAIM) {
+        release(catalog);
+      }
+    }
+  }
 
   /** Catching up takes longer in a large or busy cluster, so each lost race doubles the claim. */
   static void claim(Catalog catalog, int racesLost) {

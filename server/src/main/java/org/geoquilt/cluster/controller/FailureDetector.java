@@ -14,12 +14,15 @@ import org.geoquilt.tiling.Layout;
 
 /**
  * Failure detection with a grace period: knows for how long each worker has been absent: down,
- * sick, or up but out of reach by every route. Every coordinator keeps count, so that an election
- * does not start the wait again. One thread only.
+ * sick, or up but out of reach by every route or unable to fetch its rows. Every coordinator keeps
+ * count, so that an election does not start the wait again. One thread only.
  */
 final class FailureDetector {
   /** More sick workers than one in so many are not given up. */
   private static final int WORKERS_PER_SICK_ONE = 3;
+
+  /** After so many grace periods, a worker that lost its tiles for failed copies is tried again. */
+  private static final int GRACE_PERIODS_TO_RETRY = 4;
 
   private final Members members;
   private final WorkerFanOut fanOut;
@@ -37,10 +40,7 @@ final class FailureDetector {
   /** Notes who is absent now, and returns the workers, with the absent ones as down. */
   List<Member> poll() {
     long now = nanos.getAsLong();
-    List<Member> workers =
-        members.workers().stream()
-            .map(worker -> fanOut.isPresent(worker) ? worker : worker.asDown())
-            .toList();
+    List<Member> workers = members.workers().stream().map(this::asFound).toList();
     for (Member worker : workers) {
       if (worker.up()) {
         absentSince.remove(worker.name());
@@ -51,13 +51,48 @@ final class FailureDetector {
     return workers;
   }
 
+  private Member asFound(Member worker) {
+    if (!worker.up()) {
+      // That explains its failures, and it will say so itself when it is well again.
+      fanOut.failures().forgive(worker.name());
+    }
+    if (!fanOut.isPresent(worker)) {
+      return worker.asDown();
+    }
+    return fanOut.failures().isFailing(worker) ? worker.asSick("it fails to fetch rows") : worker;
+  }
+
+  private boolean isAbsentFor(String worker, Duration time) {
+    Long since = absentSince.get(worker);
+    return since != null && nanos.getAsLong() - since >= time.toNanos();
+  }
+
+  /** A worker without tiles has nothing to fetch, so only a trial shows that it has recovered. */
+  private void retryFailing(Layout layout, Duration after) {
+    for (Member worker : members.workers()) {
+      if (fanOut.failures().isFailing(worker)
+          && isAbsentFor(worker.name(), after)
+          && !layout.workers().contains(worker.name())) {
+        fanOut.failures().forgive(worker.name());
+      }
+    }
+  }
+
+  /** The workers of a layout whose tiles are to be rebuilt on others. */
+  Set<String> givenUp(Layout layout) {
+    Set<String> eligible = eligibleWithinGrace(layout).hosts().keySet();
+    return layout.workers().stream()
+        .filter(worker -> !eligible.contains(worker) && isAbsentFor(worker, gracePeriod))
+        .collect(Collectors.toSet());
+  }
+
   /** With the workers that have not been absent for long. */
   EligibleWorkers eligibleWithinGrace(Layout layout) {
+    retryFailing(layout, gracePeriod.multipliedBy(GRACE_PERIODS_TO_RETRY));
     List<Member> workers = poll();
-    long now = nanos.getAsLong();
     Set<String> awaited =
         absentSince.keySet().stream()
-            .filter(worker -> now - absentSince.get(worker) < gracePeriod.toNanos())
+            .filter(worker -> !isAbsentFor(worker, gracePeriod))
             .collect(Collectors.toSet());
     return EligibleWorkers.of(workers, layout.workers(), Sets.union(awaited, spared(workers)));
   }
@@ -66,11 +101,14 @@ final class FailureDetector {
   EligibleWorkers eligibleNow(Layout layout) {
     members.invalidate();
     fanOut.retrySilent();
+    retryFailing(layout, gracePeriod);
     List<Member> workers = poll();
     return EligibleWorkers.of(workers, layout.workers(), spared(workers));
   }
 
-  /** When many disks are full, moving their tiles would only fill the others. */
+  /**
+   * When many disks are full, or many fail alike, moving their tiles would only harm the others.
+   */
   static Set<String> spared(List<Member> workers) {
     Set<String> sick =
         workers.stream()

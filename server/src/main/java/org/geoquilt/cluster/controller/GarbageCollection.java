@@ -33,6 +33,11 @@ final class GarbageCollection {
 
   /** For each worker that has something to throw away, its order. */
   static Map<String, Discard> discards(Retention retention, ReplicaReports reports) {
+    return discards(retention, reports, Layout.UNPLACED);
+  }
+
+  /** The same during a move, which counts on all that its target gives to a worker. */
+  static Map<String, Discard> discards(Retention retention, ReplicaReports reports, Layout target) {
     Snapshot latest = retention.snapshots().getLast();
     Set<Long> needed =
         retention.snapshots().stream()
@@ -40,6 +45,9 @@ final class GarbageCollection {
             .map(Part::id)
             .collect(Collectors.toSet());
     Map<String, KeyRanges> assigned = everAssigned(retention);
+    target
+        .rangesByWorker()
+        .forEach((worker, keys) -> assigned.merge(worker, keys, KeyRanges::union));
     KeyRanges endangered = endangered(latest.layout(), latest.parts(), reports);
     Map<String, Discard> discards = new TreeMap<>();
     for (Map.Entry<String, Inventory> worker : reports.inventories().entrySet()) {

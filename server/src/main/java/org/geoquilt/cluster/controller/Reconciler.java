@@ -5,18 +5,25 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Retention;
+import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A reconciliation loop: one controller's term. Moves and the decisions of garbage collection take
- * turns on its one thread, and a move voids the orders before it, so nothing is thrown away between
- * being copied and being counted on. No move waits for those orders to be carried out.
+ * A reconciliation loop: one controller's term. Moves and the decisions of garbage collection share
+ * its one thread. A move voids the orders before it, and those that are decided while it waits
+ * spare its target, so nothing is thrown away between being copied and being counted on. No move
+ * waits for those orders to be carried out.
  */
 final class Reconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
   private final Catalog catalog;
   private final Lease term;
   private final WorkerFanOut fanOut;
@@ -39,7 +46,7 @@ final class Reconciler {
     this.fanOut = fanOut;
     pollInterval = new PollInterval(nanos);
     discarding = new BackgroundJobs(background);
-    mover = new TileMover(catalog, term, fanOut);
+    mover = new TileMover(catalog, term, fanOut, detector, this::duringMove);
     balancer =
         new Balancer(
             catalog, fanOut, mover, new TileWeights(fanOut, surveys), detector, minTiles, nanos);
@@ -49,7 +56,7 @@ final class Reconciler {
   void step() {
     if (pollInterval.isDue(catalog.members().workers().size())) {
       CutoverPriority.release(catalog);
-      collectGarbage();
+      collectGarbage(Layout.UNPLACED);
     }
     balancer.watch();
   }
@@ -61,20 +68,38 @@ final class Reconciler {
   /** Whether every tile is now where it should be. */
   boolean rebalance() {
     boolean done = balancer.rebalance();
-    Snapshot moved = catalog.latest();
-    mover.fill(moved.layout(), moved, CopyRate.UNLIMITED);
-    return done;
+    return mover.complete(CopyRate.throttled(catalog, Integer.MAX_VALUE)) && done;
   }
 
-  private void collectGarbage() {
+  /** Only for the thread that takes the steps. */
+  TileMover mover() {
+    return mover;
+  }
+
+  /** A catalog that is away for a moment need not cost the move its copies. */
+  private void duringMove(Layout target) {
+    boolean deposed = false;
+    try {
+      deposed = pollInterval.isDue(catalog.members().workers().size()) && !collectGarbage(target);
+    } catch (SqlException e) {
+      LOG.warn("garbage will be collected later: {}", e.getMessage());
+    }
+    if (deposed) {
+      throw new SqlException(SqlState.UNAVAILABLE, "the term ended during a move");
+    }
+  }
+
+  /** Returns false if the term has ended. */
+  private boolean collectGarbage(Layout target) {
     ReplicaReports reports = fanOut.reports();
     Retention retention = catalog.retention();
     // If the term outlasted that read, any successor moves at a later version, which voids this.
-    if (term.isHeld()) {
-      GarbageCollection.discards(retention, reports)
+    boolean held = term.isHeld();
+    if (held) {
+      GarbageCollection.discards(retention, reports, target)
           .forEach(
               (worker, order) -> discarding.start(worker, () -> fanOut.discard(worker, order)));
-      catalog.trim();
     }
+    return held;
   }
 }

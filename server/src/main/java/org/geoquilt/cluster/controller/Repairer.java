@@ -1,8 +1,11 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -12,6 +15,7 @@ import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Retention;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -26,6 +30,9 @@ final class Repairer {
   private final WorkerFanOut fanOut;
   private final BackgroundJobs fetching;
   private final PollInterval pollInterval;
+
+  /** The orders that have ended, and have yet to be judged. */
+  private final Map<String, List<Replicas.Copy>> ended = new ConcurrentHashMap<>();
 
   private Observation handled = new Observation(Layout.UNPLACED, List.of(), List.of());
 
@@ -46,13 +53,28 @@ final class Repairer {
     Observation observed =
         new Observation(snapshot.layout(), snapshot.parts(), catalog.members().workers());
     if (pollInterval.isDue(observed.workers.size()) || !observed.workers.equals(handled.workers)) {
-      RepairPlan.copies(catalog.retention(), fanOut.reports()).forEach(this::start);
+      repairAll(observed.layout);
     } else if (!observed.layout.equals(handled.layout)) {
       RepairPlan.copies(observed.layout, observed.parts, fanOut.reports()).forEach(this::start);
     } else if (!observed.parts.equals(handled.parts)) {
       repairNew(observed);
     }
     handled = observed;
+  }
+
+  private void repairAll(Layout layout) {
+    Map<String, List<Replicas.Copy>> orders = new TreeMap<>();
+    Set.copyOf(ended.keySet()).forEach(worker -> orders.put(worker, ended.remove(worker)));
+    Retention retention = catalog.retention();
+    ReplicaReports reports = fanOut.reports();
+    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(retention, reports);
+    orders.forEach((worker, order) -> fanOut.failures().judge(worker, order, reports));
+    for (String worker : Sets.intersection(layout.workers(), reports.inventories().keySet())) {
+      if (!CopyFailures.areOutstanding(worker, copies.getOrDefault(worker, List.of()), reports)) {
+        fanOut.failures().forgive(worker);
+      }
+    }
+    copies.forEach(this::start);
   }
 
   private void repairNew(Observation observed) {
@@ -64,6 +86,11 @@ final class Repairer {
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {
-    fetching.start(worker, () -> fanOut.copy(Map.of(worker, copies), CopyRate.UNLIMITED));
+    fetching.start(
+        worker,
+        () -> {
+          fanOut.copy(Map.of(worker, copies), CopyRate.UNLIMITED);
+          ended.putIfAbsent(worker, copies);
+        });
   }
 }

@@ -34,6 +34,14 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
     return healthy;
   }
 
+  /** The keys at which a worker holds a part. */
+  KeyRanges held(String worker, long part) {
+    Inventory inventory = inventories.get(worker);
+    return inventory == null
+        ? KeyRanges.NONE
+        : inventory.coverage().getOrDefault(part, KeyRanges.NONE);
+  }
+
   /** For each worker that answered, the keys at which it lacks any of these parts. */
   Map<String, KeyRanges> lacking(List<Part> parts) {
     Map<String, KeyRanges> lacking = new HashMap<>();

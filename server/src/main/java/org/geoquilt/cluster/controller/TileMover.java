@@ -1,9 +1,16 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
@@ -13,6 +20,9 @@ import org.geoquilt.tiling.Layout;
 /**
  * Live migration: brings the cluster to a layout by copying, catching up and cutting over. The old
  * copies are left to garbage collection.
+ *
+ * <p>Copying may take hours, and repair must not wait for it. So a move fails with 58000, to be
+ * planned anew, when a worker is given up meanwhile.
  */
 final class TileMover {
   /** Rounds of catching up with loads that commit during the move. */
@@ -21,27 +31,80 @@ final class TileMover {
   private final Catalog catalog;
   private final Lease term;
   private final WorkerFanOut fanOut;
+  private final FailureDetector detector;
+  private final Consumer<Layout> meanwhile;
 
-  TileMover(Catalog catalog, Lease term, WorkerFanOut fanOut) {
+  /** Calls {@code meanwhile} often while it waits for copies, with the layout that they are for. */
+  TileMover(
+      Catalog catalog,
+      Lease term,
+      WorkerFanOut fanOut,
+      FailureDetector detector,
+      Consumer<Layout> meanwhile) {
     this.catalog = catalog;
     this.term = term;
     this.fanOut = fanOut;
+    this.detector = detector;
+    this.meanwhile = meanwhile;
   }
 
   /**
    * Moves every tile that can be moved safely, and says whether that was all of them.
    *
-   * @param rate of the bulk; what is loaded meanwhile is fetched at full speed
+   * @param rate of the bulk. The tiles of workers that have been given up go first, and they and
+   *     what is loaded meanwhile are fetched at full speed
    */
   boolean move(Layout target, CopyRate rate) {
-    // A new version puts every earlier discard, of any controller, behind the reports that follow.
-    Snapshot start =
-        catalog.update(
-            term,
-            base ->
-                new CatalogChange(new Snapshot(base.version() + 1, base.tables(), base.layout())));
-    Snapshot committed = start;
-    fill(target, start, rate);
+    Layout current = catalog.latest().layout();
+    Layout repaired = Cutover.without(detector.givenUp(current), current, target);
+    if (!repaired.equals(current)) {
+      Snapshot before = begin(repaired);
+      fill(repaired, before.version(), before.parts(), CopyRate.UNLIMITED);
+      catchUp(repaired);
+    }
+    Snapshot start = begin(target);
+    List<Part> parts = new ArrayList<>(start.parts());
+    parts.addAll(handover(target).parts());
+    // A tile's only copy is one fault from loss.
+    boolean endangered = current.tiles().stream().anyMatch(tile -> tile.replicas().size() == 1);
+    fill(target, start.version(), parts, endangered ? CopyRate.UNLIMITED : rate);
+    return catchUp(target);
+  }
+
+  /**
+   * Fills the replicas of the present layout, and says whether open transactions can now do without
+   * the drained workers.
+   *
+   * @param rate of what is handed over
+   */
+  boolean complete(CopyRate rate) {
+    Snapshot latest = catalog.latest();
+    Handover handover = handover(latest.layout());
+    fill(latest.layout(), latest.version(), latest.parts(), CopyRate.UNLIMITED);
+    return handover.parts().isEmpty()
+        || handover.isDone(fill(latest.layout(), latest.version(), handover.parts(), rate));
+  }
+
+  /**
+   * A new version puts every earlier discard, of any controller, behind the reports that follow.
+   */
+  private Snapshot begin(Layout target) {
+    return CutoverPriority.update(
+        catalog,
+        term,
+        base -> {
+          Layout layout =
+              base.parts().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
+          return new CatalogChange(new Snapshot(base.version() + 1, base.tables(), layout));
+        });
+  }
+
+  private Handover handover(Layout layout) {
+    return Handover.to(layout, catalog.members().workers(), fanOut.reports(), catalog.retention());
+  }
+
+  private boolean catchUp(Layout target) {
+    Snapshot committed = catalog.latest();
     boolean overtaken = true;
     try {
       for (int round = 0; round < ROUNDS && overtaken; round++) {
@@ -49,8 +112,8 @@ final class TileMover {
           CutoverPriority.claim(catalog, round);
         }
         Snapshot copied = catalog.latest();
-        ReplicaReports reports = fill(target, copied, CopyRate.UNLIMITED);
-        committed = catalog.update(term, base -> cutOver(base, target, reports));
+        ReplicaReports reports = fill(target, copied.version(), copied.parts(), CopyRate.UNLIMITED);
+        committed = CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports));
         overtaken =
             !committed.layout().equals(target) && !copied.parts().containsAll(committed.parts());
       }
@@ -60,17 +123,46 @@ final class TileMover {
     return committed.layout().equals(target);
   }
 
-  /**
-   * Has the workers fetch what a layout gives them of a snapshot, and returns what they then hold.
-   */
-  ReplicaReports fill(Layout layout, Snapshot snapshot, CopyRate rate) {
-    ReplicaReports reports = fanOut.reports(snapshot.version());
-    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, snapshot.parts(), reports);
+  /** Has the workers fetch what a layout gives them of some parts, and returns what they hold. */
+  private ReplicaReports fill(Layout layout, long version, List<Part> parts, CopyRate rate) {
+    ReplicaReports reports = fanOut.reports(version);
+    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, parts, reports);
     if (copies.isEmpty()) {
       return reports;
     }
-    fanOut.copy(copies, rate);
-    return fanOut.reports(snapshot.version());
+    Layout current = catalog.latest().layout();
+    Set<String> givenUp = detector.givenUp(current);
+    fanOut.copy(copies, rate, () -> supervise(current, layout, givenUp));
+    ReplicaReports after = fanOut.reports(version);
+    judgeNewcomers(copies, current.workers(), after);
+    return after;
+  }
+
+  private void supervise(Layout current, Layout target, Set<String> givenUpBefore) {
+    meanwhile.accept(target);
+    Set<String> givenUp = detector.givenUp(current);
+    if (!givenUp.isEmpty()
+        && (!givenUpBefore.containsAll(givenUp)
+            || !Collections.disjoint(givenUp, target.workers()))) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE, "a move gives way to rebuilding the tiles of " + givenUp);
+    }
+  }
+
+  /** Those that have tiles are judged by their repairs. */
+  private void judgeNewcomers(
+      Map<String, List<Replicas.Copy>> copies, Set<String> placed, ReplicaReports after) {
+    copies.forEach(
+        (worker, order) -> {
+          if (placed.contains(worker)) {
+            return;
+          }
+          if (CopyFailures.areOutstanding(worker, order, after)) {
+            fanOut.failures().judge(worker, order, after);
+          } else {
+            fanOut.failures().forgive(worker);
+          }
+        });
   }
 
   private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports) {

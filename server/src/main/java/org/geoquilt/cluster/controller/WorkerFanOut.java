@@ -52,6 +52,8 @@ class WorkerFanOut {
   /** Those that did not answer when last asked, with the doubtful polls that are left. */
   private final Map<String, Integer> silent = new ConcurrentHashMap<>();
 
+  private final CopyFailures failures = new CopyFailures();
+
   WorkerFanOut(Members members, Replicas replicas) {
     this.members = members;
     this.replicas = replicas;
@@ -103,6 +105,12 @@ class WorkerFanOut {
   /** For a new term: who was silent at the end of the last says more about this node than them. */
   void forgetSilence() {
     silent.clear();
+    failures.forgiveAll();
+  }
+
+  /** What came of the copies that were ordered. */
+  CopyFailures failures() {
+    return failures;
   }
 
   /** Whether a worker runs, and answered when it was last asked. */
@@ -112,6 +120,11 @@ class WorkerFanOut {
 
   /** Only so many workers make their copies at once. A sick one would only keep its peers busy. */
   void copy(Map<String, List<Replicas.Copy>> copies, CopyRate rate) {
+    copy(copies, rate, () -> {});
+  }
+
+  /** The same, calling {@code meanwhile} every moment. If that throws, the copies are cancelled. */
+  void copy(Map<String, List<Replicas.Copy>> copies, CopyRate rate, Runnable meanwhile) {
     Semaphore permits = new Semaphore(rate.workers());
     each(
         copies.keySet().stream()
@@ -121,12 +134,15 @@ class WorkerFanOut {
         worker -> {
           permits.acquireUninterruptibly();
           try {
-            replicas.copy(worker, copies.get(worker), rate.bytesPerSecond());
+            if (!Thread.currentThread().isInterrupted()) {
+              replicas.copy(worker, copies.get(worker), rate.bytesPerSecond());
+            }
             return worker;
           } finally {
             permits.release();
           }
-        });
+        },
+        meanwhile);
   }
 
   ReplicaReports merge(Map<String, Replicas.Merge> merges) {
@@ -144,8 +160,13 @@ class WorkerFanOut {
         });
   }
 
-  /** The only use of threads and of real time here; the simulation has its own. */
   <T> Map<String, T> each(Collection<String> workers, Duration limit, Function<String, T> call) {
+    return each(workers, limit, call, () -> {});
+  }
+
+  /** The only use of threads and of real time here; the simulation has its own. */
+  <T> Map<String, T> each(
+      Collection<String> workers, Duration limit, Function<String, T> call, Runnable meanwhile) {
     long deadline = System.nanoTime() + limit.toNanos();
     Map<String, Future<T>> calls = new TreeMap<>();
     for (String worker : workers) {
@@ -156,6 +177,7 @@ class WorkerFanOut {
     try {
       while (System.nanoTime() - deadline < 0 && !allDone(calls.values())) {
         calls.forEach(this::abandonIfDown);
+        meanwhile.run();
       }
     } finally {
       calls.values().forEach(pending -> pending.cancel(true));

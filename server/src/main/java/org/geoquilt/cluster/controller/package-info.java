@@ -8,7 +8,8 @@
  * recorded about work in progress. So a controller may die at any moment, and the next one simply
  * looks again.
  *
- * <p>Always: the catalog changes only if at least two of the replicas that it then names hold every
- * part concerned, and a worker gives up committed rows only when all their replicas hold them.
+ * <p>Always: the catalog changes only if it merely adds replicas, or at least two of those that it
+ * then names hold every part concerned, and a worker gives up committed rows only when all their
+ * replicas hold them.
  */
 package org.geoquilt.cluster.controller;

@@ -36,10 +36,14 @@ final class SegmentFetch {
   private final RateLimiter pace;
   private final Map<String, Supplier<Boolean>> reachable = new ConcurrentHashMap<>();
 
+  private final boolean throttled;
+  private volatile boolean cancelled;
+
   SegmentFetch(SegmentStore store, PeerRoutes peers, SegmentProtocol.Fetch order) {
     this.store = store;
     this.peers = peers;
     waiting = new ConcurrentLinkedQueue<>(order.copies());
+    throttled = order.bytesPerSecond() < Long.MAX_VALUE;
     pace = RateLimiter.create((double) order.bytesPerSecond());
   }
 
@@ -53,7 +57,9 @@ final class SegmentFetch {
   private void copy(Replicas.Copy copy) {
     for (String peer : copy.peers()) {
       KeyRanges lacking = lacking(copy);
-      if (!lacking.isEmpty() && isReachable(peer)) {
+      if (isAbandoned()) {
+        return;
+      } else if (!lacking.isEmpty() && isReachable(peer)) {
         fetch(peer, new SegmentProtocol.Share(copy.part(), lacking));
       }
     }
@@ -81,9 +87,17 @@ final class SegmentFetch {
     return Optional.empty();
   }
 
-  /** The parts that have been begun are finished. */
+  /**
+   * The parts that have been begun are finished, unless they are throttled: those could keep their
+   * threads from repairs for hours.
+   */
   void cancel() {
+    cancelled = true;
     waiting.clear();
+  }
+
+  private boolean isAbandoned() {
+    return cancelled && throttled;
   }
 
   private boolean isReachable(String peer) {
@@ -114,6 +128,9 @@ final class SegmentFetch {
   }
 
   private SegmentProtocol.Chunk paced(SegmentProtocol.Chunk chunk) {
+    if (isAbandoned()) {
+      throw new RpcException("the caller", "cancelled", null);
+    }
     pace.acquire(chunk == null ? 1 : Math.max(1, chunk.bytes().length));
     return chunk;
   }

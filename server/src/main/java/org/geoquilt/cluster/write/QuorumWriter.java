@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
@@ -342,11 +343,23 @@ final class QuorumWriter {
     };
   }
 
-  /** The others that may have a part at some of the keys. Those that seem well come first. */
+  /**
+   * The others that may have a part at some of the keys. Those that seem well come first. One that
+   * was drained has handed the part over to the replicas of its time, which may be any workers.
+   */
   private List<String> peers(String worker, Part part, KeyRanges keys) {
-    return replicas.keySet().stream()
-        .filter(peer -> !peer.equals(worker) && stateOf(peer).offered(part.id()).intersects(keys))
-        .sorted(Comparator.comparing(peer -> stateOf(peer).failure() != null))
+    List<String> offered =
+        replicas.keySet().stream()
+            .filter(peer -> stateOf(peer).offered(part.id()).intersects(keys))
+            .sorted(Comparator.comparing(peer -> stateOf(peer).failure() != null))
+            .toList();
+    boolean drained =
+        members.values().stream()
+            .anyMatch(peer -> peer.draining() && offered.contains(peer.name()));
+    return Stream.concat(
+            offered.stream(), members.keySet().stream().filter(peer -> drained && isUp(peer)))
+        .filter(peer -> !peer.equals(worker))
+        .distinct()
         .toList();
   }
 

@@ -44,7 +44,8 @@ public final class SimulatedController {
     }
 
     @Override
-    <T> Map<String, T> each(Collection<String> workers, Duration limit, Function<String, T> call) {
+    <T> Map<String, T> each(
+        Collection<String> workers, Duration limit, Function<String, T> call, Runnable meanwhile) {
       List<String> order = new ArrayList<>(new TreeSet<>(workers));
       Collections.shuffle(order, world.random());
       Map<String, T> results = new TreeMap<>();
@@ -57,6 +58,7 @@ public final class SimulatedController {
           attempt(() -> results.put(worker, call.apply(worker)));
           time.sleep(world.latency());
         }
+        meanwhile.run();
       }
       return results;
     }
@@ -96,7 +98,7 @@ public final class SimulatedController {
               () -> 0,
               Runnable::run,
               time::nanos);
-      TileMover mover = new TileMover(catalog, term, fanOut);
+      TileMover mover = reconciler.mover();
       while (term.isHeld()) {
         attempt(reconciler::step);
         if (world.isStormy() && world.random().nextBoolean()) {
@@ -124,7 +126,7 @@ public final class SimulatedController {
     }
   }
 
-  /** Repairs whenever it thinks that it leads, until the run ends. */
+  /** Repairs and trims whenever it thinks that it leads, until the run ends. */
   public void repair() {
     Repairer repairer =
         new Repairer(
@@ -132,6 +134,7 @@ public final class SimulatedController {
     while (true) {
       if (leading) {
         attempt(repairer::step);
+        attempt(repairerCatalog::trim);
       }
       tick();
     }

@@ -104,7 +104,8 @@ class SlowWorkersTest {
             Thread::startVirtualThread);
     try {
       Layout target = on(List.of("a", "d", "e"));
-      assertThat(new TileMover(catalog, term, fanOut).move(target, CopyRate.UNLIMITED)).isTrue();
+      assertThat(reconciler((_, _) -> Sample.NONE).mover().move(target, CopyRate.UNLIMITED))
+          .isTrue();
     } finally {
       moved.set(true);
       loads.join();

@@ -1,0 +1,335 @@
+package org.geoquilt.cluster.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Registration;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.sampling.Sample;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The controller mends whatever else goes on. Disks are maps, and the test sets the clock. */
+class HealingTest implements Replicas {
+  private static final Duration GRACE = Duration.ofSeconds(90);
+  private static final Duration STEP = Duration.ofSeconds(3);
+
+  /** Only so that a test that would hang fails instead. */
+  private static final Duration GIVE_UP = Duration.ofSeconds(60);
+
+  private final MemoryEnsemble ensemble = new MemoryEnsemble();
+  private final MemoryEnsemble.Client connection = ensemble.connect();
+  private final Catalog catalog = new Catalog(connection);
+  private final Catalog loader = new Catalog(ensemble.connect());
+  private final AtomicLong nanos = new AtomicLong();
+  private final WorkerFanOut fanOut = new WorkerFanOut(catalog.members(), this);
+  private final Reconciler reconciler =
+      new Reconciler(
+          catalog,
+          catalog.tryLead("controller").orElseThrow(),
+          fanOut,
+          (_, _) -> evenRows(),
+          new FailureDetector(catalog.members(), fanOut, GRACE, nanos::get),
+          () -> 0,
+          Runnable::run,
+          nanos::get);
+  private final Repairer repairer = new Repairer(catalog, fanOut, Runnable::run, nanos::get);
+  private final Map<String, Catalog> sessions = new HashMap<>();
+  private final Map<String, Map<Long, KeyRanges>> disks = new ConcurrentHashMap<>();
+  private final Set<String> unableToFetch = ConcurrentHashMap.newKeySet();
+  private final Set<String> throttled = ConcurrentHashMap.newKeySet();
+  private volatile CountDownLatch throttledCopiesMayEnd = new CountDownLatch(0);
+  private volatile boolean stopped;
+
+  @AfterEach
+  void stop() {
+    stopped = true;
+    throttledCopiesMayEnd.countDown();
+  }
+
+  @Test
+  void aDeadWorkerIsRebuiltDuringAMoveThatNeverEnds() {
+    beginSlowDrain();
+
+    sessions.get("a").close();
+
+    await(() -> !layout().workers().contains("a") && isWhole());
+    assertThat(layout().workers()).contains("e");
+    throttledCopiesMayEnd.countDown();
+    await(() -> layout().workers().equals(Set.of("b", "c", "d")) && isWhole());
+  }
+
+  @Test
+  void theTilesOfAWorkerThatDiesWhileItIsDrainedAreNotThrottled() {
+    beginSlowDrain();
+
+    sessions.get("e").close();
+
+    await(() -> !layout().workers().contains("e") && isWhole());
+  }
+
+  @Test
+  void garbageIsCollectedDuringAMoveButNotWhatItHasCopied() {
+    beginSlowDrain();
+    String fetcher = throttled.iterator().next();
+    Map<Long, KeyRanges> copied = Map.copyOf(disks.get(fetcher));
+
+    long aborted = loader.newId();
+    disks.values().forEach(disk -> disk.put(aborted, KeyRanges.ALL));
+
+    await(() -> disks.values().stream().noneMatch(disk -> disk.containsKey(aborted)));
+    assertThat(layout().workers()).contains("e");
+    assertThat(disks.get(fetcher)).isEqualTo(copied);
+  }
+
+  @Test
+  void aWorkerThatCannotFetchIsRepairedAroundAndTriedAgainLater() {
+    place("a", "b", "c", "d");
+    unableToFetch.add("a");
+    disks.get("a").clear();
+
+    pass(GRACE.dividedBy(2));
+    assertThat(layout().workers()).contains("a");
+    for (int period = 0; period < 10; period++) {
+      pass(GRACE);
+      assertThat(layout().workers()).containsExactlyInAnyOrder("b", "c", "d");
+      assertThat(isWhole()).isTrue();
+    }
+
+    unableToFetch.clear();
+    pass(GRACE.multipliedBy(5));
+    assertThat(layout().workers()).contains("a");
+    assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void aNewWorkerThatCannotFetchBlocksOnlyOneRebalance() {
+    place("a", "b", "c", "d");
+    join("e");
+    unableToFetch.add("e");
+    catalog.members().setDraining("a", true);
+
+    assertThat(reconciler.rebalance()).isFalse();
+    assertThat(reconciler.rebalance()).isTrue();
+    assertThat(layout().workers()).containsExactlyInAnyOrder("b", "c", "d");
+  }
+
+  @Test
+  void nobodyIsGivenUpWhenManyCannotFetchAtOnce() {
+    place("a", "b", "c", "d", "e", "f");
+    Layout before = layout();
+    unableToFetch.addAll(disks.keySet());
+    List.of("a", "b", "c", "d").forEach(worker -> disks.get(worker).clear());
+
+    pass(GRACE.multipliedBy(3));
+
+    assertThat(layout().rangesByWorker()).isEqualTo(before.rangesByWorker());
+  }
+
+  @Test
+  void nobodyIsBlamedForRowsThatAllHaveLost() {
+    place("a", "b", "c", "d");
+    disks.values().forEach(Map::clear);
+
+    pass(GRACE.multipliedBy(3));
+
+    assertThat(layout().workers()).hasSize(4);
+  }
+
+  @Test
+  void aSecondWorkerIsAReplicaBeforeItHasAnyRows() {
+    place("a");
+    join("b");
+    unableToFetch.add("b");
+
+    pass(STEP.multipliedBy(2));
+
+    assertThat(layout().tiles())
+        .extracting(Tile::replicas)
+        .allSatisfy(replicas -> assertThat(replicas).containsExactlyInAnyOrder("a", "b"));
+    unableToFetch.clear();
+    pass(STEP.multipliedBy(2));
+    assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void aMergeGetsPastLoadsThatAlwaysCommitFirst() {
+    place("a", "b", "c");
+    LongStream.range(0, 8).forEach(_ -> load(1));
+    overtakeEveryCommit();
+
+    new Compactor(catalog, fanOut, nanos::get).step();
+
+    assertThat(catalog.latest().parts()).hasSize(2);
+    assertThat(catalog.note("claimed-right-of-way")).contains(0L);
+  }
+
+  @Test
+  void aMoveGetsPastLoadsThatAlwaysCommitFirst() {
+    place("a", "b", "c");
+    join("d");
+    overtakeEveryCommit();
+
+    assertThat(reconciler.rebalance()).isTrue();
+  }
+
+  /** Like real loads, these give way to a claim. */
+  private void overtakeEveryCommit() {
+    Lease write = loader.openWrite();
+    connection.setFaults(
+        () -> {
+          if (loader.note("claimed-right-of-way").orElse(0L) == 0) {
+            loader.update(
+                write,
+                base ->
+                    new CatalogChange(
+                        new Snapshot(base.version() + 1, base.tables(), base.layout())));
+          }
+          return MemoryEnsemble.Fault.NONE;
+        });
+  }
+
+  private void place(String... workers) {
+    Arrays.stream(workers).forEach(this::join);
+    reconciler.rebalance();
+    load(1L << 28);
+    assertThat(reconciler.rebalance()).isTrue();
+    assertThat(layout().workers()).containsExactlyInAnyOrder(workers);
+  }
+
+  /** Leaves a thread in the controller's loop. The copies arrive, but their calls do not return. */
+  private void beginSlowDrain() {
+    place("a", "b", "c", "d", "e");
+    pass(STEP);
+    throttled.clear();
+    throttledCopiesMayEnd = new CountDownLatch(1);
+    catalog.members().setDraining("e", true);
+    Thread.startVirtualThread(
+        () -> {
+          while (!stopped) {
+            step();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+          }
+        });
+    await(() -> !throttled.isEmpty());
+  }
+
+  private void step() {
+    try {
+      reconciler.step();
+    } catch (SqlException _) {
+      // The next step looks afresh.
+    }
+  }
+
+  private void pass(Duration time) {
+    for (long step = 0; step < time.dividedBy(STEP); step++) {
+      nanos.addAndGet(STEP.toNanos());
+      repairer.step();
+      reconciler.step();
+    }
+  }
+
+  private void await(BooleanSupplier condition) {
+    long began = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).as("the wait").isLessThan(GIVE_UP);
+      nanos.addAndGet(STEP.toNanos());
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  private void join(String name) {
+    disks.put(name, new ConcurrentHashMap<>());
+    sessions.put(name, new Catalog(ensemble.connect()));
+    sessions.get(name).members().join(new Registration(name, Member.Role.WORKER, name, name, 1));
+  }
+
+  private void load(long rows) {
+    try (Lease write = loader.openWrite()) {
+      Part part = new Part(loader.newId(), false, rows, KeyRanges.ALL, GeometrySummary.NONE);
+      layout().rangesByWorker().forEach((worker, keys) -> disks.get(worker).put(part.id(), keys));
+      List<Part> parts = new ArrayList<>(loader.latest().parts());
+      parts.add(part);
+      loader.update(
+          write, base -> new CatalogChange(base.withTable(new Table(0, "t", List.of(), parts))));
+    }
+  }
+
+  private static Sample evenRows() {
+    int count = 4096;
+    double[] weights = new double[count];
+    Arrays.fill(weights, 100);
+    long[] keys = LongStream.range(0, count).map(at -> at * (Grid.KEY_LIMIT / count)).toArray();
+    return new Sample(keys, weights, List.of());
+  }
+
+  private Layout layout() {
+    return loader.latest().layout();
+  }
+
+  private boolean isWhole() {
+    Snapshot now = loader.latest();
+    ReplicaReports reports = new WorkerFanOut(loader.members(), this).reports();
+    return Arrays.stream(reports.healthyReplicas(now.layout(), now.parts()))
+        .allMatch(healthy -> healthy == Math.min(3, now.layout().workers().size()));
+  }
+
+  @Override
+  public Inventory inventory(String worker, long version) {
+    return new Inventory(1, 0, disks.get(worker));
+  }
+
+  @Override
+  public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
+    if (!unableToFetch.contains(worker)) {
+      copies.forEach(copy -> disks.get(worker).merge(copy.part(), copy.ranges(), KeyRanges::union));
+    }
+    if (bytesPerSecond < Long.MAX_VALUE) {
+      throttled.add(worker);
+      Uninterruptibles.awaitUninterruptibly(throttledCopiesMayEnd);
+    }
+  }
+
+  @Override
+  public Inventory merge(String worker, Merge merge) {
+    disks.get(worker).put(merge.into(), merge.ranges());
+    return inventory(worker, 0);
+  }
+
+  @Override
+  public void discard(String worker, Discard order) {
+    Map<Long, KeyRanges> disk = disks.get(worker);
+    order
+        .trimmed()
+        .forEach(id -> disk.computeIfPresent(id, (_, has) -> has.intersection(order.kept())));
+    disk.keySet().removeAll(order.deleted());
+  }
+}
