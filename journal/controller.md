@@ -29,7 +29,8 @@ version ignores older orders.
 
 **Three threads.** At first repair shared the thread of the moves. A throttled move would then leave a
 replica that missed a load stale for as long as it ran, one crash away from failing queries. Repair only
-adds copies, so it now runs beside moves and waits for no worker. Moves and the decisions of clean-up still take turns.
+adds copies, so it now runs beside moves and waits for no worker. Moves and the decisions of clean-up still share a thread,
+but [a move that waits](bugs/no-repair-during-a-move.md) lets clean-up run, and gives way to a rebuild.
 
 ## Compaction
 

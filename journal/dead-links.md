@@ -18,8 +18,8 @@ No log of that run was kept, so the causes below come from the code, and each wa
 A worker that no route reaches now counts as down, and is given up after the same patience. Without the relays and that rule, both tests in
 `DeadLinksTest` fail, and so does the simulation at seed 3; one seed in eight now ends with such a worker. The relays themselves are not simulated.
 
-Not covered: a worker that answers, but can fetch from nobody even through a relay, or whose disk stays full. Its tiles
-stay at two replicas, and `RepairIsSlow` reports that. Drain it.
+A worker that answers, but can fetch from nobody even through a relay, was not covered at first. It is now
+[repaired around](bugs/worker-whose-reads-fail.md).
 
 ## Why a move was slow
 

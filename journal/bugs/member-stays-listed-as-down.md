@@ -1,0 +1,11 @@
+# A member that came back could stay listed as down
+
+**Shown by** reading, and then by the test.
+
+**Cause.** `Members.named` compared what it read with what was known before it took the lock. If another thread had listed the member as down meanwhile, that list was kept.
+
+**Fix.** It compares with what is known under the lock.
+
+**Test.** `MembersTest`.
+
+**Cost.** None.
