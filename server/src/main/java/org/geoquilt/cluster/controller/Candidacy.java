@@ -62,7 +62,7 @@ final class Candidacy {
   }
 
   private OptionalLong since(OptionalLong before, boolean holds) {
-    return holds ? OptionalLong.of(before.orElseGet(nanos::getAsLong)) : OptionalLong.empty();
+    return holds ? OptionalLong.of(before.orElseGet(nanos)) : OptionalLong.empty();
   }
 
   private boolean hasLasted(OptionalLong since, Duration time) {
