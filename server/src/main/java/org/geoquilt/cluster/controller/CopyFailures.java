@@ -21,9 +21,9 @@ final class CopyFailures {
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyFailures.class);
 
-  private record Process(String worker, long incarnation) {}
+  private record Incarnation(String worker, long number) {}
 
-  private final Map<Process, Integer> failed = new ConcurrentHashMap<>();
+  private final Map<Incarnation, Integer> failed = new ConcurrentHashMap<>();
 
   /** Whether a worker that has answered still lacks some of these rows, and a peer has them. */
   static boolean areOutstanding(String worker, List<Copy> copies, ReplicaReports reports) {
@@ -40,8 +40,8 @@ final class CopyFailures {
   /** Counts an order that has failed, by reports that were asked for after it had ended. */
   void judge(String worker, List<Copy> order, ReplicaReports after) {
     if (areOutstanding(worker, order, after)) {
-      Process process = new Process(worker, after.inventories().get(worker).incarnation());
-      if (failed.merge(process, 1, Integer::sum) == FAILED_ORDERS) {
+      Incarnation fetcher = new Incarnation(worker, after.inventories().get(worker).incarnation());
+      if (failed.merge(fetcher, 1, Integer::sum) == FAILED_ORDERS) {
         LOG.warn("{} counts as absent, since it fails to fetch rows; its log says why", worker);
       }
     }
@@ -49,12 +49,12 @@ final class CopyFailures {
 
   /** It is so until it restarts or is forgiven. */
   boolean isFailing(Member worker) {
-    return failed.getOrDefault(new Process(worker.name(), worker.incarnation()), 0)
+    return failed.getOrDefault(new Incarnation(worker.name(), worker.incarnation()), 0)
         >= FAILED_ORDERS;
   }
 
   void forgive(String worker) {
-    failed.keySet().removeIf(process -> process.worker.equals(worker));
+    failed.keySet().removeIf(fetcher -> fetcher.worker.equals(worker));
   }
 
   void forgiveAll() {
