@@ -6,8 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
@@ -47,11 +50,15 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.scan.DistinctRows;
 import org.geoquilt.scan.SecondaryRows;
 import org.geoquilt.scan.StoredColumn;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Finds the matches of each batch of probes, by the {@link ProbeStrategy} that is chosen for it.
  */
 final class ProbeDispatcher {
+  /** A shape with no more is as quick to search for again as to recognise. */
+  private static final int FEW_VERTICES = 16;
+
   private final JoinEdge edge;
   private final Supplier<LookupSource> side;
   private final Supplier<HaloJoin> halo;
@@ -185,8 +192,12 @@ final class ProbeDispatcher {
     if (distinct.isIdentity()) {
       return search.apply(probes);
     }
+    return repeated(distinct, search.apply(probes.at(distinct.values())));
+  }
+
+  private static Iterator<CandidatePairs> repeated(
+      DistinctRows distinct, Iterator<CandidatePairs> once) {
     FactorizedRows repeats = new FactorizedRows(distinct.positions(), distinct.values().length);
-    Iterator<CandidatePairs> once = search.apply(probes.at(distinct.values()));
     return Iterators.concat(Iterators.transform(once, pairs -> repeat(pairs, repeats)));
   }
 
@@ -295,6 +306,37 @@ final class ProbeDispatcher {
 
   /** Serves any probes. The distances may be null. */
   private Iterator<CandidatePairs> search(Vector shapes, Vector distances) {
+    if (StoredColumn.tiledBehind(shapes) != null) {
+      return searchEach(shapes, distances);
+    }
+    Vector computed = shapes.flat();
+    DistinctRows distinct = DistinctRows.of(firstAlike(computed, distances));
+    if (distinct.isIdentity()) {
+      return searchEach(computed, distances);
+    }
+    int[] first = distinct.values();
+    return repeated(
+        distinct,
+        searchEach(computed.take(first), distances == null ? null : distances.take(first)));
+  }
+
+  /** For each row, the first with the very same large shape and its distance, or else itself. */
+  private static int[] firstAlike(Vector shapes, Vector distances) {
+    IdentityHashMap<Geometry, Map<Object, Integer>> firsts = new IdentityHashMap<>(2);
+    int[] alike = RowNumbers.range(0, shapes.size());
+    for (int row = 0; row < alike.length; row++) {
+      if (shapes.get(row) instanceof Geometry shape && shape.getNumPoints() > FEW_VERTICES) {
+        Integer first =
+            firsts
+                .computeIfAbsent(shape, _ -> new HashMap<>())
+                .putIfAbsent(distances == null ? null : distances.get(row), row);
+        alike[row] = first == null ? row : first;
+      }
+    }
+    return alike;
+  }
+
+  private Iterator<CandidatePairs> searchEach(Vector shapes, Vector distances) {
     BatchIndex probes = BatchIndex.ofProbes(edge, shapes, distances);
     count(ProbeStrategy.TREE_SEARCH, shapes.size());
     if (edge.side() instanceof JoinSide.BroadcastSide) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
@@ -35,6 +36,7 @@ final class VectorCodec {
   private static final int REPEATS = 4;
 
   private static final int ROWS_SAMPLED = 64;
+  private static final int LARGE_BYTES = 16 << 10;
 
   private VectorCodec() {}
 
@@ -52,7 +54,8 @@ final class VectorCodec {
         ArrayCodec.writeDoubles(doubles.values(), sink);
         writeNulls(doubles.nulls(), sink);
       }
-      case ObjectVector objects when repeatsObjects(objects.values()) ->
+      case ObjectVector objects
+          when repeatsObjects(objects.values()) || repeatsLarge(objects.values()) ->
           writeRepeats(objects.values(), sink);
       case ObjectVector objects -> {
         sink.writeUnsigned(OBJECTS);
@@ -69,6 +72,17 @@ final class VectorCodec {
     Set<Object> sample = Collections.newSetFromMap(new IdentityHashMap<>(ROWS_SAMPLED));
     sample.addAll(Arrays.asList(values).subList(0, ROWS_SAMPLED));
     return sample.size() <= ROWS_SAMPLED / 2;
+  }
+
+  /** A giant must travel once, however few rows have it. */
+  private static boolean repeatsLarge(Object[] values) {
+    Set<Object> large = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    for (Object value : values) {
+      if (HeapSize.ofValue(value) > LARGE_BYTES && !large.add(value)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void writeRepeats(Object[] values, ByteSink sink) {

@@ -1,6 +1,8 @@
 package org.geoquilt.cluster.worker;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -44,7 +46,7 @@ final class TaskRunner {
     try (BatchSource rows = scope.open(plan)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.size() > 0) {
-          add(batch);
+          add(batch, encode(batch));
         }
         scope.checkpoint();
       }
@@ -52,16 +54,37 @@ final class TaskRunner {
     }
   }
 
-  private void add(Batch batch) {
-    byte[] encoded = RecordCodec.of(Batch.class).encode(batch);
-    if (encoded.length > MAX_BATCH_BYTES && batch.size() > 1) {
-      int rows = Math.ceilDiv(batch.size(), 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES));
-      for (int from = 0; from < batch.size(); from += rows) {
-        add(batch.take(RowNumbers.range(from, Math.min(batch.size(), from + rows))));
+  /** Cuts it as finely as it can without sending much more: its rows may share a giant. */
+  private void add(Batch batch, byte[] encoded) {
+    int wanted =
+        encoded.length > MAX_BATCH_BYTES ? 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES) : 1;
+    for (int count = Math.min(wanted, batch.size()); count > 1; count /= 2) {
+      List<Piece> pieces = cut(batch, count, encoded.length * 3L / 2);
+      if (!pieces.isEmpty()) {
+        pieces.forEach(piece -> add(piece.rows, piece.encoded));
+        return;
       }
-      return;
     }
     scope.send(encoded);
+  }
+
+  private record Piece(Batch rows, byte[] encoded) {}
+
+  /** None if they would take more bytes than these. */
+  private static List<Piece> cut(Batch batch, int count, long mostBytes) {
+    List<Piece> pieces = new ArrayList<>();
+    int rows = Math.ceilDiv(batch.size(), count);
+    long bytes = 0;
+    for (int from = 0; from < batch.size() && bytes <= mostBytes; from += rows) {
+      Batch some = batch.take(RowNumbers.range(from, Math.min(batch.size(), from + rows)));
+      pieces.add(new Piece(some, encode(some)));
+      bytes += pieces.getLast().encoded.length;
+    }
+    return bytes <= mostBytes ? pieces : List.of();
+  }
+
+  private static byte[] encode(Batch batch) {
+    return RecordCodec.of(Batch.class).encode(batch);
   }
 
   /** Tells this worker's own troubles, which another replica may not have, from the query's. */
