@@ -79,7 +79,10 @@ final class Portal implements AutoCloseable {
     if (completed) {
       throw new SqlException(SqlState.NOT_IN_PREREQUISITE_STATE, "the portal has been run");
     }
-    session.authorize(command);
+    // What has had its effect, as a commit may have, is reported whatever has become of its user.
+    if (!(result instanceof StatementResult.Done)) {
+      session.authorize(command);
+    }
     // Apart from the rest, which can be cancelled: this may be a commit.
     if (start() instanceof StatementResult.Done done) {
       completed = command.statement() != null;

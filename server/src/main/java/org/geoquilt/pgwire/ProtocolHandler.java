@@ -161,7 +161,13 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     } catch (UncheckedIOException broken) {
       throw broken.getCause();
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      session.throwIfTerminated();
+      if (failure instanceof SqlException unknown
+          && unknown.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        // Any other error in its place, or after it, would say that nothing is stored.
+        justCommitted = true;
+      } else {
+        session.throwIfTerminated();
+      }
       SqlException error = ClientErrors.explain(failure, activity);
       if (error.state() == SqlState.INVALID_AUTHORIZATION) {
         throw error;

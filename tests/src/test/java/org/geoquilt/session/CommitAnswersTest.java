@@ -102,4 +102,21 @@ class CommitAnswersTest {
       assertThat(ann.run("SELECT id FROM nests")).containsExactly("9");
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER USER %s NOLOGIN", "DROP USER %s"})
+  void aCommitIsReportedThoughItsUserIsLockedOutByThen(String change) throws SQLException {
+    String user = "leaver" + change.length();
+    ann.run("CREATE USER " + user + " PASSWORD 'a long secret'; GRANT administrator TO " + user);
+    String url = CLUSTER.url(1) + "&preferQueryMode=simple&password=a+long+secret&user=" + user;
+    try (SqlClient leaver = new SqlClient(DriverManager.getConnection(url))) {
+      leaver.run("BEGIN; " + change.formatted(user));
+      try {
+        leaver.run("COMMIT");
+      } catch (SQLException lost) {
+        assertThat(lost.getSQLState()).as("only a lost connection").isEqualTo("08006");
+      }
+    }
+    assertThatThrownBy(() -> DriverManager.getConnection(url)).isInstanceOf(SQLException.class);
+  }
 }
