@@ -92,6 +92,17 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
                     token -> token.names("set_config") || SignalFunctions.isOne(token.text())));
   }
 
+  /** Words among which are the names of the tables that a load's query reads. */
+  List<String> possibleSources() {
+    return isLoad()
+        ? tokensOf(statement).stream()
+            .dropWhile(token -> !token.is("from") && !token.is("table"))
+            .filter(token -> token.names(token.text()))
+            .map(Token::text)
+            .toList()
+        : List.of();
+  }
+
   private static List<Token> tokensOf(Statement statement) {
     return switch (statement) {
       case Statement.Plannable plannable -> plannable.query().tokens();

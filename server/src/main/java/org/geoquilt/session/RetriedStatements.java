@@ -22,6 +22,7 @@ import org.geoquilt.sql.statement.Statement;
 record RetriedStatements(Transaction transaction, Command command) {
   StatementResult run(Supplier<StatementResult> work, DmlStatements writes) {
     Statement statement = command.statement();
+    transaction.noteSources(command.possibleSources());
     if (command.wording() != null) {
       transaction.sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
     }
@@ -69,8 +70,13 @@ record RetriedStatements(Transaction transaction, Command command) {
       case Statement.Temporary temporary -> withDefinition(script, temporary.creation());
       case Statement.CreateTable create -> script.creating(words).naming(List.of(create.table()));
       case Statement.CreateTableLike like -> script.creating(words).naming(List.of(like.table()));
-      case Statement.AlterTable alter -> script.then(words).naming(List.of(alter.table()));
-      case Statement.DropTable drop -> script.then(words).naming(drop.tables());
+      case Statement.AlterTable alter ->
+          script.then(words).naming(List.of(alter.table())).naming(command.wording().newNames());
+      // A new table of such a name makes this another load only if it has rows to be moved.
+      case Statement.DropTable drop ->
+          script
+              .then(words)
+              .naming(drop.tables().stream().filter(transaction::mayHaveRead).toList());
       default -> script.then(words);
     };
   }

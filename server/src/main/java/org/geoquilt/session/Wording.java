@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
 
@@ -13,8 +14,9 @@ import org.geoquilt.sql.statement.Statement;
  *
  * @param digest the same whatever the spaces, comments and case. It is stored with the label
  * @param retypes whether it gives a column another type
+ * @param newNames the one that it gives a table by RENAME TO, if any
  */
-public record Wording(String digest, boolean retypes) {
+public record Wording(String digest, boolean retypes, List<String> newNames) {
   private static final Pattern RETYPING =
       Pattern.compile(" alter (column )?(\"[^\"]*\"|\\S+) (set data )?type | updategeometrysrid ");
 
@@ -29,6 +31,11 @@ public record Wording(String digest, boolean retypes) {
     String words =
         Token.written(tokens).replaceFirst("^create table if not exists ", "create table ");
     return new Wording(
-        Hashing.sha256().hashString(words, UTF_8).toString(), RETYPING.matcher(words).find());
+        Hashing.sha256().hashString(words, UTF_8).toString(),
+        RETYPING.matcher(words).find(),
+        IntStream.range(2, tokens.size())
+            .filter(i -> tokens.get(i - 2).is("rename") && tokens.get(i - 1).is("to"))
+            .mapToObj(i -> tokens.get(i).text())
+            .toList());
   }
 }

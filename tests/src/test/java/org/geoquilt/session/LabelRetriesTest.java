@@ -128,6 +128,20 @@ class LabelRetriesTest {
     assertThat(ann.run("TABLE u")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE IF EXISTS u; DELETE FROM t",
+        "DROP TABLE u; CREATE TABLE made AS TABLE t",
+        "INSERT INTO t SELECT n FROM t; DROP TABLE u"
+      })
+  void aRetrySparesANewTableOfANameThatItOnlyDrops(String sql) throws SQLException {
+    ann.run(labelled(sql));
+    ann.run("CREATE TABLE u AS SELECT 2 AS n");
+    ann.run(labelled(sql));
+    assertThat(ann.run("TABLE u")).containsExactly("2");
+  }
+
   @Test
   void aRetryNeedNotCreateTheTableThatItFinds() throws SQLException {
     ann.run(labelled("CREATE TABLE made (n int); INSERT INTO made VALUES (1)"));
@@ -165,6 +179,9 @@ class LabelRetriesTest {
         ONE + " | DROP TABLE t",
         "DELETE FROM t | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
         "INSERT INTO u TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",
+        "CREATE TABLE made AS TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",
+        "CREATE TABLE made AS TABLE t; DROP TABLE u; ALTER TABLE made RENAME TO u"
+            + " | ALTER TABLE u RENAME TO staged; CREATE TABLE u (n int)",
         "CALL system.append('t', 'u') | DROP TABLE u; CREATE TABLE u AS SELECT 9 AS n"
       })
   void aTableThatWasMadeAnewIsAnother(String load, String between) throws SQLException {

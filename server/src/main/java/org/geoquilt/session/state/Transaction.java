@@ -52,6 +52,7 @@ public final class Transaction implements AutoCloseable {
   private final Map<Long, Table> copied = new HashMap<>();
 
   private final Set<String> appendedTo = new HashSet<>();
+  private final Set<String> sources = new HashSet<>();
   private int statements;
 
   /** Whether the statement at hand goes by the snapshot of the one before it. */
@@ -313,6 +314,15 @@ public final class Transaction implements AutoCloseable {
   /** Adds something that the client sent to what a retry must send too. */
   public void sign(UnaryOperator<LoadSignature> addition) {
     signature = addition.apply(signature);
+  }
+
+  /** Names by which a write may read tables. They are known even if it cannot be run. */
+  public void noteSources(List<String> names) {
+    sources.addAll(names);
+  }
+
+  public boolean mayHaveRead(String table) {
+    return sources.contains(table);
   }
 
   /** Says that the statement at hand stores what it reads of this table in another. */
