@@ -4,7 +4,7 @@
 
 **Cause.** A coordinator was up for as long as it had a session with the catalog. That outlasts it by 10 s, and needs neither its own server nor its disk.
 
-**Fix.** `system.coordinators` commits a write and then asks each one (`CoordinatorHealth`). It is up only if it answers that it is in the quorum, has synced all that it has applied, and is not stopping.
+**Fix.** `system.coordinators` commits a write and then asks each one (`CoordinatorHealth`). It is up only if it answers that it is in the quorum, has synced that write, and is not stopping.
 For `/ready` and the alerts, each also watches itself (`VoteWatch`), and is sick after lagging for 10 s.
 
 **Test.** `CoordinatorHealthTest`, `VoteWatchTest`.

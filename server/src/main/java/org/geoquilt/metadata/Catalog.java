@@ -177,6 +177,11 @@ public final class Catalog implements AutoCloseable {
     return copyPins;
   }
 
+  /** It comes after all that was committed before this call. */
+  public WriteMark mark() {
+    return WriteMark.make(entries);
+  }
+
   public CatalogSpace space() {
     return space;
   }

@@ -102,8 +102,8 @@ public final class Coordinator {
     Optional<CopyMonitor> monitor = own.map(copy -> CopyMonitor.start(node, copy));
     CoordinatorHealth.serve(
         node.server(),
-        () ->
-            monitor.map(CopyMonitor::isCurrent).orElse(true)
+        mark ->
+            monitor.map(copy -> copy.isCurrent(mark)).orElse(true)
                 && !node.directory().status().equals(NodeStatus.STOPPING));
     awaitGateway.run();
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());

@@ -1,7 +1,9 @@
 package org.geoquilt.node;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.WriteMark;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,11 +40,18 @@ final class CopyMonitor {
     return monitor;
   }
 
-  /** Whether its disk has all that was committed before this call, or has it in a moment. */
-  boolean isCurrent() {
-    long committed = applied();
+  /** Whether its disk has this write, or has it in a moment. */
+  boolean isCurrent(WriteMark mark) {
     long deadline = System.nanoTime() + SYNC_LIMIT.toNanos();
-    while (!hasVotedFor(committed)) {
+    if (!await(() -> own.read(mark::isIn).orElse(false), deadline)) {
+      return false;
+    }
+    long committed = applied();
+    return await(() -> hasVotedFor(committed), deadline);
+  }
+
+  private boolean await(BooleanSupplier condition, long deadline) {
+    while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0 || !node.pause(SYNC_POLL)) {
         return false;
       }
@@ -61,7 +70,7 @@ final class CopyMonitor {
   private void tryWrite() {
     try {
       if (node.catalog().isConnected()) {
-        node.catalog().pin().close();
+        node.catalog().mark();
       }
     } catch (SqlException e) {
       LOG.debug("{} cannot write to the catalog", node.name(), e);

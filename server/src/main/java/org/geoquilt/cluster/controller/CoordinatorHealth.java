@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
-import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.metadata.WriteMark;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
@@ -21,28 +21,28 @@ import org.geoquilt.rpc.RpcServer;
 public final class CoordinatorHealth {
   record Vote(boolean counts) {}
 
-  private static final RpcMethod.Unary<EmptyMessage, Vote> METHOD =
-      new RpcMethod.Unary<>("control/Vote", EmptyMessage.class, Vote.class);
+  private static final RpcMethod.Unary<WriteMark, Vote> METHOD =
+      new RpcMethod.Unary<>("control/Vote", WriteMark.class, Vote.class);
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(5);
 
   private CoordinatorHealth() {}
 
-  /** The supplier says whether this coordinator's disk has all that has been committed. */
-  public static void serve(RpcServer server, BooleanSupplier isCurrent) {
-    server.serve(METHOD, _ -> new Vote(isCurrent.getAsBoolean()));
+  /** The predicate says whether this coordinator votes, and its disk has that write. */
+  public static void serve(RpcServer server, Predicate<WriteMark> isCurrent) {
+    server.serve(METHOD, mark -> new Vote(isCurrent.test(mark)));
   }
 
   /** All of them. Only those are up that say so now. */
   static List<Member> ask(Catalog catalog, RpcClient client) {
     // A write, which tries the disks of an idle cluster too.
-    catalog.pin().close();
+    WriteMark mark = catalog.mark();
     List<Member> listed =
         catalog.members().all().stream()
             .filter(member -> member.role() == Member.Role.COORDINATOR)
             .toList();
     Set<String> up = listed.stream().filter(Member::up).map(Member::name).collect(toSet());
-    Map<String, Vote> votes = client.callAll(up, METHOD, new EmptyMessage(), ANSWER_LIMIT);
+    Map<String, Vote> votes = client.callAll(up, METHOD, mark, ANSWER_LIMIT);
     return listed.stream()
         .map(member -> new Vote(true).equals(votes.get(member.name())) ? member : member.asDown())
         .toList();

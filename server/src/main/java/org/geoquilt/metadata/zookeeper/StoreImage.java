@@ -24,6 +24,10 @@ public final class StoreImage {
     return tree.cachedApproximateDataSize();
   }
 
+  public Optional<Integer> revision(String path) {
+    return Optional.ofNullable(tree.getNode(path)).map(node -> node.stat.getVersion());
+  }
+
   public Optional<byte[]> read(String path) {
     return Optional.ofNullable(tree.getNode(path)).map(DataNode::getData);
   }
