@@ -93,6 +93,16 @@ public final class ControlClient implements LoadPreparation {
   }
 
   @Override
+  public void claimPriority() {
+    CutoverPriority.claimForCommit(catalog);
+  }
+
+  @Override
+  public void releasePriority() {
+    CutoverPriority.releaseAfterCommit(catalog);
+  }
+
+  @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
     long deadline = System.nanoTime() + Comparators.min(loadTook, MERGE_LIMIT).toNanos();
     try {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import org.geoquilt.error.SqlException;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,7 +14,7 @@ import org.geoquilt.metadata.Lease;
 /**
  * Starvation avoidance: keeps a stream of loads from starving a move. A move cuts over only if no
  * load has committed since it last caught up. Once it has lost that race it claims priority, and
- * loads wait a moment before they commit. So does any change of the controller's that keeps losing
+ * loads wait a moment before they commit. So does any commit that keeps losing
  * the race for the catalog's head, such as a merge's. This is only courtesy: safety rests on the
  * catalog's versions.
  */
@@ -30,8 +31,8 @@ final class CutoverPriority {
   /** After so many lost races for the head, a change claims priority. */
   private static final int LOST_COMMITS = 3;
 
-  /** No move claims just this long, so a change can tell its own claim from a move's. */
-  private static final long COMMIT_CLAIM = Duration.ofSeconds(1).dividedBy(PAUSE);
+  /** Less than any move claims, which tells the two kinds apart. */
+  private static final long COMMIT_CLAIM = FIRST_CLAIM.dividedBy(PAUSE) - 1;
 
   private CutoverPriority() {}
 
@@ -42,15 +43,33 @@ final class CutoverPriority {
       return catalog.update(
           lease,
           base -> {
-            if (attempts.incrementAndGet() > LOST_COMMITS && claimed(catalog) == 0) {
-              catalog.putNote(NOTE, COMMIT_CLAIM);
+            if (attempts.incrementAndGet() > LOST_COMMITS) {
+              claimForCommit(catalog);
             }
             return decide.apply(base);
           });
     } finally {
-      if (attempts.get() > LOST_COMMITS && claimed(catalog) == COMMIT_CLAIM) {
+      if (attempts.get() > LOST_COMMITS) {
+        releaseAfterCommit(catalog);
+      }
+    }
+  }
+
+  /** Before each further attempt, since whoever else ends a commit releases the claim. */
+  static void claimForCommit(Catalog catalog) {
+    if (claimed(catalog) == 0) {
+      catalog.putNote(NOTE, COMMIT_CLAIM);
+    }
+  }
+
+  /** Never fails, so that nothing hides the outcome of the commit. */
+  static void releaseAfterCommit(Catalog catalog) {
+    try {
+      if (claimed(catalog) == COMMIT_CLAIM) {
         release(catalog);
       }
+    } catch (SqlException _) {
+      // The controller releases every claim within seconds.
     }
   }
 

@@ -80,7 +80,11 @@ final class Reconciler {
   private void duringMove(Layout target) {
     boolean deposed = false;
     try {
-      deposed = pollInterval.isDue(catalog.members().workers().size()) && !collectGarbage(target);
+      if (pollInterval.isDue(catalog.members().workers().size())) {
+        // A gateway may have died with its claim.
+        CutoverPriority.releaseAfterCommit(catalog);
+        deposed = !collectGarbage(target);
+      }
     } catch (SqlException e) {
       LOG.warn("garbage will be collected later: {}", e.getMessage());
     }

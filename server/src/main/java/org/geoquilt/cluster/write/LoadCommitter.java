@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,9 @@ final class LoadCommitter {
 
   /** A search is repeated when another load commits first, which one of several writers does. */
   private static final int MAX_KEY_SEARCHES = 100;
+
+  /** A load that is slower to commit than a stream of others would lose every race for the head. */
+  private static final int LOST_RACES = 30;
 
   /** Another load may have written the same keys since they were searched. */
   private static final class StaleKeySearchException extends RuntimeException {
@@ -276,21 +280,30 @@ final class LoadCommitter {
     // Only now, since a counter never goes back; but before anybody can see the rows.
     givenSerials.forEach((table, greatest) -> catalog.sequences().take(table, 0, greatest));
     mayBeVisible = true;
+    AtomicInteger attempts = new AtomicInteger();
     try {
       return catalog.commit(
           lease,
           request,
-          head ->
-              new CatalogChange(
-                  validate(head),
-                  writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),
-                  restores));
+          head -> {
+            if (attempts.incrementAndGet() > LOST_RACES) {
+              preparation.claimPriority();
+            }
+            return new CatalogChange(
+                validate(head),
+                writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),
+                restores);
+          });
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;
     } catch (QuorumLostException | StaleKeySearchException e) {
       mayBeVisible = false;
       throw e;
+    } finally {
+      if (attempts.get() > LOST_RACES) {
+        preparation.releasePriority();
+      }
     }
   }
 

@@ -1,5 +1,14 @@
 package org.geoquilt.cluster.controller;
 
+import java.nio.file.Path;
+import java.util.Optional;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.LoadFactory;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.storage.disk.Volume;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -198,6 +207,23 @@ class HealingTest implements Replicas {
     overtakeEveryCommit();
 
     assertThat(reconciler.rebalance()).isTrue();
+  }
+
+  @Test
+  void aSlowLoadGetsPastLoadsThatAlwaysCommitFirst(@TempDir Path scratch) {
+    place("a", "b", "c");
+    try (RpcClient client = new RpcClient(_ -> Optional.empty(), Optional.empty());
+        Load load =
+            new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(scratch))
+                .begin(catalog.latest(), null)) {
+      load.create("fresh", List.of(new Column("g", Type.GEOMETRY)));
+      overtakeEveryCommit();
+
+      load.commit(null);
+    }
+
+    assertThat(catalog.latest().tables()).extracting(Table::name).contains("fresh");
+    assertThat(catalog.note("claimed-right-of-way")).contains(0L);
   }
 
   /** Like real loads, these give way to a claim. */
