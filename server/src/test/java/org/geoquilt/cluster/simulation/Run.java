@@ -9,7 +9,7 @@ import org.geoquilt.cluster.controller.SimulatedController;
 /**
  * One seed. Two clients write and one queries, while two controllers compete to move tiles and the
  * nemesis strikes. When the writers are done the faults stop, and the cluster must recover fully,
- * now and then without one worker that stays up but out of reach.
+ * now and then without one worker that stays up but out of reach, or that can fetch nothing.
  */
 final class Run {
   private static final int WRITERS = 2;
@@ -80,9 +80,14 @@ final class Run {
   private void recover(Client client) {
     world.healNetwork();
     time.sleep(LONGEST_OUTAGE);
-    if (world.random().nextInt(8) == 0) {
+    int lastingFault = world.random().nextInt(8);
+    if (lastingFault == 0) {
       world.referee().victim().setReachable(false);
       world.referee().count("workers out of reach for good");
+    } else if (lastingFault == 1) {
+      world.referee().victim().losePart(world.random());
+      world.referee().victim().stopFetching();
+      world.referee().count("workers unable to fetch for good");
     }
     awaitTidy();
     Referee.require(client.write(), "a healthy cluster refused a load");

@@ -38,6 +38,7 @@ public final class SimulatedWorker {
   private boolean running = true;
   private boolean full;
   private boolean reachable = true;
+  private boolean fetches = true;
 
   SimulatedWorker(String name, MemoryEnsemble ensemble) {
     this.name = name;
@@ -154,6 +155,15 @@ public final class SimulatedWorker {
 
   boolean isReachable() {
     return reachable;
+  }
+
+  /** It answers and takes loads, but no copy from a peer succeeds any more. */
+  void stopFetching() {
+    fetches = false;
+  }
+
+  boolean fetches() {
+    return fetches;
   }
 
   void setFull(boolean full) {

@@ -26,6 +26,7 @@ class SimulationTest {
               "parallel writes",
               "spools lost",
               "workers out of reach for good",
+              "workers unable to fetch for good",
               "loads failed with 08007",
               "loads failed with 40001",
               "loads failed with 58000");

@@ -143,7 +143,7 @@ public final class World implements Replicas {
 
   private void copy(String worker, Copy copy) {
     for (String peer : copy.peers()) {
-      if (!loses() && worker(peer).isReachable()) {
+      if (!loses() && worker(peer).isReachable() && worker(worker).fetches()) {
         worker(worker)
             .store(copy.part(), worker(peer).disk().share(copy.part()).within(copy.ranges()));
       }

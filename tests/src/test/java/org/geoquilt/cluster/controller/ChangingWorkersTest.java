@@ -47,6 +47,7 @@ class ChangingWorkersTest {
       admin.run("CALL system.rebalance()");
 
       assertThat(reader.run("SELECT sum(n) FROM old")).containsExactly("800020000");
+      assertThat(writer.run("SELECT sum(n) FROM fresh")).containsExactly("800020000");
       writer.run("COMMIT");
       assertThat(admin.run("SELECT sum(n) FROM fresh")).containsExactly("800020000");
       assertThat(admin.run("SELECT sum(n) FROM source")).containsExactly("40504500");
