@@ -1,12 +1,12 @@
 package org.geoquilt.cluster.controller;
 
-import org.geoquilt.error.SqlException;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
@@ -14,9 +14,8 @@ import org.geoquilt.metadata.Lease;
 /**
  * Starvation avoidance: keeps a stream of loads from starving a move. A move cuts over only if no
  * load has committed since it last caught up. Once it has lost that race it claims priority, and
- * loads wait a moment before they commit. So does any commit that keeps losing
- * the race for the catalog's head, such as a merge's. This is only courtesy: safety rests on the
- * catalog's versions.
+ * loads wait a moment before they commit. So does any commit that keeps losing the race for the
+ * catalog's head, such as a merge's. This is only courtesy: safety rests on the catalog's versions.
  */
 final class CutoverPriority {
   /** For how many pauses a load waits at most, in case the controller has died with its claim. */

@@ -1,23 +1,16 @@
 package org.geoquilt.cluster.controller;
 
-import java.nio.file.Path;
-import java.util.Optional;
-import org.geoquilt.cluster.write.Load;
-import org.geoquilt.cluster.write.LoadFactory;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.storage.disk.Volume;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -28,6 +21,10 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.LoadFactory;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
@@ -38,12 +35,15 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The controller mends whatever else goes on. Disks are maps, and the test sets the clock. */
 class HealingTest implements Replicas {

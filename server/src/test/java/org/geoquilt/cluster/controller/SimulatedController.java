@@ -35,12 +35,20 @@ public final class SimulatedController {
 
   private final Catalog repairerCatalog;
 
+  /** Shared by its threads, which in a real controller have one fan-out. */
+  private final CopyFailures failures = new CopyFailures();
+
   private boolean leading;
 
   /** Calls the workers one by one. Some calls are lost, and some arrive after it has given up. */
   private final class SimulatedFanOut extends WorkerFanOut {
     SimulatedFanOut(Catalog catalog) {
       super(catalog.members(), world);
+    }
+
+    @Override
+    CopyFailures failures() {
+      return failures;
     }
 
     @Override
