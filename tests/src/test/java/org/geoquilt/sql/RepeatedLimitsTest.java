@@ -64,6 +64,19 @@ class RepeatedLimitsTest {
     }
   }
 
+  /** Otherwise it is the value that arrives first, which need not be the same for both uses. */
+  @Test
+  void anyValueThatRunsTwiceGoesByTheValues() {
+    assertThat(
+            Transcript.answer(
+                connection,
+                """
+                WITH f AS (SELECT any_value(-id) AS n, any_value(ST_Point(-id, 0)) AS g FROM t WHERE id % 39 = 0 OR id = 20)
+                SELECT a.n, b.n, a.g = b.g FROM f a, f b
+                """))
+        .endsWith("[-39|-39|t]");
+  }
+
   @Test
   void aViewThatDrawsIsNotReadTwiceThroughWith() {
     assertThat(Transcript.answer(connection, "CREATE VIEW noise AS SELECT random() AS x"))

@@ -68,6 +68,12 @@ SELECT (SELECT max(w) FROM b WHERE b.k = a.k) AS most, s, count(*) FROM a GROUP 
   -- (most numeric, s text, count int8) [1.5|null|2, 1.5|x|1, 1.5|y|1, 2.5|null|1, 2.5|x|1, null|null|1, null|null|1, null|null|3, null|null|6, null|x|2, null|y|1, null|z|2, null|z|2]
 SELECT k::int, k, grouping(k), count(*) FROM a GROUP BY GROUPING SETS (k::int, k)
   -- (k int4, k int4, grouping int4, count int8) [1|1|0|2, 1|1|0|2, 2|2|0|1, 2|2|0|1, 3|3|0|2, 3|3|0|2, null|null|0|1, null|null|0|1]
+SELECT n, n::int AS label FROM (VALUES (1)) t(n) GROUP BY ROLLUP (n, label)
+  -- (n int4, label int4) [1|1, 1|null, null|null]
+SELECT n::int, n, count(*) FROM (VALUES (1)) t(n) GROUP BY CUBE (1, 2)
+  -- (n int4, n int4, count int8) [1|1|1, 1|null|1, null|1|1, null|null|1]
+SELECT n::bigint, n, grouping(n::bigint) FROM (VALUES (1)) t(n) GROUP BY CUBE (1, 2) HAVING n::bigint > 0
+  -- (n int8, n int4, grouping int4) [1|1|0, 1|null|0]
 SELECT k::bigint, k, count(*) FROM a GROUP BY GROUPING SETS (k::bigint, k)
   -- (k int8, k int4, count int8) [1|null|2, 2|null|1, 3|null|2, null|1|2, null|2|1, null|3|2, null|null|1, null|null|1]
 SELECT id, count(*) OVER (ORDER BY v RANGE BETWEEN 9223372036854775807 FOLLOWING AND UNBOUNDED FOLLOWING) FROM a

@@ -91,7 +91,11 @@ final class SelectNames {
           new Named(ColumnNames.PLACEHOLDER, SqlLiteral.createBoolean(true, NodeFactory.NOWHERE)));
     }
     outputs.forEach(output -> written.add(output.value()));
-    select.setGroupBy(SetExpansion.of((SqlNodeList) mapKeys(select.getGroup(), this::groupKey)));
+    SqlNode group = mapKeys(select.getGroup(), this::groupKey);
+    if (grouped.stream().anyMatch(this::repeatsButForCasts)) {
+      group = mapKeys(group, SelectNames::asOwnKey);
+    }
+    select.setGroupBy(SetExpansion.of((SqlNodeList) group));
     if (select.getOrderList() != null) {
       select.getOrderList().forEach(this::shareWithDistinctOn);
     }
@@ -171,6 +175,30 @@ final class SelectNames {
       distinguish(position);
     }
     return VisibleColumns.unmerged(ownValue(position));
+  }
+
+  /** Such an output is another key than the earlier one, even if the casts change nothing. */
+  private boolean repeatsButForCasts(int position) {
+    SqlNode value = uncast(written.get(position));
+    return written.subList(0, position).stream()
+        .anyMatch(earlier -> uncast(earlier).equalsDeep(value, Litmus.IGNORE));
+  }
+
+  private static SqlNode uncast(SqlNode value) {
+    return OpaqueOperator.meaningOf(value) instanceof CallMeaning.Cast
+        ? uncast(((SqlCall) value).operand(0))
+        : value;
+  }
+
+  /** The operator keeps its name, so the key still matches the same cast in other clauses. */
+  private static SqlNode asOwnKey(SqlNode key) {
+    return key instanceof SqlCall call
+            && OpaqueOperator.meaningOf(call) instanceof CallMeaning.Cast cast
+        ? new OpaqueOperator.Scalar(
+                call.getOperator().getName(),
+                new CallMeaning.Cast(cast.type(), cast.modifiers(), true))
+            .createCall(NodeFactory.NOWHERE, call.getOperandList())
+        : key;
   }
 
   private SqlNode orderKey(SqlNode key) {

@@ -46,7 +46,9 @@ record AggregateTranslator(RowScope row) {
     List<AggregateCall> calls = new ArrayList<>();
     for (var call : written) {
       List<Expr> operands = call.getArgList().stream().map(row::input).toList();
-      calls.add(new AggregateTranslator(row).call(meaning(call), operands, input.order()));
+      AggregateCall typed =
+          new AggregateTranslator(row).call(meaning(call), operands, input.order());
+      calls.add(relations.repeatable() ? repeatable(typed) : typed);
     }
     List<Plan> sets = new ArrayList<>();
     for (ImmutableBitSet set : node.written()) {
@@ -66,6 +68,19 @@ record AggregateTranslator(RowScope row) {
         readsTwice ? new Union(sets) : sets.getFirst(),
         width,
         SortKey.ascending(ordered ? order : List.of()));
+  }
+
+  /** any_value takes the row that arrives first. The mode is one that every run agrees on. */
+  private static AggregateCall repeatable(AggregateCall call) {
+    return call.function().equals("any_value")
+        ? new AggregateCall(
+            "mode",
+            call.arguments(),
+            false,
+            call.filter(),
+            SortKey.ascending(call.arguments()),
+            call.type())
+        : call;
   }
 
   /**
@@ -89,7 +104,7 @@ record AggregateTranslator(RowScope row) {
   }
 
   private static RexNode uncast(RexNode value) {
-    return OpaqueCalls.meaning(value) instanceof CallMeaning.Cast
+    return OpaqueCalls.meaning(value) instanceof CallMeaning.Cast cast && !cast.ownKey()
         ? uncast(OpaqueCalls.operands(value).getFirst())
         : value;
   }

@@ -26,7 +26,12 @@ public sealed interface CallMeaning {
     }
   }
 
-  record Cast(Type type, List<String> modifiers) implements CallMeaning {}
+  /**
+   * A conversion.
+   *
+   * @param ownKey in grouping sets, it is another key than its operand even if it changes nothing
+   */
+  record Cast(Type type, List<String> modifiers, boolean ownKey) implements CallMeaning {}
 
   /** A value, then the two bounds. */
   record Between(boolean symmetric) implements CallMeaning {}

@@ -156,7 +156,7 @@ public final class NodeFactory {
         type.namesCatalogObject() || type.isBox3d()
             ? function(type.isBox3d() ? "box_without_z" : type.name(), value)
             : call(
-                new CallMeaning.Cast(type.resolve(), type.modifiers()),
+                new CallMeaning.Cast(type.resolve(), type.modifiers(), false),
                 List.of(type.resolve().isString() ? printed(value) : value));
     return headedLike(value, type.name(), cast);
   }
