@@ -8,4 +8,8 @@
 
 **Test.** `EffectsTest`.
 
-**Cost.** `EXPLAIN` shows a recursive item without its rows. `set_config` is refused (0A000) where the engine would not call it exactly as PostgreSQL does: in a condition, under a `LIMIT`, or for the rows of a stored table.
+**Cost.** `EXPLAIN` shows a recursive item without its rows. `set_config` is refused (0A000) where the engine would not call it exactly as PostgreSQL does: in a condition, under a `LIMIT` of several rows, or for the rows of a stored table.
+
+**Attacked.** `EXPLAIN` of recursions in queries, `INSERT` and `CREATE TABLE AS` had no effect. Three things broke and were mended, with cases in `EffectsTest`: a `set_config` that nothing read was silently left out if
+another call remained, and is now refused; a recursive item that nothing reads made its calls, and no longer runs; `SELECT set_config(...) LIMIT 1` and a `UNION ALL` of calls, which had worked, were refused.
+A call in a scalar subquery, or in a CTE that is joined, stays refused.

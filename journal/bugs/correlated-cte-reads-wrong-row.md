@@ -14,3 +14,5 @@ its bracketed join, which is now refused.
 **Test** The transcript `scopes.sql`.
 
 **Cost** None known.
+
+**Attacked.** About a hundred outer references, to every kind of item in `FROM`, gave PostgreSQL's rows or an error that they had given before. So did PostgreSQL's own `subselect`, `with` and `join`, in which no answer differed.

@@ -14,3 +14,5 @@ refusal of a second use asks the plan. `ORDER BY`, `LIMIT` and `EXCEPT` at the e
 **Test** The transcripts `draws.sql` and `scopes.sql`, and `RepeatedLimitsTest`.
 
 **Cost** The held rows count towards the recursion's 16 MiB. Limits in the CTEs of a recursive statement read all their input. Not measured.
+
+**Attacked.** CTEs with `random()` in nested laterals, subqueries, outer joins and recursions were drawn as often as in PostgreSQL, or refused.

@@ -16,3 +16,5 @@ by their text, and a window over values that can differ no longer counts its pee
 
 **Cost** Grouping by floats, numerics, intervals, `jsonb`, `char(n)` or records compares each row once more, and holds one more value for each group.
 Not measured. Other keys cost nothing more.
+
+**Attacked.** Numerics, zeros and intervals of several spellings were grouped, intersected and read from correlated subqueries, and 900,000 groups with keys of 150 bytes on workers of 1 GB kept their shortest spellings. Nothing broke.

@@ -11,3 +11,6 @@ used twice. The subquery of such a comparison is made so at once; with `random()
 **Test** `RepeatedLimitsTest`.
 
 **Cost** Such a limit reads all its input. `NOT IN` a subquery with `random()` compares all pairs. Not measured.
+
+**Attacked.** Limits under `IN`, `NOT IN` and correlated set operations held. `any_value` in a CTE that is used twice still went by the order of arrival; where a plan runs twice it is now
+the mode, which keeps each group's distinct values (cost not measured). `RepeatedLimitsTest` has the case.

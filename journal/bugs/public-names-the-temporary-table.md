@@ -10,3 +10,5 @@ have that name then.
 **Test** `SessionValuesTest.theSchemaPublicNeverMeansATemporaryTable`.
 
 **Cost** None. The session's catalogs still list its temporary tables in `public`.
+
+**Attacked.** No `public.t` reached a temporary table, though `to_regclass('public.t')` still finds it. The refusal also meets a function or type after `public.` that has a temporary table's name.

@@ -9,3 +9,6 @@
 **Test** The transcript `scopes.sql`.
 
 **Cost** None.
+
+**Attacked.** Nested and repeated sets agreed with PostgreSQL. But the fix had merged `SELECT s, s::text AS label ... GROUP BY ROLLUP (s, label)` into one key, where an output that is named
+or numbered is a key of its own. `SelectNames` now marks such casts; `scopes.sql` has the cases.

@@ -11,3 +11,5 @@ from the output that it named.
 **Test** The transcript `draws.sql`.
 
 **Cost** None.
+
+**Attacked.** Equal random keys in `GROUP BY`, `DISTINCT`, `DISTINCT ON`, `ORDER BY` and named windows gave PostgreSQL's counts.

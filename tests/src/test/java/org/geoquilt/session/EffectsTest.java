@@ -56,10 +56,36 @@ class EffectsTest {
         "SELECT " + SET + " FROM pg_settings WHERE name = 'none'",
         "SELECT CASE WHEN n = 3 THEN " + SET + " END FROM generate_series(1, 2) n",
         "SELECT coalesce(n::text, " + SET + ") FROM generate_series(1, 2) n",
+        "WITH RECURSIVE r(n) AS (SELECT " + SET + " UNION SELECT n FROM r) SELECT 1",
         "DECLARE c CURSOR WITH HOLD FOR SELECT " + SET
       })
   void aCallThatIsNotMadeSetsNothing(String sql) throws SQLException {
     client.run(sql);
+    assertThat(client.run("SHOW app.tenant")).containsExactly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT " + SET + " LIMIT 1",
+        "SELECT " + SET + " LIMIT 200",
+        "SELECT set_config('app.tenant', 'first', false) UNION ALL SELECT " + SET
+      })
+  void aCallThatIsSureToBeReachedIsMade(String sql) throws SQLException {
+    assertThat(client.run(sql)).contains("new");
+    assertThat(client.run("SHOW app.tenant")).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a FROM (SELECT set_config('app.other', 'x', false) AS a, " + SET + " AS b) t",
+        "SELECT current_setting('app.tenant') FROM (SELECT " + SET + ") t",
+        "SELECT " + SET + " LIMIT 0",
+        "SELECT " + SET + " FROM generate_series(1, 2) LIMIT 1"
+      })
+  void aCallThatWouldBeLeftOutOrMadeTooOftenIsRefused(String sql) throws SQLException {
+    assertThat(client.failure(sql)).startsWith("0A000");
     assertThat(client.run("SHOW app.tenant")).containsExactly("old");
   }
 

@@ -41,6 +41,9 @@ final class RecursiveQuery {
 
   private long bytes;
 
+  /** False for an item that nothing reads. That is checked, but must have no effect. */
+  private boolean runs;
+
   private RecursiveQuery(QueryPlanner queries) {
     this.queries = queries;
   }
@@ -54,7 +57,11 @@ final class RecursiveQuery {
     RecursiveQuery recursion = new RecursiveQuery(queries);
     List<WithItem> items = WithItem.parseAll(tokens);
     Set<String> repeated = new HashSet<>();
+    Set<String> mentioned = new HashSet<>(tokens.rest().stream().map(Token::text).toList());
     for (WithItem item : items.reversed()) {
+      if (mentioned.contains(item.name())) {
+        mentioned.addAll(item.reads());
+      }
       if (item.isRecursive() || repeated.contains(item.name())) {
         repeated.addAll(item.reads());
       }
@@ -63,6 +70,7 @@ final class RecursiveQuery {
       queries.bindings().noteIteration();
     }
     for (WithItem item : items) {
+      recursion.runs = queries.bindings().withRows() && mentioned.contains(item.name());
       if (item.isRecursive()) {
         recursion.evaluate(item.name(), item.columns(), item.body());
       } else if (!repeated.contains(item.name()) || !recursion.drawOnce(item)) {
@@ -170,10 +178,7 @@ final class RecursiveQuery {
   /** With no set of the rows seen before, all of them. No batch is empty. */
   private List<Batch> newRows(Plan plan, Set<Object> seen) {
     List<Batch> kept = new ArrayList<>();
-    try (BatchSource source =
-        queries.bindings().withRows()
-            ? queries.environment().run(plan)
-            : BatchSource.of(List.of())) {
+    try (BatchSource source = runs ? queries.environment().run(plan) : BatchSource.of(List.of())) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
         Batch flat = rows.flat();
         int[] fresh =

@@ -14,9 +14,12 @@ import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Values;
 import org.geoquilt.security.Secrets;
 
 /**
@@ -53,24 +56,33 @@ public final class Callbacks implements AutoCloseable {
   }
 
   private static long sites(Plan plan, boolean allowed) {
-    long here = Determinism.expressions(plan).stream().filter(Callbacks::callsBack).count();
+    long here = Determinism.expressions(plan).stream().mapToLong(Callbacks::sites).sum();
     if (here > 0 && !(allowed && plan instanceof Project)) {
       throw misplaced();
     }
     boolean readsAll =
-        plan instanceof Project
-            || plan instanceof Aggregate
-            || plan instanceof Sort
-            || plan instanceof Fence;
-    return Math.min(
-        1,
-        here + plan.inputs().stream().mapToLong(input -> sites(input, allowed && readsAll)).sum());
+        switch (plan) {
+          case Project _, Aggregate _, Sort _, Fence _, Union _ -> true;
+          case Limit limit -> limit.count() > 0 && hasOneRowAtMost(limit.input());
+          default -> false;
+        };
+    return here
+        + plan.inputs().stream().mapToLong(input -> sites(input, allowed && readsAll)).sum();
   }
 
-  private static boolean callsBack(Expr expression) {
+  private static long sites(Expr expression) {
     return expression instanceof Expr.Call call
-        && (call.function().equals(SessionCallback.NAME)
-            || call.arguments().stream().anyMatch(Callbacks::callsBack));
+        ? (call.function().equals(SessionCallback.NAME) ? 1 : 0)
+            + call.arguments().stream().mapToLong(Callbacks::sites).sum()
+        : 0;
+  }
+
+  private static boolean hasOneRowAtMost(Plan plan) {
+    return switch (plan) {
+      case Values values -> values.rows().size() <= 1;
+      case Project _, Fence _ -> hasOneRowAtMost(plan.inputs().getFirst());
+      default -> false;
+    };
   }
 
   private static SqlException misplaced() {
