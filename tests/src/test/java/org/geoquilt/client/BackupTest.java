@@ -194,6 +194,25 @@ class BackupTest {
   }
 
   @Test
+  void aForgedManifestMovesNoCounterOfATableThatExists(@TempDir Path forged) throws Exception {
+    List<Manifest.Definition> definitions =
+        List.of(
+            new Manifest.Definition("counter", "other", "CALL system.advance('other', '9')"),
+            new Manifest.Definition(
+                "table", "other", "CREATE MATERIALIZED VIEW other AS SELECT 1 WITH NO DATA"));
+    new Manifest(1, "", definitions, List.of(), List.of()).writeTo(forged);
+    atTarget.run("CREATE TABLE other (id serial)");
+    try (Connection connection = target.connect()) {
+      assertThatThrownBy(new Restore(connection, forged)::run)
+          .hasMessageContaining("already exists");
+      atTarget.run("INSERT INTO other DEFAULT VALUES");
+      assertThat(atTarget.run("TABLE other")).containsExactly("1");
+    } finally {
+      atTarget.run("DROP TABLE other");
+    }
+  }
+
+  @Test
   void onlyAnAdministratorSeesTheVerifiers() throws SQLException {
     try (Connection ann = logInAsAnn(source)) {
       assertThat(new SqlClient(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))

@@ -185,12 +185,15 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   /**
    * Returns remarks. A view whose types the backup lacks is made only if its query works, which may
-   * need any other, so those are tried until no more succeed.
+   * need any other, so those are tried until no more succeed. No rollback undoes a counter, so
+   * those come last, when every name is known to have been free.
    */
   private List<String> defineRelations(List<Manifest.Definition> definitions) throws SQLException {
     List<Manifest.Definition> waiting =
         new ArrayList<>(definitions.stream().filter(Restore::isUntypedView).toList());
-    List<String> said = define(definitions.stream().filter(each -> !isUntypedView(each)).toList());
+    List<String> said =
+        define(
+            definitions.stream().filter(each -> !isUntypedView(each) && !isCounter(each)).toList());
     while (!waiting.isEmpty()) {
       List<String> reasons = define(waiting);
       Set<String> made = present("kind NOT IN ('user', 'setting')");
@@ -208,12 +211,17 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
       waiting.remove(stored.get());
       said.add("Made a table of texts, as it no longer works: " + stored.get().sql());
     }
+    said.addAll(define(definitions.stream().filter(Restore::isCounter).toList()));
     return said;
+  }
+
+  private static boolean isCounter(Manifest.Definition definition) {
+    return definition.kind().equals("counter");
   }
 
   private static boolean isUntypedView(Manifest.Definition definition) {
     return definition.types() == null
-        && !definition.kind().equals("counter")
+        && !isCounter(definition)
         && !definition.kind().equals("comment")
         && !definition.sql().startsWith("CREATE TABLE");
   }
