@@ -9,3 +9,5 @@
 **Test** `EarlierBackupTest.theRowsOfAnUnfinishedLoadAreLeftOut`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix backed up during a real `load --writers`; the restore left out the staging table and had the rows from before the load.

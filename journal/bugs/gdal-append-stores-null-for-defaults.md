@@ -9,3 +9,5 @@
 **Test** `CatalogForToolsTest.defaultsAreShown`, `ToolsTest.gdalKeepsDefaultsAndSerialValuesInATableOfAnyName`.
 
 **Cost** None in format or protocol. Speed: not measured.
+
+**Attacked.** Someone who did not write the fix appended to and exported five tables with defaults, serial and generated columns, with and without COPY; the rows were those of PostGIS, and editing in QGIS behaved as before.

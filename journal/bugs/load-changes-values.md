@@ -9,3 +9,5 @@
 **Test** `LoadedValuesTest`.
 
 **Cost** Gzip with trailing bytes, zeros included, is refused. Speed: not measured.
+
+**Attacked.** Someone who did not write the fix loaded twelve CSV, gzip and GeoJSON files with odd numbers, endings and systems; each was stored as written or refused.

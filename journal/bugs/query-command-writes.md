@@ -9,3 +9,5 @@
 **Test** `ExportEffectsTest.nothingButOneQueryIsSent`.
 
 **Cost** None in format or protocol. Speed: not measured.
+
+**Attacked.** Someone who did not write the fix tried `setval`, `SELECT INTO`, `WITH` before `DELETE`, and semicolons behind brackets and escapes; nothing was written.

@@ -9,3 +9,5 @@
 **Test** `FaithfulRestoreTest.oddTablesComeBack` and `rowsThatAreLoadedLaterComeAfterTheRestoredOnes`, `RandomBackupTest`.
 
 **Cost** Format 2, which earlier releases refuse. Files are larger by the ids, and a restore decompresses them twice; not measured. The order is not in backups of format 1, and cannot be recovered.
+
+**Attacked.** Someone who did not write the fix restored tables that had been updated, appended to and sorted, and appended to and updated a restored one; aggregates saw the rows in the right order.

@@ -9,4 +9,6 @@ The literals of stored definitions are read in UTC, as they always were, and `Ti
 
 **Test** `TimeZonesTest`, and `TimeZonesAgainstPostgisTest` for every such function in ten zones.
 
-**Cost** Nothing stored changes its form. Outside UTC an unknown zone now fails the login, and `TZ` in `to_char` and a `RANGE` of days are refused. Speed: not measured.
+**Cost** Nothing stored changes its form. Outside UTC an unknown zone now fails the login, and `TZ` in `to_char` is refused. Speed: not measured.
+
+**Attacked.** Someone who did not write the fix compared about 150 statements across zones with PostGIS, among them views, defaults, checks, `ALTER`, `LIKE` and 200,000 rows on workers; no answer was wrong, but [two ordinary uses were refused](refusals-outside-utc.md).

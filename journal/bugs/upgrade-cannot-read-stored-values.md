@@ -9,3 +9,5 @@
 **Test** `EarlierBackupTest.valuesComeBackAsTheyWereStored`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix upgraded a real 0.1 whose texts held NUL, which 0.1 itself could not read, and backed it up and restored it; the values were the same.

@@ -1,6 +1,8 @@
 package org.geoquilt.cli;
 
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.TimeZone;
 import org.geoquilt.node.command.CommandRunner;
 import org.geoquilt.node.command.CoordinatorCommand;
 import org.geoquilt.node.command.GatewayCommand;
@@ -31,6 +33,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // The driver logs in with the default zone, which may have a name that only Java knows.
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     CommandRunner.run(COMMANDS, arguments);
   }
 }

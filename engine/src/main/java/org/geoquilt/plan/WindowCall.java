@@ -9,8 +9,9 @@ package org.geoquilt.plan;
  * @param start the frame's first unit, counted from the row's own: negative is PRECEDING, 0 is
  *     CURRENT ROW and {@link #UNBOUNDED_PRECEDING} the start of the partition
  * @param end the frame's last unit, likewise
+ * @param days null unless the frame is a range of instants in a zone whose days differ in length
  */
-public record WindowCall(AggregateCall function, Unit unit, long start, long end) {
+public record WindowCall(AggregateCall function, Unit unit, long start, long end, LocalDays days) {
   public static final long UNBOUNDED_PRECEDING = Long.MIN_VALUE;
   public static final long UNBOUNDED_FOLLOWING = Long.MAX_VALUE;
 
@@ -37,9 +38,24 @@ public record WindowCall(AggregateCall function, Unit unit, long start, long end
     RANGE
   }
 
+  /**
+   * How many days of each bound, signed as it is, go by the clocks of the zone with this id. The
+   * bound itself counts them as 24 hours each.
+   */
+  public record LocalDays(String zone, int start, int end) {}
+
+  public WindowCall(AggregateCall function, Unit unit, long start, long end) {
+    this(function, unit, start, end, null);
+  }
+
   /** A call with SQL's default frame: from the start of the partition to the row's last peer. */
   public WindowCall(AggregateCall function) {
     this(function, Unit.GROUPS, UNBOUNDED_PRECEDING, 0);
+  }
+
+  /** Another function over the same frame. */
+  public WindowCall withFunction(AggregateCall other) {
+    return new WindowCall(other, unit, start, end, days);
   }
 
   /** Whether the frame goes to an end of its partition. */

@@ -49,6 +49,8 @@ class TimeZonesAgainstPostgisTest {
       (SELECT string_agg(s::text, ',') FROM generate_series(at, at + '2 days', '1 day') s)
       (SELECT json_agg(t.at ORDER BY t.at) FROM times t WHERE t.at::date = times.day)
       count(*) OVER (PARTITION BY at::date), count(*) OVER (ORDER BY at RANGE interval '24 hours' PRECEDING)
+      count(*) OVER (ORDER BY at RANGE '1 day' PRECEDING), min(at) OVER (ORDER BY at DESC RANGE '14 days 1 hour' PRECEDING)
+      count(*) OVER (ORDER BY at RANGE BETWEEN '1 day' FOLLOWING AND '15 days' FOLLOWING), last_value(at) OVER (ORDER BY at DESC RANGE BETWEEN CURRENT ROW AND '1 day' FOLLOWING)
       now()::date = current_date, now()::timestamp = localtimestamp, current_setting('TimeZone')
       """;
 

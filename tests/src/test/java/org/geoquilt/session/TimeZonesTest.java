@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
 import org.geoquilt.bench.mix.BenchServer;
@@ -49,6 +50,22 @@ class TimeZonesTest {
   @AfterAll
   static void stop() {
     CLUSTER.close();
+  }
+
+  @Test
+  void aFrameOfDaysFollowsTheClocks() throws SQLException {
+    west.run(
+        """
+        CREATE TABLE seen (at timestamptz);
+        INSERT INTO seen VALUES ('2020-03-07 11:30'), ('2020-03-08 12:00')
+        """);
+    for (String direction : List.of("ASC", "DESC")) {
+      String counts =
+          "SELECT count(*) OVER (ORDER BY at %s RANGE interval '1 day' PRECEDING) FROM seen"
+              .formatted(direction);
+      assertThat(west.run(counts)).containsExactly("1", "1");
+      assertThat(greenwich.run(counts)).containsExactlyInAnyOrder("1", "2");
+    }
   }
 
   @Test

@@ -1,6 +1,8 @@
 package org.geoquilt.operator.window;
 
 import com.google.common.math.LongMath;
+import java.time.ZoneId;
+import org.geoquilt.data.type.Times;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.plan.SortKey;
@@ -18,6 +20,11 @@ final class FrameBound {
   /** 1 for the frame's end, which is the first row of the next unit. */
   private final int beyond;
 
+  /** So many days of the offset go by the clocks of the zone, which is null if there are none. */
+  private final long days;
+
+  private final ZoneId zone;
+
   private final RunCursor partitions;
   private final RunCursor peers;
   private final RunCursor targets;
@@ -25,23 +32,25 @@ final class FrameBound {
   private final KeyReader boundKey = new KeyReader();
   private int rangeBound;
 
-  private FrameBound(SortedPartitions source, WindowCall.Unit unit, long offset, int beyond) {
+  private FrameBound(SortedPartitions source, WindowCall call, int beyond) {
     this.source = source;
-    this.unit = unit;
-    this.offset = offset;
+    this.unit = call.unit();
+    this.offset = beyond == 0 ? call.start() : call.end();
     this.beyond = beyond;
+    this.days = call.days() == null ? 0 : beyond == 0 ? call.days().start() : call.days().end();
+    this.zone = days == 0 ? null : ZoneId.of(call.days().zone());
     this.partitions = source.partitions();
     this.peers = source.peers();
     this.targets = source.peers();
   }
 
   static FrameBound start(WindowCall call, SortedPartitions source) {
-    return new FrameBound(source, call.unit(), call.start(), 0);
+    return new FrameBound(source, call, 0);
   }
 
   /** The frame is empty if this does not exceed its start. */
   static FrameBound end(WindowCall call, SortedPartitions source) {
-    return new FrameBound(source, call.unit(), call.end(), 1);
+    return new FrameBound(source, call, 1);
   }
 
   int at(int row) {
@@ -70,19 +79,30 @@ final class FrameBound {
   /** The first row whose key is at least so far beyond the own one. */
   private int byDistance(long steps) {
     SortKey key = source.window.order().getFirst();
+    long own = ownKey.value() + clockChange(ownKey.value(), key.descending() ? -days : days);
     for (rangeBound = Math.max(rangeBound, partitions.start());
         rangeBound < partitions.end();
         rangeBound++) {
       long other = boundKey.at(rangeBound).value();
       long distance =
           key.descending()
-              ? LongMath.saturatedSubtract(ownKey.value(), other)
-              : LongMath.saturatedSubtract(other, ownKey.value());
+              ? LongMath.saturatedSubtract(own, other)
+              : LongMath.saturatedSubtract(other, own);
       if (boundKey.isNull() ? !key.nullsFirst() : distance >= steps) {
         break;
       }
     }
     return rangeBound;
+  }
+
+  /** How much later it is so many local days after an instant than after as many of 24 hours. */
+  private long clockChange(long instant, long daysLater) {
+    if (daysLater == 0) {
+      return 0;
+    }
+    long plain = Times.timestamp(daysLater, instant);
+    long shift = Times.offsetSeconds(instant, zone) * Times.MICROS_PER_SECOND;
+    return Times.instant(plain + shift, zone) - plain;
   }
 
   /** The value of the only ordering column, at one row after another. */

@@ -21,7 +21,6 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
-import org.geoquilt.plan.WindowCall;
 
 /**
  * Column pruning: drops the columns that nothing reads, so that they are never sent, sorted or
@@ -144,10 +143,7 @@ public final class ColumnPruning {
         renumber(window.order(), position),
         renumber(window.tieBreaks(), position),
         window.calls().stream()
-            .map(
-                call ->
-                    new WindowCall(
-                        call.function().renumber(position), call.unit(), call.start(), call.end()))
+            .map(call -> call.withFunction(call.function().renumber(position)))
             .toList());
   }
 

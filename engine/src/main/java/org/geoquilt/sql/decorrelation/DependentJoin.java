@@ -10,7 +10,6 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
@@ -173,8 +172,7 @@ final class DependentJoin {
   }
 
   private WindowCall shifted(WindowCall call) {
-    AggregateCall function = PlanBuilder.shift(call.function(), width);
-    return new WindowCall(function, call.unit(), call.start(), call.end());
+    return call.withFunction(PlanBuilder.shift(call.function(), width));
   }
 
   /**

@@ -132,7 +132,27 @@ record WindowTranslator(RowScope row) {
       // It would be taken for UNBOUNDED, which reaches the NULL keys too.
       throw SqlException.unsupported("a RANGE that ends at the greatest bigint");
     }
-    return new WindowCall(function, unit, position(frame.start(), measured), end);
+    long start = position(frame.start(), measured);
+    if (measured != Type.TIMESTAMPTZ || SessionZone.current().getRules().isFixedOffset()) {
+      return new WindowCall(function, unit, start, end);
+    }
+    WindowCall.LocalDays days =
+        new WindowCall.LocalDays(
+            SessionZone.current().getId(), days(frame.start()), days(frame.end()));
+    return new WindowCall(function, unit, start, end, days);
+  }
+
+  /** Of a bound of a range of instants, with its sign. */
+  private static int days(Bound bound) {
+    if (hasOffset(bound)
+        && Expressions.coerce(bound.offset(), Type.INTERVAL)
+            instanceof Expr.Constant(Interval span, _)) {
+      if (span.days() < 0 || span.micros() < 0) {
+        throw SqlException.unsupported("a frame offset of mixed signs in this time zone");
+      }
+      return bound.sign() * span.days();
+    }
+    return 0;
   }
 
   private static boolean hasOffset(Bound bound) {
@@ -160,13 +180,6 @@ record WindowTranslator(RowScope row) {
     if (List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(measured)
         && Expressions.coerce(offset, Type.INTERVAL) instanceof Expr.Constant(Interval span, _)
         && span.months() == 0) {
-      if (measured == Type.TIMESTAMPTZ
-          && span.days() != 0
-          && !SessionZone.current().getRules().isFixedOffset()) {
-        throw SqlException.unsupported(
-            "a frame offset of days, in a time zone whose days differ in length,",
-            "Give the offset in hours, or order by the timestamp without time zone.");
-      }
       if (measured != Type.DATE) {
         return span.days() * Times.MICROS_PER_DAY + span.micros();
       }

@@ -1,0 +1,11 @@
+# Following the time zone refused two ordinary uses
+
+**Shown by** `TZ=IST ./geoquilt query 'SELECT now()'`, which failed to log in, and by a window with `RANGE interval '1 day' PRECEDING` over instants, which failed with 0A000 for pgJDBC in nearly any named zone. Neither failed while the zone was ignored.
+
+**Cause** The driver logs in with its JVM's zone, also under a name that only Java knows. A frame's bound was a fixed number of microseconds.
+
+**Fix** The commands' JVM is in UTC. A `WindowCall` names the zone and the days of each bound, and `FrameBound` corrects for a change of the clocks within them.
+
+**Test** `MachineZoneTest`, `TimeZonesTest.aFrameOfDaysFollowsTheClocks`, `TimeZonesAgainstPostgisTest`.
+
+**Cost** A plan's window has another field; nothing stored changes. Speed: not measured.
