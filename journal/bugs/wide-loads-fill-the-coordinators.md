@@ -4,11 +4,12 @@
 
 **Cause.** Each commit wrote the sketches of all its tables again, up to 4 MiB. What kept those bytes was bounded only by counts: 64 spare versions, any number of pinned ones, and ZooKeeper's last 500 transactions.
 
-**Fix.** Bounds in bytes, whatever the bytes are of. `BoundedDatabase` keeps 8 MiB of recent transactions. Each coordinator measures its tree (`CopyMonitor`) and raises the flags of `CatalogSpace`: beyond an eighth of its heap
-loads leave the statistics alone, which then cost nothing, since large ones have a chunk of their own. Beyond a quarter it deletes the spare versions itself, and commits that add anything wait, and after 15 s get 53400.
+**Fix.** Bounds in bytes, whatever the bytes are of. `BoundedDatabase` keeps 8 MiB of recent transactions. Each coordinator measures its tree (`CopyMonitor`) and raises the flags of `CatalogSpace`: beyond a twelfth of its heap
+loads leave the statistics alone, which then cost nothing, since large ones have a chunk of their own. Beyond a sixth it deletes the spare versions itself, and commits that add anything wait, and after 15 s get 53400.
+With a quarter, a coordinator of 256 MiB still ran out under pinned views of 3 MB each. The controller now keeps no rules or statistics of old versions (`Retention`).
 Counting bytes in the commits would have spared the flags, but every trim would then conflict with every commit, and the limit would not follow the heap.
 
 **Test.** `CatalogSpaceTest`, `BoundedDatabaseTest`.
 
 **Cost.** One more read of the catalog for each commit, and ten a second for each coordinator; not measured. A follower that is more than 8 MiB behind is sent the whole tree. Statistics miss the loads that come while the catalog is crowded.
-Pins that hold a quarter of the heap stop all loads until they end. Format: `TableIndex.statistics_chunk`. Earlier builds do not know it, and must not trim beside this one.
+Pins that hold a sixth of the heap stop all loads until they end. Format: `TableIndex.statistics_chunk`. Earlier builds do not know it, and must not trim beside this one.

@@ -361,7 +361,7 @@ public final class Catalog implements AutoCloseable {
     List<Snapshot> snapshots = new ArrayList<>();
     for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
       if (version >= oldest && version < head) {
-        versions.read(version).ifPresent(each -> snapshots.add(each.snapshot()));
+        versions.read(version).ifPresent(each -> snapshots.add(Retention.partsOf(each.snapshot())));
       }
     }
     snapshots.add(latest);

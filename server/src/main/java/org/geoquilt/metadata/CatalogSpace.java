@@ -110,7 +110,7 @@ public final class CatalogSpace {
       if (System.nanoTime() - deadline > 0) {
         throw new SqlException(
             SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-            "the catalog is full: it may take a quarter of a coordinator's heap",
+            "the catalog is full: it may take a sixth of a coordinator's heap",
             "Nothing was changed. End old transactions, start the coordinators that are down, drop"
                 + " tables, or give the coordinators more memory.",
             null);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -18,7 +20,8 @@ import org.geoquilt.tiling.Layout;
  *
  * @param firstOpenId a part with this id or a later one may belong to a write in progress
  * @param snapshots the versions from the oldest that may be pinned to the latest, in order. Of
- *     those that are not pinned, any but the first and the last of a layout may be missing
+ *     those that are not pinned, any but the first and the last of a layout may be missing. Only
+ *     the latest has its rules and statistics
  * @param superseded the parts that came and went between two pins, so that nobody can read them
  * @param skippedIds those of the parts that a forced recovery lost. They are never garbage, since
  *     the copy of the catalog that was given up may still be found
@@ -51,6 +54,19 @@ public record Retention(
     }
     others.removeAll(readable);
     return new Retention(firstOpenId, snapshots, others, skippedIds);
+  }
+
+  /** Without rules and statistics, which in all the pinned versions may be most of the catalog. */
+  static Snapshot partsOf(Snapshot whole) {
+    List<Table> tables =
+        whole.tables().stream()
+            .map(
+                table ->
+                    table.rules().isEmpty() && table.statistics().equals(TableStatistics.NONE)
+                        ? table
+                        : table.withRules(List.of()).withStatistics(TableStatistics.NONE))
+            .toList();
+    return new Snapshot(whole.version(), tables, whole.layout());
   }
 
   /** A layout, and all the readable parts that existed while it did. */

@@ -18,7 +18,7 @@ final class CopyMonitor {
   private static final Duration SYNC_POLL = Duration.ofMillis(5);
 
   /** The controller holds the versions again, decoded, and transactions in flight need room too. */
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   private final Node node;
   private final QuorumRejoin own;

@@ -86,8 +86,13 @@ class CatalogSpaceTest {
       load(table -> table);
       gateway.maintain();
       coordinator.trimVersions(0);
+      Table bare =
+          pin.snapshot()
+              .requireTable("t")
+              .withRules(List.of())
+              .withStatistics(TableStatistics.NONE);
       assertThat(new Catalog(ensemble.connect()).retention().snapshots())
-          .containsExactly(pin.snapshot(), gateway.latest());
+          .containsExactly(pin.snapshot().withTable(bare), gateway.latest());
     }
     gateway.maintain();
     coordinator.trimVersions(0);
