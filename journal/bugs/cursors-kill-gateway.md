@@ -9,3 +9,5 @@
 **Test.** `SessionMemoryTest`.
 
 **Cost.** A Parse message is scanned twice, and a plan walked once more; not measured.
+
+**Attacked.** Someone who did not write the fix opened cursors with constants of 700 kB as a reader, up to the limit of 100, on a gateway with a large heap: it went on serving.

@@ -9,3 +9,5 @@
 **Test.** `DeleteVectorsTest`.
 
 **Cost.** Up to two bits for each row of a segment with deleted rows, outside the cache's budget.
+
+**Attacked.** Someone who did not write the fix compared counts, sums and a join with a model after each of over 50 `DELETE`s from points, polygons and giants, while a fifth worker joined and all coordinators were killed three times: none differed.

@@ -9,3 +9,9 @@
 **Test.** `DamageTest.replicasWithDifferentBadBlocksMendEachOther`, `SalvageTest.theKeysThatNeedNoBadBlockAreKeptAndRight`.
 
 **Cost.** A new call between workers. Nothing while a sound copy exists; the time of a salvage was not measured.
+
+**Open:** `different-bad-blocks-in-unequal-files`. With more than three workers a part's files differ, and one block can hold a whole field of many rows. So rows are lost although each of their values has a good copy somewhere.
+Mending that means reading the peers' corrupt files field by field, which has not been tried. The files are kept. `SalvageTest.unequalFilesWithBadBlocksInDifferentFieldsMendEachOther` is the expected failure.
+By the code, nothing is salvaged either if the footer is bad in every replica.
+
+**Attacked.** Someone who did not write the fix flipped one bit in every large file of five workers, on one of them in the footer: no answer was wrong and a table without shapes came back, but those of points, polygons and giants gave 58000, which is the open case above.

@@ -9,3 +9,5 @@
 **Test.** `UpgradeTest.aSegmentThatTheOtherReplicasContradictIsNeverServed`.
 
 **Cost.** The upgrade reads each row at least twice more (not timed), and a worker whose peers are all absent starts 20 s later. A new call between workers.
+
+**Attacked.** Someone who did not write the fix upgraded a sound cluster of five workers with points, giants, empty and far shapes, geographies and deleted rows: no file was set aside, and nine answers were as before.

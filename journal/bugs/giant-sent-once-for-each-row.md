@@ -9,3 +9,5 @@
 **Test.** `RepeatedGiantsTest`.
 
 **Cost.** A message can be a few times as large as its giant. One more pass over each vector of objects that is sent, and over each batch of computed probes; not measured.
+
+**Attacked.** Someone who did not write the fix read it, and got the same answers as release 0.1 from joins of giants with points and polygons on five workers; bytes were not counted.

@@ -9,3 +9,5 @@
 **Test.** `SmallLoadsTest.aMergeThatFailsHoldsUpNeitherSmallOnesNorItselfOnceTheWorkersChange`.
 
 **Cost.** A merge that cannot succeed is tried again at each change of a worker's state.
+
+**Attacked.** Someone who did not write the fix read it, and found nothing; no merge was made to fail.

@@ -9,3 +9,5 @@
 **Test.** `UsersTest.noLoginEndsIdleSessionsAndLoginBringsNoneBack` and `losingTheLastRoleStopsIdleCursors`; `ConsoleTest.aTokenDoesNotOutliveALockOut`.
 
 **Cost.** A new field of the stored user; an older user has an empty one.
+
+**Attacked.** Someone who did not write the fix changed a password and changed it back, and gave `NOLOGIN` and `LOGIN` under an open transaction: only the session that changed its own password went on, and nothing was committed.

@@ -9,3 +9,5 @@
 **Test.** `UsersTest.noSuperuserDemotesAnAdministrator`.
 
 **Cost.** `CREATE USER ... NOSUPERUSER IN ROLE administrator` fails; grant the role afterwards.
+
+**Attacked.** Someone who did not write the fix tried the options as a user without a role, a reader and a loader, and demoted an administrator who had an open `CREATE USER`: all of it was refused.

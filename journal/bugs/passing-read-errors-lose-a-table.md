@@ -9,3 +9,5 @@
 **Test.** `DamageTest.soundFilesThatWereAllSetAsideComeBack`, `SalvageTest.noCorruptFileIsLostToAnotherOrToARepairOfOtherKeys`, `SegmentMigrationTest.aFailedReadStopsItAndSkipsNoFile`.
 
 **Cost.** A corrupt file keeps its room while a replica of its part is down, and salvage needs room for a copy of it. Inventories and discards have a new field. A segment of 0.1 that can never be read must be moved away before its worker starts.
+
+**Attacked.** Someone who did not write the fix read when corrupt files are deleted, and saw them stay while their parts lacked rows; passing read errors were not injected again.

@@ -9,3 +9,5 @@
 **Test.** `ConsolidationTest`, `SegmentStoreTest.overlappingSegmentsOfAPartBecomeOne`.
 
 **Cost.** Any move or repair that brings a worker a piece of a part now costs it a rewrite of that part, and the part's join indexes. With less free room than three times the part, it stays scattered.
+
+**Attacked.** Someone who did not write the fix read its races with a trim, saw salvaged and repaired pieces become one file, and checked answers during deletions while a fifth worker joined: nothing broke.

@@ -10,3 +10,5 @@ or no virtual thread has run, the node prints all threads and exits with 1. Wait
 **Test.** `StartWatchdogTest`.
 
 **Cost.** A start that one call to a disk holds up for a minute now ends, and must be made again.
+
+**Attacked.** Someone who did not write the watchdog left a coordinator, a worker and a gateway waiting for the others for about 90 s: none was taken for stuck, and all then started.

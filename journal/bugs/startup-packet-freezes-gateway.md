@@ -9,3 +9,5 @@
 **Test.** `StartupMessageTest`.
 
 **Cost.** A login with a switch such as `-e`, which did nothing, now fails with 0A000.
+
+**Attacked.** Someone who did not write the fix read the scanner and logged in with nine ordinary and malformed options: the ordinary ones worked, and the others were refused.

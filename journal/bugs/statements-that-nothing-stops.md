@@ -9,3 +9,5 @@
 **Test.** `HostileSqlTest.whatIsHugeOrDeepIsRefused`.
 
 **Cost.** A parameter's name has at most 500 characters.
+
+**Attacked.** Someone who did not write the fix sent about 60 huge statements, among them 30,000 keys of `PARTITION BY`, and each ended within a second of its timeout; but an expression 5,000 levels deep outlived its own, which [is mended](chained-expressions-overflow-a-worker.md).

@@ -215,6 +215,22 @@ class HostileSqlTest {
     }
   }
 
+  /** The optimizer makes one expression of them all, which a worker must be able to read. */
+  @Test
+  void theLevelsOfChainedExpressionsAddUp() throws SQLException {
+    assertThat(analyst.failure(chainOfSums(60))).isEqualTo("54001");
+    assertThat(analyst.run(chainOfSums(19))).containsExactly("19999");
+  }
+
+  private static String chainOfSums(int items) {
+    StringBuilder query = new StringBuilder("WITH c0 AS (SELECT n FROM numbers)");
+    for (int item = 1; item <= items; item++) {
+      query.append(
+          ", c%d AS (SELECT n%s AS n FROM c%d)".formatted(item, " + 1".repeat(100), item - 1));
+    }
+    return query + " SELECT max(n) - min(n) FROM c" + items;
+  }
+
   @Test
   void theLevelsOfNestedViewsAddUp() throws SQLException {
     String view =

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.store.PartRef;
@@ -75,6 +76,30 @@ class SalvageTest {
       assertThat(view.held()).isNotEqualTo(KeyRanges.ALL);
       assertThat(view.rows().getFirst().segment().rows()).isGreaterThan(10_000);
       rows.check(view.rows().getFirst().segment());
+    }
+  }
+
+  /** With more than three workers, a part's files cover different keys. */
+  @Test
+  @KnownBug(name = "different-bad-blocks-in-unequal-files", failsWith = "keys that both had")
+  void unequalFilesWithBadBlocksInDifferentFieldsMendEachOther(@TempDir Path elsewhere)
+      throws IOException {
+    RandomRows few = RandomRows.of(random, 2_000, 0, true);
+    try (SegmentStore peer = SegmentStore.open(elsewhere)) {
+      store.add(1, out -> few.part(1).writeTo(KeyRanges.ALL, out));
+      peer.add(1, out -> few.part(1).writeTo(some, out));
+      Path own = files().getFirst();
+      flip(own, (int) Files.size(own) - 80_000);
+      flip(elsewhere.resolve(elsewhere.toFile().list()[0]), 100);
+      store.scrub(() -> {});
+      peer.scrub(() -> {});
+
+      store.salvage().recover(1, some, block -> peer.salvage().spare(1, block));
+      peer.salvage().recover(1, some, block -> store.salvage().spare(1, block));
+
+      assertThat(some.minus(store.held(PART)).minus(peer.held(PART)))
+          .as("lost keys that both had")
+          .isEqualTo(KeyRanges.NONE);
     }
   }
 

@@ -32,6 +32,9 @@ final class TaskScheduler {
   /** While the disk is stalled, so many tasks run for each core. */
   private static final int STALLED_PER_CORE = 64;
 
+  /** Room for the deepest plan that a gateway sends. Only what is touched takes memory. */
+  private static final long STACK_BYTES = 8 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
   private static final long CHECK_INTERVAL_NANOS = 1_000_000;
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
@@ -48,7 +51,10 @@ final class TaskScheduler {
   private DiskHealth disk = DiskHealth.SOUND;
 
   TaskScheduler(int cores, MemoryBudget memory) {
-    this(cores, memory, Thread.ofPlatform().name("task-", 0).daemon().factory());
+    this(
+        cores,
+        memory,
+        Thread.ofPlatform().name("task-", 0).daemon().stackSize(STACK_BYTES).factory());
   }
 
   TaskScheduler(int cores, MemoryBudget memory, ThreadFactory factory) {

@@ -1,0 +1,12 @@
+# Chained expressions overflowed a worker's stack
+
+**Shown by** a query of 7 kB, with 25 `WITH` items that each add 1 to the last 120 times: XX000, from a `StackOverflowError` on a worker. Such an error in a class's initialiser would [stop the node](stack-overflow-breaks-gateway-for-good.md).
+With 5,000 levels, the gateway was still encoding the plan 50 s after its timeout.
+
+**Cause.** Merging projections puts one expression into the next. `PlanLimits` bounded the nodes of the result, but not its depth.
+
+**Fix.** An expression has at most 2,000 levels, and a task's thread has a stack of 8 MiB, like a session's.
+
+**Test.** `HostileSqlTest.theLevelsOfChainedExpressionsAddUp`.
+
+**Cost.** A deeper expression gets 54001. Long lists of `OR`, `AND`, `IN` or `WHEN` are one level.
