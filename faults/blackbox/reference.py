@@ -106,7 +106,7 @@ class Snapshot:
         if name.startswith("atlas"):
             return self.reference.atlas[self.late][name]
         if name.startswith("question"):
-            return Answer(name, self.reference.atlas[self.late][name])
+            return Answer(self.reference.atlas[self.late][name])
         name = RESPELLED[name][0] if name in RESPELLED else name
         return sorted([int(value) for value in row] for row in getattr(self, name)())
 
