@@ -21,3 +21,10 @@ simple are single calls in `examined_differences.txt`.
 | two of 50,000 that cross | 3.5 ms | 340 ms |
 
 Joins settle most pairs of a stored giant and a small shape without the function, by `AreaRelation`.
+
+**Attacked.** Somebody else joined 100 squares of 10,000 vertices by `ST_Touches`. On a busy machine that ran into a limit of 100 s, where PostGIS
+took 17 s: the ray from each edge met every level edge that it ran along. Rays now search only the others. A predicate also stops once boxes or an overlap decide it.
+For one pair of them, RelateNG took 19 ms of CPU for neighbours and 25 ms for equal shapes, the first fix 255 and 528 ms, and this 86 to 121 and 24 ms.
+Neighbours with a wavy border take 3 to 13 times what they did. No test bounds those times.
+A polygon that is collapsed to a line covered its ring in a search but not row by row, and one that is collapsed to a point contained it only
+row by row; both are mended (`ExtremeShapesTest`).

@@ -9,3 +9,6 @@
 **Test.** `IrregularShapesTest.aBox3dTakesNoZ`.
 
 **Cost.** None.
+
+**Attacked.** Somebody else assigned a point with Z to a `box3d` column, which dropped it. Such a column is now refused (0A000;
+`IrregularShapesTest.aColumnCannotBeABox3d`). Those that exist are `box2d` already.

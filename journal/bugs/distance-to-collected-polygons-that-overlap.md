@@ -10,3 +10,6 @@
 **Test.** `IrregularShapesTest.partsThatOverlapHoldWhatAnyOfThemDoes`, `ExactAnswersTest`, and the random queries.
 
 **Cost.** A computed multipolygon whose parts' boxes meet is checked for validity when it is prepared; not measured.
+
+**Attacked.** Somebody else ran predicates, overlays, clips and buffers of overlapping and nested parts, small and giant, beside PostGIS. Each overlay gave
+PostGIS's answer, or failed where that does.

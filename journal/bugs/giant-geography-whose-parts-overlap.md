@@ -12,3 +12,5 @@ stay as they are, since tombstones find a row by them. Refusing it would have ma
 **Cost.** The catalog's `TableIndex` has a new field, `overlaps_examined`. A geography table with giants that lacks it is taken to have such
 a shape: its joins fetch the giants that need it, but its remote probes go everywhere until it is copied. Loading a giant multipolygon may
 check its validity once more. Not measured.
+
+**Attacked.** Somebody else stored such a giant with release 0.1, upgraded, and ran outer, semi and nearest joins, one of them again after an `INSERT` and a `DELETE`. All gave the answers of PostGIS.

@@ -11,3 +11,6 @@ takes nothing from the rest of a collection. No leaf of a `PackedRTree`, and no 
 **Test.** `IrregularShapesTest`, and the random queries.
 
 **Cost.** One more pass over the vertices of a computed shape; not measured. A distance to such a point is NULL.
+
+**Attacked.** Somebody else tried infinite lines and polygons. A window with infinite sides contained 197 of its 225 cells, and distances were wrong.
+The functions now take the greatest double for infinity (`ExtremeShapesTest`), so `ST_Relate` answers for such shapes too.

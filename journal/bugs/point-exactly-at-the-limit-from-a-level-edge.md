@@ -5,9 +5,12 @@
 **Cause.** JTS's distance to an edge rounds twice.
 
 **Fix.** Every planar distance is correctly rounded (`RoundedDistance`), in the function and in joins. PostGIS's formula would mend level
-edges only. Coordinates beyond 1e100 are still left to JTS.
+edges only.
 
 **Test.** `ExactAnswersTest`, whose `RationalReferee` shares no code with the engine;
 `IrregularShapesTest.aPointExactlyAtTheLimitIsWithinIt`.
 
 **Cost.** Distances may change in their last bit. Speed not measured.
+
+**Attacked.** Somebody else tried coordinates beyond 1e100, which had been left to JTS: 260 cells for 288 were within 1.2 of a window that reaches 1e308.
+`VastDistance` now measures those, by nested loops that are slow for two large shapes (`ExtremeShapesTest`).

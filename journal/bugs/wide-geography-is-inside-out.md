@@ -6,8 +6,11 @@
 has no arc.
 
 **Fix.** A wider polygon is the side of its shell that has its holes, or else the smaller side. An edge between antipodes fails (22023)
-where it is used, not where it is loaded, so that old backups restore.
+where it is used or stored, but old backups restore.
 
 **Test.** `WideGeographyTest`, `IrregularShapesTest.anEdgeBetweenAntipodesIsAnError`.
 
-**Cost.** A stored row with such an edge now fails the joins that reach it, until it is mended.
+**Cost.** A row that release 0.1 stored with such an edge now fails the joins that reach it, until it is mended.
+
+**Attacked.** Since one stored edge between antipodes failed other people's joins, somebody else made every write but a restore refuse it
+(`IrregularShapesTest.onlyARestoreStoresSuchAnEdge`). PostGIS refuses such polygons too, though not a line of two vertices. An `UPDATE` of an old row must mend its shape.

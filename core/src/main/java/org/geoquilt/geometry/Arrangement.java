@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.IndexedEdges.Edge;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Dimension;
@@ -99,16 +100,25 @@ public final class Arrangement {
 
   /** Relates two shapes, either of which may be empty. */
   public static IntersectionMatrix relate(IndexedEdges first, IndexedEdges second) {
+    return relate(first, second, _ -> false);
+  }
+
+  /** The same, but it may stop at a matrix that suffices, whose entries may yet be too low. */
+  public static IntersectionMatrix relate(
+      IndexedEdges first, IndexedEdges second, Predicate<IntersectionMatrix> suffices) {
     Arrangement arrangement = new Arrangement(first, second);
-    arrangement.walkAll(true);
-    arrangement.walkAll(false);
-    arrangement.nodes.forEach(arrangement::locateNode);
+    if (arrangement.walkAll(true, suffices) && arrangement.walkAll(false, suffices)) {
+      arrangement.nodes.forEach(arrangement::locateNode);
+    }
     arrangement.matrix.set(EXTERIOR, EXTERIOR, Dimension.A);
     return arrangement.matrix;
   }
 
-  /** Far from the other shape, an edge is left out once it could add nothing to the matrix. */
-  private void walkAll(boolean ofFirst) {
+  /**
+   * Far from the other shape, an edge is left out once it could add nothing to the matrix. False if
+   * it stopped early.
+   */
+  private boolean walkAll(boolean ofFirst, Predicate<IntersectionMatrix> suffices) {
     Box other = (ofFirst ? second : first).box;
     for (Edge edge : (ofFirst ? first : second).edges) {
       boolean isKnown =
@@ -120,8 +130,12 @@ public final class Arrangement {
         visit(edge, ofFirst);
       } else if (!isKnown || edge.box().intersects(other)) {
         walk(edge);
+        if (suffices.test(matrix)) {
+          return false;
+        }
       }
     }
+    return true;
   }
 
   /** The dimension so far of that part of one shape which is outside the other. */

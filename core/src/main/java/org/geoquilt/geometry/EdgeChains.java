@@ -13,6 +13,7 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryComponentFilter;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 
 /**
  * Flattens a geometry into chains of edges, as the one {@link Fragment} of the root cell. A point
@@ -46,6 +47,7 @@ public final class EdgeChains {
   public static boolean suit(Geometry geometry) {
     return !geometry.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION)
         && Irregularities.isFinite(geometry)
+        && !(geometry instanceof Polygon && !geometry.isEmpty() && Box.of(geometry).margin() == 0)
         && !Irregularities.partsMayOverlap(geometry);
   }
 

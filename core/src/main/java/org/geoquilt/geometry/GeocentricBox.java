@@ -1,8 +1,10 @@
 package org.geoquilt.geometry;
 
+import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
 
@@ -68,6 +70,14 @@ public final class GeocentricBox {
     }
     return new Box(centre.longitude(), centre.latitude(), centre.longitude(), centre.latitude())
         .widen(width / 2, (latitudes.getMax() - latitudes.getMin()) / 2);
+  }
+
+  /** The longitude and latitude of the middle of the box, once that is in single precision. */
+  public Coordinate centre() {
+    double[] middle = new double[AXES.size()];
+    Arrays.setAll(middle, axis -> (extent(axis).minX() + extent(axis).maxX()) / 2);
+    UnitVector centre = new UnitVector(middle[0], middle[1], middle[2]);
+    return new Coordinate(centre.longitude(), centre.latitude());
   }
 
   private double side(int axis, int upper) {

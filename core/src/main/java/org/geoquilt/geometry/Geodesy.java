@@ -47,17 +47,41 @@ public final class Geodesy {
     return new GeodesicShape(geometry, earth);
   }
 
+  /** Fails if an edge is between antipodes. */
+  public static void requireArcs(Geometry geometry) {
+    if (hasAntipodalEdge(geometry)) {
+      throw UnitVector.antipodalEdge();
+    }
+  }
+
+  /** Such an edge has no arc. */
+  public static boolean hasAntipodalEdge(Geometry geometry) {
+    for (Geometry part : simpleParts(geometry)) {
+      for (CoordinateSequence path : paths(part)) {
+        for (int i = 1; i < path.size(); i++) {
+          if (Math.abs(path.getY(i - 1) + path.getY(i)) < SLACK
+              && UnitVector.of(path.getX(i - 1), path.getY(i - 1))
+                  .isOpposite(UnitVector.of(path.getX(i), path.getY(i)))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   /** The square metres of all polygons. */
   public static double area(Geometry geometry, Geodesic earth) {
     double area = 0;
     for (Geometry part : simpleParts(geometry)) {
       List<CoordinateSequence> rings = part instanceof Polygon ? paths(part) : List.of();
+      if (!rings.isEmpty()) {
+        requireArcs(part);
+      }
       for (int ring = 0; ring < rings.size(); ring++) {
         PolygonArea polygon = new PolygonArea(earth, false);
         CoordinateSequence vertices = rings.get(ring);
         for (int i = 0; i < vertices.size() - 1; i++) {
-          UnitVector.of(vertices.getX(i), vertices.getY(i))
-              .requireArcTo(UnitVector.of(vertices.getX(i + 1), vertices.getY(i + 1)));
           polygon.AddPoint(vertices.getY(i), vertices.getX(i));
         }
         area += (ring == 0 ? 1 : -1) * Math.abs(polygon.Compute(false, true).area);

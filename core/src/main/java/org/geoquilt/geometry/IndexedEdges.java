@@ -46,6 +46,11 @@ public final class IndexedEdges {
   final Set<ExactPoint> oddEnds = new TreeSet<>();
 
   private final PackedRTree tree;
+
+  /** The edges of rings that a level ray can cross. It may run along thousands of the others. */
+  private final List<Edge> sloping;
+
+  private final PackedRTree slopingTree;
   private int polygons;
 
   public IndexedEdges(Geometry shape) {
@@ -68,7 +73,13 @@ public final class IndexedEdges {
       }
     }
     box = Box.of(shape);
-    tree = PackedRTree.over(edges.stream().map(Edge::box).toArray(Box[]::new));
+    tree = treeOver(edges);
+    sloping = edges.stream().filter(edge -> edge.isOfRing() && edge.from.y != edge.to.y).toList();
+    slopingTree = sloping.size() == edges.size() ? tree : treeOver(sloping);
+  }
+
+  private static PackedRTree treeOver(List<Edge> edges) {
+    return PackedRTree.over(edges.stream().map(Edge::box).toArray(Box[]::new));
   }
 
   private void addPath(Coordinate[] path, int polygon) {
@@ -104,11 +115,12 @@ public final class IndexedEdges {
     Coordinate start = edge.from;
     Coordinate towards = edge.isPoint() ? new Coordinate(Double.MAX_VALUE, start.y) : edge.to;
     double level = towards.y < start.y ? Math.nextDown(start.y) : start.y;
-    if (polygons > 0) {
-      search(
+    if (!sloping.isEmpty() && box.contains(start.x, start.y)) {
+      slopingTree.search(
           new Box(start.x, start.y, box.maxX(), start.y),
-          other -> {
-            if (other.isOfRing() && (other.from.y > level) != (other.to.y > level)) {
+          leaf -> {
+            Edge other = sloping.get(leaf);
+            if ((other.from.y > level) != (other.to.y > level)) {
               int side = other.side(start) != 0 ? other.side(start) : other.side(towards);
               if ((side >= 0) == (other.to.y > level)) {
                 toggle(covering, other.polygon);

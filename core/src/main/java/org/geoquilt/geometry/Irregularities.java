@@ -56,6 +56,22 @@ public final class Irregularities {
     return shape.getFactory().buildGeometry(kept);
   }
 
+  /** What has a place, with the greatest double for infinity, so that arithmetic can be exact. */
+  public static Geometry bounded(Geometry shape) {
+    Geometry bounded = placed(shape).copy();
+    for (Geometry part : Geodesy.simpleParts(bounded)) {
+      for (CoordinateSequence path : Geodesy.paths(part)) {
+        for (int at = 0; at < 2 * path.size(); at++) {
+          double ordinate = path.getOrdinate(at / 2, at % 2);
+          path.setOrdinate(
+              at / 2, at % 2, Math.clamp(ordinate, -Double.MAX_VALUE, Double.MAX_VALUE));
+        }
+      }
+    }
+    bounded.geometryChanged();
+    return bounded;
+  }
+
   private static void addRuns(CoordinateSequence path, Geometry like, List<Geometry> kept) {
     List<Coordinate> run = new ArrayList<>();
     for (int at = 0; at <= path.size(); at++) {

@@ -55,13 +55,21 @@ record UnitVector(double x, double y, double z) {
 
   /** Fails if the other is this place's antipode, to which every way is as short. */
   void requireArcTo(UnitVector other) {
-    if (separation(other.times(-1)) < OPPOSITE) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "Antipodal (180 degrees long) edge detected!",
-          "Give the edge a vertex in its middle, or compare the shapes as geometries.",
-          null);
+    if (isOpposite(other)) {
+      throw antipodalEdge();
     }
+  }
+
+  boolean isOpposite(UnitVector other) {
+    return separation(other.times(-1)) < OPPOSITE;
+  }
+
+  static SqlException antipodalEdge() {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "Antipodal (180 degrees long) edge detected!",
+        "Give the edge a vertex in its middle, or use geometry.",
+        null);
   }
 
   /** The place nearest to this one on the shorter great-circle arc between two others. */

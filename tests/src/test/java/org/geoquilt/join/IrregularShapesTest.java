@@ -3,6 +3,9 @@ package org.geoquilt.join;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
@@ -13,6 +16,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Searches among shapes that no stored geometry is like: with NaN, overlaps or stray latitudes. */
 @Tag("slow")
@@ -219,6 +224,31 @@ class IrregularShapesTest {
       answers("SELECT string_agg(id::text, ',' ORDER BY g) FROM spots", String.join(",", all));
     }
     analyst.run("RESET geoquilt.gather_rows");
+  }
+
+  @Test
+  void onlyARestoreStoresSuchAnEdge() throws SQLException, IOException {
+    analyst.run("CREATE TABLE routes (g geography)");
+    String line = "SRID=4326;LINESTRING(9 9,10 20,-170 -20)";
+    try (Connection connection = cluster.connect()) {
+      CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> analyst.run("INSERT INTO routes VALUES ('" + line + "')"))
+          .hasMessageContaining("Antipodal");
+      assertThatThrownBy(() -> copy.copyIn("COPY routes FROM STDIN", new StringReader(line)))
+          .hasMessageContaining("Antipodal");
+      String stored = analyst.run("SELECT '" + line + "'::geometry").getFirst();
+      copy.copyIn("COPY routes FROM STDIN (FORMAT backup)", new StringReader(stored + "\n"));
+    }
+    analyst.run("INSERT INTO routes VALUES ('LINESTRING(-180 0,0 1,180 0)')");
+    assertThat(analyst.run("SELECT g FROM routes ORDER BY g")).hasSize(2);
+  }
+
+  @Test
+  void aColumnCannotBeABox3d() {
+    for (String sql :
+        List.of("CREATE TABLE boxes (b box3d)", "ALTER TABLE spots ALTER g TYPE box3d")) {
+      assertThatThrownBy(() -> analyst.run(sql)).hasMessageContaining("column of type box3d");
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -41,6 +42,12 @@ class MixedSridsTest {
         CREATE TABLE stray_points AS SELECT * FROM degrees UNION ALL SELECT -1, ST_Point(9e5, 9e5, 3857);
         CREATE TABLE mended AS SELECT id, ST_SetSRID(g, 3857) AS g FROM cells;
         CREATE TABLE gaps AS SELECT * FROM cells UNION ALL SELECT -1, 'POINT EMPTY'::geometry
+        """);
+    analyst.run(
+        """
+        CREATE TABLE zoned AS
+          SELECT id, zone, 0.1::float8 AS r, ST_SetSRID(g, zone) AS g, ST_SetSRID(g, zone) AS h
+          FROM cells, (VALUES (4326), (3857)) z(zone) WHERE id < 200
         """);
     analyst.run("UPDATE mended SET g = ST_SetSRID(g, 4326)");
     cluster.catalog().setMinTiles(16);
@@ -168,6 +175,47 @@ class MixedSridsTest {
     String exists =
         "SELECT count(*) FROM strays a WHERE EXISTS (SELECT FROM cells b WHERE a.id = b.id AND ";
     assertThat(analyst.run(exists + on + ")")).containsExactly("1600");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ST_Intersects(a.h, b.h)",
+        "ST_Intersects(ST_Centroid(a.g), ST_Envelope(b.h))",
+        "ST_DWithin(a.g, b.g, a.r)",
+        "ST_DWithin(a.g, b.h, b.r)",
+        "ST_Distance(a.g, b.g) < b.r"
+      })
+  void norAreTheirOtherShapesOrThoseWithDistancesOfTheirOwn(String on) throws SQLException {
+    for (String kind : List.of("INNER", "LEFT")) {
+      String join = "SELECT count(a.id + b.id) FROM zoned a %s JOIN zoned b ON %s AND " + on;
+      String third = " JOIN zoned c ON c.zone = b.zone AND ST_Intersects(b.h, c.g)";
+      assertThat(analyst.run(join.formatted(kind, "a.zone = b.zone"))).containsExactly("400");
+      assertThat(analyst.run(join.formatted(kind, "a.zone = b.zone") + third))
+          .containsExactly("400");
+      assertFails(join.formatted(kind, "a.id = b.id"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'NaN'::float8", "'Infinity'::float8", "(a.r + 'NaN')", "(b.r + 1e308)"})
+  void aLimitBeyondAllNumbersHoldsTheWholeZone(String limit) throws SQLException {
+    String join = "SELECT count(*) FROM zoned a JOIN zoned b ON a.zone = b.zone AND ";
+    assertThat(analyst.run(join + "ST_Distance(a.g, b.g) < " + limit)).containsExactly("80000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "zoned a JOIN zoned b ON ST_DWithin(a.g, b.g, a.r + b.r)",
+        "(SELECT zone, ST_SetSRID(g, zone) AS g FROM cells, (VALUES (4326), (3857)) z(zone)"
+            + " WHERE id < 200) a JOIN (SELECT zone, ST_Union(g) AS g FROM zoned GROUP BY 1) b"
+            + " ON ST_Intersects(a.g, b.g)"
+      })
+  @KnownBug(name = "zones-that-the-planner-cannot-see", failsWith = "mixed SRID")
+  void anEqualityKeepsAnyRowsApart(String join) throws SQLException {
+    assertThat(analyst.run("SELECT count(*) FROM " + join + " AND a.zone = b.zone"))
+        .containsExactly("400");
   }
 
   @Test

@@ -11,7 +11,10 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeocentricBox;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Irregularities;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -19,9 +22,9 @@ import org.locationtech.jts.geom.Polygon;
 
 /**
  * The order of shapes, as in PostGIS: the empty ones, and then the others along a Hilbert curve
- * through the centres of their boxes. The curve's grid is the bits of two floats. Shapes with the
- * same centre sort by their contents and at last by their bytes, so they are equal only if those
- * are.
+ * through the centres of their boxes, which for geographies are in space. The curve's grid is the
+ * bits of two floats. Shapes with the same centre sort by their contents and at last by their
+ * bytes, so they are equal only if those are.
  */
 public final class ShapeOrder {
   private static final Comparator<Geometry> BY_CONTENTS =
@@ -97,7 +100,11 @@ public final class ShapeOrder {
     double x = (float) ((box.minX() + box.maxX()) / 2);
     double y = (float) ((box.minY() + box.maxY()) / 2);
     if (type == Type.GEOGRAPHY) {
-      return position(1.5 + Math.toRadians(x) / 512, 1.5 + Math.toRadians(y) / 256);
+      Coordinate centre =
+          Irregularities.isFinite(shape) && !Geodesy.hasAntipodalEdge(shape)
+              ? new GeocentricBox(shape).centre()
+              : new Coordinate(x, y);
+      return position(1.5 + Math.toRadians(centre.x) / 512, 1.5 + Math.toRadians(centre.y) / 256);
     }
     return switch (shape.getSRID()) {
       case 4326 -> position(1.5 + x / 512, 1.5 + y / 256);

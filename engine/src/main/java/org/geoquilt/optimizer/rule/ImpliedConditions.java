@@ -1,6 +1,7 @@
 package org.geoquilt.optimizer.rule;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,8 @@ import org.geoquilt.plan.Union;
 public record ImpliedConditions(CardinalityEstimator estimates) {
   /** More than a sum of reals is rounded by. */
   private static final Expr ROUNDING = new Expr.Constant(1.0001, Type.DOUBLE);
+
+  private static final Expr HUGE = new Expr.Constant(1e300, Type.DOUBLE);
 
   public Plan rewrite(Plan plan) {
     Plan rewritten = plan.mapInputs(this::rewrite);
@@ -90,13 +93,31 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       List<Expr> shapes = List.of(spatial.probe(), spatial.side());
       if (spatial.reach() == Reach.INTERSECTION) {
         return new BoxSearch(shapes, Expressions.call("&&", shapes));
-      } else if (spatial.reach() == Reach.PLANAR && spatial.distance().inputs().isEmpty()) {
-        Expr reach = Expressions.call("*", spatial.distance(), ROUNDING);
-        Expr widened = Expressions.call("st_expand", spatial.probe(), reach);
+      } else if (spatial.reach() == Reach.PLANAR && probeGivesDistance(join, spatial)) {
+        Expr widened = Expressions.call("st_expand", spatial.probe(), atLeast(spatial.distance()));
         return new BoxSearch(shapes, Expressions.call("&&", widened, spatial.side()));
       }
     }
     return null;
+  }
+
+  private static boolean probeGivesDistance(Join join, SpatialCondition spatial) {
+    int width = join.left().types().size();
+    BitSet columns = (BitSet) spatial.probe().inputs().clone();
+    columns.or(spatial.distance().inputs());
+    return spatial.distance().inputs().isEmpty()
+        || columns.length() <= width
+        || columns.nextSetBit(0) >= width;
+  }
+
+  /** A little more than a distance. Every number is less than NaN, so that is infinite. */
+  private static Expr atLeast(Expr distance) {
+    return Expressions.call(
+        "case",
+        Expressions.call("<", distance, HUGE),
+        Expressions.call("*", distance, ROUNDING),
+        Expressions.call(">=", distance, HUGE),
+        new Expr.Constant(Double.POSITIVE_INFINITY, Type.DOUBLE));
   }
 
   private List<SpatialCondition> implied(Join join, Expr condition) {
@@ -119,12 +140,37 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   /** Whether the catalog knows of several SRIDs, and the join has an equality, as of zones. */
   private boolean mayKeepSridsApart(Join join, List<Expr> shapes) {
     return SridGuard.hasKeys(join, shapes)
-        && shapes.stream()
-                .flatMap(shape -> summary(join, shape).stream())
-                .flatMap(summary -> summary.srids().stream())
-                .distinct()
-                .count()
-            > 1;
+        && (hasSeveralSrids(shapes.stream().flatMap(shape -> summary(join, shape).stream()))
+            || shapes.stream().anyMatch(shape -> isOfZonedTable(join, shape)));
+  }
+
+  private static boolean hasSeveralSrids(Stream<GeometrySummary> summaries) {
+    return summaries.flatMap(summary -> summary.srids().stream()).distinct().count() > 1;
+  }
+
+  /**
+   * Whether it is computed from tables that are placed by shapes of several SRIDs. The catalog
+   * knows nothing of a table's other shapes, but they are likely to be in those same systems.
+   */
+  private boolean isOfZonedTable(Plan plan, Expr shape) {
+    return shape.inputs().stream().anyMatch(column -> hasSeveralSrids(sources(plan, column)));
+  }
+
+  private Stream<GeometrySummary> sources(Plan plan, int column) {
+    return switch (plan) {
+      case Scan scan -> Stream.of(estimates.table(scan).geometry());
+      case Filter filter -> sources(filter.input(), column);
+      case Project project ->
+          project.expressions().get(column).inputs().stream()
+              .boxed()
+              .flatMap(input -> sources(project.input(), input));
+      case Union union -> union.inputs().stream().flatMap(input -> sources(input, column));
+      case Join join -> {
+        int width = join.left().types().size();
+        yield column < width ? sources(join.left(), column) : sources(join.right(), column - width);
+      }
+      default -> Stream.empty();
+    };
   }
 
   /** Whether the catalog knows that. */

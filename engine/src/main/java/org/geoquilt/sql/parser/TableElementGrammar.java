@@ -118,7 +118,7 @@ final class TableElementGrammar {
     if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
       TypeName type = TypeName.parse(tokens);
       String source = tokens.accept("using") ? expression() : null;
-      return editor -> editor.retype(column, type.resolve(), type.modifiers(), source);
+      return editor -> editor.retype(column, type.resolveStored(), type.modifiers(), source);
     }
     if (tokens.accept("add", "generated")) {
       return identity(column);
@@ -141,7 +141,7 @@ final class TableElementGrammar {
     Column column =
         new Column(
             name,
-            serial == null ? type.resolve() : serial,
+            serial == null ? type.resolveStored() : serial,
             type.modifiers(),
             serial != null,
             serial != null);

@@ -140,6 +140,14 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
     return name.equals("box3d") && !array;
   }
 
+  /** For a column. One of {@code box3d} would drop the Z of each shape that is assigned to it. */
+  public Type resolveStored() {
+    if (name.equals("box3d")) {
+      throw SqlException.unsupported("a column of type box3d", "Use box2d, which has no Z.");
+    }
+    return resolve();
+  }
+
   public Type resolve() {
     Type type = TYPES.get(name.equals("box3d") ? "box2d" : name);
     if (type != null) {

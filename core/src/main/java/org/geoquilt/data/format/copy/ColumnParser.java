@@ -49,11 +49,11 @@ final class ColumnParser {
               : TextFormat.parseLong(type, bytes, from, to);
     } else if (doubles != null) {
       doubles[row] = TextFormat.parseDouble(type, bytes, from, to);
+    } else if (stored) {
+      objects[row] = StoredValues.parse(type, bytes, from, to);
+      StoredValueCheck.checkRestored(column, objects[row]);
     } else {
-      objects[row] =
-          stored
-              ? StoredValues.parse(type, bytes, from, to)
-              : modifiers.coerce(TextFormat.parse(type, bytes, from, to));
+      objects[row] = modifiers.coerce(TextFormat.parse(type, bytes, from, to));
       StoredValueCheck.check(column, objects[row]);
     }
   }

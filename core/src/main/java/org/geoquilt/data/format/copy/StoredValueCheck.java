@@ -5,6 +5,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateFilter;
 import org.locationtech.jts.geom.Geometry;
@@ -47,6 +48,14 @@ public final class StoredValueCheck {
   }
 
   public static void check(Column column, Object value) {
+    checkRestored(column, value);
+    if (column.type() == Type.GEOGRAPHY && value instanceof Geometry shape) {
+      Geodesy.requireArcs(shape);
+    }
+  }
+
+  /** The same for a backup's value. Release 0.1 stored edges between antipodes. */
+  static void checkRestored(Column column, Object value) {
     if (value == null && column.notNull()) {
       throw new SqlException(
           SqlState.NOT_NULL_VIOLATION,

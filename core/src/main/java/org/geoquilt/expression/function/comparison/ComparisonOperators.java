@@ -7,8 +7,10 @@ import static org.geoquilt.data.type.Type.JSON;
 import static org.geoquilt.data.type.Type.UNKNOWN;
 import static org.geoquilt.data.type.Type.VARCHAR;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -88,7 +90,17 @@ public final class ComparisonOperators extends Evaluator {
   private static Evaluator compile(Expr.Call call, List<Evaluator> operands) {
     int outcomes = OPERATORS.get(call.function());
     Type type = call.arguments().getFirst().type();
-    if (type.storage() == Type.Storage.OBJECT) {
+    if (type.isSpatial() && (outcomes == EQUAL || outcomes == (LESS | GREATER))) {
+      // Only equal bytes tie, and they are quicker to compare than places in the order.
+      return BoxedCall.strict(
+          call,
+          operands,
+          row -> {
+            byte[] first = BinaryFormat.write(type, row.get(0));
+            byte[] second = BinaryFormat.write(type, row.get(1));
+            return truth(outcomes, Integer.signum(Arrays.compare(first, second)));
+          });
+    } else if (type.storage() == Type.Storage.OBJECT) {
       return BoxedCall.strict(
           call,
           operands,

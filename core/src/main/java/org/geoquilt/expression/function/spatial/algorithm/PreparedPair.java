@@ -1,7 +1,6 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -18,6 +17,7 @@ import org.geoquilt.geometry.IndexedEdges;
 import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PreparedParts;
+import org.geoquilt.geometry.VastDistance;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
@@ -25,9 +25,7 @@ import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 import org.locationtech.jts.operation.relateng.RelateNG;
-import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
 /**
@@ -51,11 +49,10 @@ public final class PreparedPair {
   private static final class Side {
     final Geometry given;
 
-    /** What has a place of it. */
+    /** What has a place of it, with the greatest double for infinity. */
     final Geometry shape;
 
     final Box box;
-    final boolean isFinite;
     boolean repeated;
     private Geometry flat;
     private Boolean isIrregular;
@@ -63,15 +60,12 @@ public final class PreparedPair {
     private IndexedEdges edges;
     private PreparedParts parts;
     private boolean partsAreCut;
-    private IndexedFacetDistance facets;
     private GeodesicShape geodesic;
     private boolean geodesicOnSpheroid;
 
     Side(Geometry given) {
       this.given = given;
-      boolean allFinite = Irregularities.isFinite(given);
-      shape = allFinite ? given : Irregularities.placed(given);
-      isFinite = allFinite || Irregularities.isFinite(shape);
+      shape = Irregularities.isFinite(given) ? given : Irregularities.bounded(given);
       box = Box.of(shape);
     }
 
@@ -106,9 +100,6 @@ public final class PreparedPair {
 
     IndexedEdges edges() {
       if (edges == null) {
-        if (!isFinite) {
-          throw Arguments.invalid("a shape with a coordinate that is not finite has no topology");
-        }
         requireRoomToIndex(shape);
         edges = new IndexedEdges(shape);
       }
@@ -126,18 +117,11 @@ public final class PreparedPair {
       return parts;
     }
 
-    IndexedFacetDistance facets() {
-      if (facets == null) {
-        requireRoomToIndex(shape);
-        facets = new IndexedFacetDistance(withoutEmptyParts(flat()));
-      }
-      return facets;
-    }
-
     GeodesicShape geodesic(boolean onSpheroid) {
       if (geodesic == null || geodesicOnSpheroid != onSpheroid) {
         requireRoomToIndex(shape);
-        geodesic = Geodesy.prepare(Geometries.folded(shape), earth(onSpheroid));
+        geodesic =
+            Geodesy.prepare(Geometries.folded(Irregularities.placed(given)), earth(onSpheroid));
         geodesicOnSpheroid = onSpheroid;
       }
       return geodesic;
@@ -209,15 +193,29 @@ public final class PreparedPair {
       Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
     if (!mayMeet()) {
       return false;
-    } else if (!areFinite() && !isCollection(first.shape) && !isCollection(second.shape)) {
-      return RelateNG.relate(first.flat(), second.flat(), predicate.get());
+    }
+    TopologyPredicate byBoxes = predicate.get();
+    byBoxes.init(first.shape.getEnvelopeInternal(), second.shape.getEnvelopeInternal());
+    if (byBoxes.isKnown()) {
+      return byBoxes.value();
     }
     Side larger = larger();
     Side smaller = opposite(larger);
     if (first.isIrregular()
         || second.isIrregular()
         || !larger.parts(smaller).keepsClearOf(smaller.parts(larger))) {
-      return decide(predicate.get(), matrix());
+      // Once areas overlap, the dimensions are sure, and so is what follows from a part of the
+      // matrix.
+      IntersectionMatrix matrix =
+          Arrangement.relate(
+              first.edges(),
+              second.edges(),
+              part ->
+                  part.get(Location.INTERIOR, Location.INTERIOR) == Dimension.A
+                      && informed(predicate.get(), part).isKnown());
+      TopologyPredicate answer = informed(predicate.get(), matrix);
+      answer.finish();
+      return answer.value();
     }
     return larger.repeated
         ? larger
@@ -234,23 +232,14 @@ public final class PreparedPair {
     return first.box.isEmpty() || second.box.isEmpty();
   }
 
-  private boolean areFinite() {
-    return first.isFinite && second.isFinite;
-  }
-
   public IntersectionMatrix matrix() {
     return Arrangement.relate(first.edges(), second.edges());
   }
 
   /** The dimensions are the matrix's, to which an empty part or a line of no length adds none. */
-  private static boolean decide(TopologyPredicate predicate, IntersectionMatrix matrix) {
-    int ofFirst = Dimension.FALSE;
-    int ofSecond = Dimension.FALSE;
-    for (int location = 0; location <= Location.EXTERIOR; location++) {
-      ofFirst = Math.max(ofFirst, matrix.get(Location.INTERIOR, location));
-      ofSecond = Math.max(ofSecond, matrix.get(location, Location.INTERIOR));
-    }
-    predicate.init(ofFirst, ofSecond);
+  private static TopologyPredicate informed(
+      TopologyPredicate predicate, IntersectionMatrix matrix) {
+    predicate.init(dimension(matrix), dimension(new IntersectionMatrix(matrix).transpose()));
     for (int row = 0; row <= Location.EXTERIOR; row++) {
       for (int column = 0; column <= Location.EXTERIOR; column++) {
         if (matrix.get(row, column) != Dimension.FALSE) {
@@ -258,23 +247,22 @@ public final class PreparedPair {
         }
       }
     }
-    predicate.finish();
-    return predicate.value();
+    return predicate;
+  }
+
+  /** Of the first shape. A polygon that is collapsed has only a boundary. */
+  private static int dimension(IntersectionMatrix matrix) {
+    int dimension = Dimension.FALSE;
+    for (int location = 0; location <= Location.EXTERIOR; location++) {
+      dimension = Math.max(dimension, matrix.get(Location.INTERIOR, location));
+      dimension = Math.max(dimension, matrix.get(Location.BOUNDARY, location));
+    }
+    return dimension;
   }
 
   /** Whether some part of the one shares a point with some part of the other. */
   public boolean intersects() {
-    if (!mayMeet()) {
-      return false;
-    } else if (areFinite()) {
-      return first.parts(second).meets(second.parts(first));
-    }
-    List<Geometry> others = Geodesy.simpleParts(second.flat());
-    return Geodesy.simpleParts(first.flat()).stream()
-        .anyMatch(
-            part ->
-                others.stream()
-                    .anyMatch(other -> RelateNG.relate(part, other, RelatePredicate.intersects())));
+    return mayMeet() && first.parts(second).meets(second.parts(first));
   }
 
   private static boolean isCollection(Geometry shape) {
@@ -291,12 +279,10 @@ public final class PreparedPair {
       return Metric.PLANE.between(one.getX(), one.getY(), other.getX(), other.getY());
     } else if (intersects()) {
       return 0.0;
-    } else if (!areFinite()) {
-      return first.flat().distance(second.flat());
     }
     return Metric.PLANE.suits(first.box.union(second.box))
         ? larger.parts(smaller).distanceApart(smaller.parts(larger))
-        : larger.facets().distance(withoutEmptyParts(smaller.flat()));
+        : VastDistance.apart(larger.shape, smaller.shape);
   }
 
   public boolean isWithin(double limit) {
@@ -325,9 +311,5 @@ public final class PreparedPair {
 
   private Side opposite(Side side) {
     return side.equals(first) ? second : first;
-  }
-
-  private static Geometry withoutEmptyParts(Geometry shape) {
-    return shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
   }
 }

@@ -1,0 +1,95 @@
+package org.geoquilt.expression.eval;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.PreparedShape;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+
+/** Shapes that are vast, infinite or collapsed, and buffers far wider than a line's bends. */
+class ExtremeShapesTest {
+  @ParameterizedTest
+  @ValueSource(doubles = {1e120, 1e200, 1e308, Double.POSITIVE_INFINITY})
+  void aWindowWithFarSidesActsAsItsNearOnesSay(double far) {
+    for (Geometry window : List.of(box(5, 5, far, far), box(-far, 5, far, 7))) {
+      for (int x = 5; x < 9; x++) {
+        for (int y = 5; y < 7; y++) {
+          assertThat(ask("st_contains", window, box(x, y, x + 1, y + 1))).isEqualTo(1L);
+        }
+        assertThat(ask("st_distance", window, box(x, 3, x + 1, 4))).isEqualTo(1.0);
+        assertThat(ask("st_distance", shape("POINT(" + x + " 2)"), window)).isEqualTo(3.0);
+      }
+    }
+  }
+
+  @Test
+  void theDistanceToAVastSlantingLineIsMeasured() {
+    Geometry line = shape("LINESTRING(-1e200 -1e200,1e200 1e200)");
+    assertThat(ask("st_distance", line, shape("POINT(2 0)"))).isEqualTo(Math.sqrt(2));
+    assertThat(ask("st_distance", line, box(3, 0, 4, 1))).isEqualTo(Math.sqrt(2));
+  }
+
+  @Test
+  void aPolygonThatIsCollapsedCoversItsRing() {
+    assertThat(ask("st_covers", box(5, 2, 5, 9), shape("POINT(5 4)"))).isEqualTo(1L);
+    assertThat(ask("st_coveredby", shape("POINT(5 4)"), box(5, 2, 5, 9))).isEqualTo(1L);
+    assertThat(ask("st_contains", box(5, 2, 5, 9), shape("POINT(5 4)"))).isEqualTo(0L);
+  }
+
+  /** To the functions it is a point, and to a search it would be a boundary. */
+  @Test
+  void oneThatIsCollapsedToAPointIsLeftToTheFunctions() {
+    assertThat(PreparedShape.of(box(5, 2, 5, 2))).isNull();
+  }
+
+  /** The area is PostGIS's. */
+  @Test
+  @KnownBug(name = "flat-ends-of-a-wide-buffer", failsWith = "to be close to")
+  void aBufferWithFlatEndsIsWithinItsTolerance() {
+    Coordinate[] path =
+        IntStream.rangeClosed(1, 150)
+            .mapToObj(
+                k ->
+                    new Coordinate(
+                        k + k * k * k % 41 / 82.0, 10 * Math.sin(k / 15.0) + k * k % 41 / 41.0))
+            .toArray(Coordinate[]::new);
+    Expr line = new Expr.Constant(Geometries.factory(0).createLineString(path), Type.GEOMETRY);
+    Expr flat = new Expr.Constant("endcap=flat", Type.TEXT);
+    Object buffer = value("st_buffer", line, new Expr.Constant(100.0, Type.DOUBLE), flat);
+    assertThat(((Geometry) buffer).getArea()).isCloseTo(35200, withinPercentage(0.1));
+  }
+
+  private static Geometry box(double minX, double minY, double maxX, double maxY) {
+    return Geometries.rectangle(new Box(minX, minY, maxX, maxY), 0);
+  }
+
+  private static Geometry shape(String text) {
+    return (Geometry) TextFormat.parse(Type.GEOMETRY, text);
+  }
+
+  private static Object ask(String function, Geometry one, Geometry other) {
+    return value(
+        function, new Expr.Constant(one, Type.GEOMETRY), new Expr.Constant(other, Type.GEOMETRY));
+  }
+
+  private static Object value(String function, Expr... arguments) {
+    return ExpressionCompiler.compile(Expressions.call(function, arguments))
+        .evaluate(new Batch(1, List.of()))
+        .get(0);
+  }
+}
