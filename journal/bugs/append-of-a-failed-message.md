@@ -9,3 +9,5 @@
 **Test.** `CommitAnswersTest.anAppendIsNotCommittedByAMessageThatFails`.
 
 **Cost.** What followed it in one message must now be sent by itself.
+
+**Attacked.** `DISCARD ALL; SELECT 1/0` was a sibling: it failed, and the temporary tables were gone. A statement after `DISCARD ALL` in one message is now refused with 25001, as in PostgreSQL (`CommitAnswersTest.aMessageThatFailsHasDiscardedNothing`).

@@ -9,3 +9,5 @@
 **Test** `ManyWritersTest.filesOfTheSameNamesAndSizesAreNoRetry` and the test after it.
 
 **Cost** Each file is read once more; not measured. An earlier release's command cannot resume what this one began.
+
+**Attacked.** What remains for earlier shares has a test in `ManyWritersTest` that is marked as the known bug `earlier-shares-hide-other-files`.

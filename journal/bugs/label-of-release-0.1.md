@@ -9,3 +9,5 @@
 **Test** `EarlierLabelsTest`.
 
 **Cost** A new optional field in a user's entry.
+
+**Attacked.** What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.

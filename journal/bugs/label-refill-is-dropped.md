@@ -9,3 +9,5 @@
 **Test** `LabelRetriesTest.aTableThatWasMadeAnewIsAnother` and the test after it; `ManyWritersTest.aTableThatWasMadeAnewIsNotTakenForLoaded`.
 
 **Cost** Two new optional fields in a table's entry. Tables of earlier releases have an incomplete ancestry, and their labels keep the old guess.
+
+**Attacked.** A labelled load into a temporary table was taken for a retry in another session, whose own table stayed empty. A load of only temporary tables now records them, and gets 42710 there (`LabelRetriesTest.aLoadOfOnlyTemporaryTablesIsNoRetryInAnotherSession`).

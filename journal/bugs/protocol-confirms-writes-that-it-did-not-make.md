@@ -11,3 +11,5 @@ a simple query ends the unnamed statement; Close closes a cursor.
 **Test.** `MessageOrderTest`.
 
 **Cost.** Describing the portal of an `INSERT ... RETURNING` may pin a snapshot. Not measured.
+
+**Attacked.** Portals were bound and never executed, with `set_config`, `setval` and `pg_terminate_backend`, and were executed after their own and others' writes, after a timeout's span and forty at once. Nothing broke.

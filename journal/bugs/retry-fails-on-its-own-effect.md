@@ -9,3 +9,5 @@
 **Test** `LabelRetriesTest.aRetrySucceedsThoughItMeetsItsOwnEffects` and the tests after it.
 
 **Cost** One read of the catalog when a labelled write fails. Under a used label, another load's own errors come as 42710 at its commit.
+
+**Attacked.** Other loads with failing statements, a failing `COPY` or other parameters were sent under a committed label, in both protocols. Each ended with 42710.

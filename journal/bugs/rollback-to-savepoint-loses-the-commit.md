@@ -11,3 +11,5 @@ Savepoints themselves are still lacking.
 **Test.** `CommitAnswersTest`, `RandomTransactionsTest`.
 
 **Cost.** After a mistyped function or keyword, which cannot be told from a lacking one, `COMMIT` fails where PostgreSQL's is quiet.
+
+**Attacked.** `COMMIT` was still quiet after 42703 for `ctid`, `xmin` or a column that a catalog lacks here. It now fails (`CommitAnswersTest`). The list of states remains a judgement by kind of error.

@@ -12,3 +12,5 @@ Under `REPEATABLE READ`, a `TRUNCATE` can neither remove rows that its snapshot 
 **Test.** `IsolationLevelsTest`, `RandomTransactionsTest`.
 
 **Cost.** Those transactions get 40001 and must be run again.
+
+**Attacked.** Someone else still lost the load in three ways: a second copy, even of a count, made the transaction forget the first; and its own `ALTER TABLE`, or a rival's, gave the table an id that was not remembered. Now the first copy counts, and the table is known by its ancestry and its name (`IsolationLevelsTest.norIsItWhateverElseBecameOfTheOriginal`). `ogr2ogr -overwrite` and the `replace` of pandas and GeoPandas met no 40001.

@@ -11,3 +11,5 @@ An `INSERT` of values into a table that the transaction has already inserted val
 **Test.** `IsolationLevelsTest`. `RandomTransactionsTest` interleaves transactions at both levels through pgJDBC and psycopg, in step with PostgreSQL.
 
 **Cost.** One write to the catalog for each other statement after the first write, as before it; not measured. A transaction that cannot commit may get its 40001 at an earlier statement.
+
+**Attacked.** Four clients checked 559 reads inside 185 labelled transactions against a model, with keys, views and writes at the workers, 84 of them while workers were drained nine times; keys, checks, views and renamed tables were changed by rivals between statements. Nothing broke.

@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -45,16 +46,21 @@ final class BlockFailure {
   private static final Pattern CATALOG =
       Pattern.compile("\\bpg_|information_schema|spatial_ref_sys|geo(metry|graphy)_columns");
 
+  private static final Pattern SYSTEM_COLUMN =
+      Pattern.compile("\\b([cx]m(in|ax)|ctid|tableoid)\\b");
+
   private static final Pattern WORD_OF_A_WRITE =
       Pattern.compile(
           "(?i)\\b(into|(?<!for )update|delete|copy|truncate|create|alter|drop|refresh|comment"
               + "|grant|revoke|call|do|execute|setval)\\b");
 
   private boolean writes;
+  private String text = "";
   private SqlException unlikePostgres;
 
   /** The client has sent a statement that needs this role, whatever then comes of it. */
-  void noteStatement(Optional<Role> needed) {
+  void noteStatement(String sql, Optional<Role> needed) {
+    text = sql;
     writes |= needed.filter(role -> role != Role.READER).isPresent();
   }
 
@@ -66,9 +72,17 @@ final class BlockFailure {
   void noteError(SqlException error) {
     if (unlikePostgres == null
         && (!AS_IN_POSTGRES.contains(error.state())
-            || CATALOG.matcher(error.getMessage()).find())) {
+            || CATALOG.matcher(error.getMessage()).find()
+            || lacksColumnOfPostgres(error))) {
       unlikePostgres = error;
     }
+  }
+
+  /** The message does not say whose column it is, so the statement's words must. */
+  private boolean lacksColumnOfPostgres(SqlException error) {
+    return error.state() == SqlState.UNDEFINED_COLUMN
+        && (SYSTEM_COLUMN.matcher(error.getMessage()).find()
+            || CATALOG.matcher(text.toLowerCase(Locale.ROOT)).find());
   }
 
   /** Nothing if the tag ROLLBACK says enough. */

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.StatementParser;
@@ -34,6 +36,13 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
             sql,
             (statement, tokens) ->
                 new Command(statement, "", Wording.of(statement, tokens), inPublic(tokens)));
+    // What it discards could not be brought back if a later statement failed.
+    if (commands.reversed().stream()
+        .skip(1)
+        .anyMatch(each -> each.statement instanceof Statement.DiscardAll)) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
     String text =
         commands.stream().anyMatch(each -> each.statement instanceof Statement.DefineUser)
             ? "-- withheld: it was sent with a statement that may hold a password"

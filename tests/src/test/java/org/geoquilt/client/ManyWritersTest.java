@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.load.LoadProgress;
@@ -157,6 +158,17 @@ class ManyWritersTest {
     RowSource.Share share = new RowSource.Share(table, former, files.shares().getFirst().rows());
     load(1, 1, new Unsampled(List.of(share))).run();
     assertThat(load(1, 1, files).run()).isEqualTo(new FileLoad.Repeated());
+  }
+
+  @Test
+  @KnownBug(name = "earlier-shares-hide-other-files", failsWith = "to raise a throwable")
+  void butOtherFilesOfThoseNamesAndSizesAreNoRetryOfThem() throws Exception {
+    Path file = write("part.csv", "5,5,5\n");
+    RowSource.Rows rows = source(1, null, List.of(file)).shares().getFirst().rows();
+    String former = "part.csv\0" + Files.size(file);
+    load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, rows)))).run();
+    assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
+        .hasMessageContaining("other files");
   }
 
   @Test

@@ -1,11 +1,14 @@
 package org.geoquilt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import org.geoquilt.KnownBug;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +57,20 @@ class EarlierLabelsTest {
 
       loader.run("DROP TABLE notes; CREATE TABLE notes AS SELECT 0 AS n, 'nought'::text AS note");
       assertThat(loader.failure(LABEL + NOTES)).isEqualTo("42710");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  @KnownBug(name = "label-of-release-0.1", failsWith = "as many other rows")
+  void asManyOtherRowsForTheSameTableAreNoRetry() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, 4);
+        SqlClient loader = logIn(cluster, "geoquilt")) {
+      assertThatThrownBy(
+              () -> loader.run(LABEL + "INSERT INTO notes (n) VALUES (7), (8), (9)"),
+              "as many other rows")
+          .hasFieldOrPropertyWithValue("SQLState", "42710");
     }
   }
 

@@ -62,6 +62,9 @@ class CommitAnswersTest {
         "ROLLBACK TO marked",
         "SELECT * FROM nests FOR UPDATE",
         "SELECT pg_advisory_lock(1)",
+        "DELETE FROM nests WHERE ctid = '(0,1)'",
+        "SELECT n.xmin FROM nests n",
+        "SELECT attcacheoff FROM pg_attribute",
         "SELECT * FROM pg_catalog.pg_largeobject_metadata",
         "SELECT * FROM pg_largeobject_metadata",
         "INSERT INTO spatial_ref_sys (srid) VALUES (900001)",
@@ -77,6 +80,16 @@ class CommitAnswersTest {
     assertThat(ann.failure(refused)).isNotNull();
     assertThat(ann.failure("INSERT INTO nests VALUES (1, NULL)")).isEqualTo("25P02");
     assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+  }
+
+  @Test
+  void aMessageThatFailsHasDiscardedNothing() throws SQLException {
+    try (SqlClient bob =
+        new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"))) {
+      bob.run("CREATE TEMP TABLE own AS SELECT 1");
+      assertThat(bob.failure("DISCARD ALL; SELECT 1 / 0")).isEqualTo("25001");
+      assertThat(bob.run("TABLE own")).containsExactly("1");
+    }
   }
 
   @Test

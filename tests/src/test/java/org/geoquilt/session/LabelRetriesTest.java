@@ -143,6 +143,31 @@ class LabelRetriesTest {
   }
 
   @Test
+  void aLoadOfOnlyTemporaryTablesIsNoRetryInAnotherSession() throws SQLException {
+    String create = "CREATE TEMP TABLE own (n int)";
+    String fill = labelled("INSERT INTO own VALUES (1)");
+    for (String sql : List.of(create, fill, fill)) {
+      ann.run(sql);
+    }
+    assertThat(ann.run("TABLE own")).containsExactly("1");
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      other.run(create);
+      assertThat(other.failure(fill)).isEqualTo(TAKEN);
+    }
+  }
+
+  @Test
+  void oneThatStagesRowsInThemIs() throws SQLException {
+    String sql = labelled("CREATE TEMP TABLE own AS TABLE t; INSERT INTO u TABLE own");
+    ann.run(sql);
+    ann.run("DELETE FROM t");
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      other.run(sql);
+    }
+    assertThat(ann.run("TABLE u")).containsExactly("5");
+  }
+
+  @Test
   void aRetryNeedNotCreateTheTableThatItFinds() throws SQLException {
     ann.run(labelled("CREATE TABLE made (n int); INSERT INTO made VALUES (1)"));
     ann.run(labelled("INSERT INTO made VALUES (1)"));

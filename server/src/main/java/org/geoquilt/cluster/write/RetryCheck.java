@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
@@ -40,11 +42,16 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
         named(signature).stream()
             .flatMap(name -> writes.base().table(name).stream())
             .filter(table -> !writes.edit(table.id()).removes());
+    List<Table> tables = Stream.concat(edited, named).toList();
+    // Temporary tables count only where they are all that the load leaves behind.
+    boolean onlyTemporary =
+        Stream.concat(tables.stream(), writes.edits().stream().map(TableEdit::table))
+            .noneMatch(RetryCheck::lasts);
     return new LoadRequest(
         label,
         signature,
-        Stream.concat(edited, named)
-            .filter(RetryCheck::lasts)
+        tables.stream()
+            .filter(table -> onlyTemporary || lasts(table))
             .map(RetryCheck::first)
             .collect(toSet()),
         writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
@@ -54,6 +61,11 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
   void requireLoad(LoadRequest request, Collection<TableEdit> edits) {
     request.requireRetryOf(earlier);
     requireUserExisted(request.signature().user());
+    requireUndropped(
+        edits.stream()
+            .map(TableEdit::defined)
+            .filter(table -> !lasts(table) && request.tableIds().contains(first(table)))
+            .allMatch(this::isRecorded));
     if (earlier.isTraced()) {
       requireSameTables(request.signature());
     } else {
@@ -114,13 +126,31 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
   private void requireDone(TableEdit edit) {
     boolean older = edit.table().id() < earlier.id();
     boolean neverEmptied = edit.kind() == TableEdit.Kind.TRUNCATE && edit.table().deletions() == 0;
-    if (older && (edit.removes() || neverEmptied)) {
+    if ((older && (edit.removes() || neverEmptied)) || retypesOtherwise(edit)) {
       throw earlier.labelIsTaken("with other statements");
     } else if (edit.addedRows() > 0) {
       requireFilled(edit.defined().name());
     } else if (!edit.removes()) {
       requireUndropped(latest.table(edit.defined().name()).isPresent());
     }
+  }
+
+  /**
+   * Whether it makes a copy of other types than the one that a load of nothing but definitions has
+   * left. The types of a query's rows prove nothing, since they may depend on the release.
+   */
+  private boolean retypesOtherwise(TableEdit edit) {
+    return edit.kind() == TableEdit.Kind.CREATE
+        && earlier.signature().filter(signature -> signature.digest() == 0).isPresent()
+        && latest
+            .table(edit.defined().name())
+            .filter(left -> earlier.tableIds().contains(left.id()))
+            .filter(left -> !types(left).equals(types(edit.defined())))
+            .isPresent();
+  }
+
+  private static List<Type> types(Table table) {
+    return table.columns().stream().map(Column::type).toList();
   }
 
   /** A load's first part has the load's own id, until it is merged. */
