@@ -229,7 +229,9 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Says that the client means to run the command, which an error may yet prevent. */
   public void expect(Command command) {
-    control.failure().noteStatement(command.text(), RequiredRoles.neededFor(command.statement(), access.name()));
+    control
+        .failure()
+        .noteStatement(command.text(), RequiredRoles.neededFor(command.statement(), access.name()));
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */

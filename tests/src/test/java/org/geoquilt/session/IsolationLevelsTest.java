@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a transaction sees of others' loads, and that it destroys none that it has not seen. */
@@ -146,6 +148,26 @@ class IsolationLevelsTest {
       ann.run("ROLLBACK");
     }
     assertThat(bob.run(IDS)).containsExactly("1", "2", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1 | INSERT INTO notes (n) SELECT count(*) FROM nests",
+        "SELECT 1 | ALTER TABLE nests ALTER id TYPE bigint",
+        "ALTER TABLE nests ALTER id TYPE bigint | SELECT 1",
+        "CREATE TABLE late AS TABLE nests; DROP TABLE nests; ALTER TABLE late RENAME TO nests"
+            + " | SELECT 1"
+      })
+  void norIsItWhateverElseBecameOfTheOriginal(String others, String own) throws SQLException {
+    ann.run("BEGIN; CREATE TABLE copies AS TABLE nests");
+    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    bob.run(others);
+    ann.run(own);
+    assertThatThrownBy(() -> ann.run("DROP TABLE nests; COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    assertThat(bob.run(IDS)).containsExactly("1", "2");
   }
 
   @ParameterizedTest

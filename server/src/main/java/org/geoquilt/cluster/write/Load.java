@@ -139,9 +139,10 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Fails with 40001 if others had written to the table between that state and its snapshot. */
+  /** Fails with 40001 if others had written to the table, or replaced it, since that state. */
   public void requireUnchangedSince(Table earlier) {
-    if (!writes.base().table(earlier.id()).orElseThrow().hasRowsOf(earlier)) {
+    Optional<Table> now = writes.base().table(earlier.name());
+    if (now.filter(same -> same.id() == earlier.id() && same.hasRowsOf(earlier)).isEmpty()) {
       throw TableEdit.conflict("wrote to", earlier);
     }
   }

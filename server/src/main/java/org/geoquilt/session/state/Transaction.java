@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -48,7 +49,7 @@ public final class Transaction implements AutoCloseable {
 
   private final TransactionSnapshots snapshots;
 
-  /** The tables whose rows have gone into another, as they were when they last did. */
+  /** The tables whose rows have gone into another, as they were when they first did. */
   private final Map<Long, Table> copied = new HashMap<>();
 
   private final Set<String> appendedTo = new HashSet<>();
@@ -327,7 +328,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Says that the statement at hand stores what it reads of this table in another. */
   public void noteCopyOf(long table) {
-    snapshots.current().table(table).ifPresent(source -> copied.put(table, source));
+    snapshots.current().table(table).ifPresent(source -> copied.putIfAbsent(table, source));
   }
 
   public void drop(String command, long table) {
@@ -357,10 +358,23 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** A copy is made in order to replace its original, so it must lack none of that one's rows. */
+  /**
+   * A copy is made in order to replace its original, so it must lack none of that one's rows. The
+   * original may have another id by now: it was altered, or others have put a table in its place.
+   */
   private void requireCopyIsComplete(long table) {
-    Optional.ofNullable(copied.remove(table))
-        .ifPresent(source -> load.requireUnchangedSince(source));
+    if (copied.isEmpty()) {
+      return;
+    }
+    Optional<Ancestry> ancestry = definitions().table(table).map(Table::ancestry);
+    Optional<String> name = snapshots.current().table(table).map(Table::name);
+    for (Table source : List.copyOf(copied.values())) {
+      if (ancestry.equals(Optional.of(source.ancestry()))
+          || name.equals(Optional.of(source.name()))) {
+        load.requireUnchangedSince(source);
+        copied.remove(source.id());
+      }
+    }
   }
 
   /** Whether its commit has anything to do. */
