@@ -93,6 +93,13 @@
     </dependency>
     <dependency>
       <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
       <artifactId>geoquilt-engine</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

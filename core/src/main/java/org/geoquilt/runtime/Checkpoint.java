@@ -1,5 +1,6 @@
 package org.geoquilt.runtime;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 
@@ -62,6 +63,11 @@ public final class Checkpoint {
    */
   public static long greedyBytes() {
     return CURRENT.isBound() ? CURRENT.get().greedyBytes : 0;
+  }
+
+  /** The one that follows all of this thread's computation. */
+  static Optional<HeapGuard> guard() {
+    return CURRENT.isBound() ? Optional.of(CURRENT.get().guard) : Optional.empty();
   }
 
   /** Passes the checkpoint if that is overdue, and safe. It may be called anywhere. */

@@ -64,6 +64,14 @@ public final class HeapGuard implements AutoCloseable {
     }
   }
 
+  /**
+   * Ends a call whose results its computation goes on holding. Many that are each too small to be
+   * looked at add up there.
+   */
+  public void handOver() {
+    Checkpoint.guard().ifPresent(outer -> outer.took(taken - checked));
+  }
+
   /** Keeps this many bytes in all from other computations until this one is closed, or fails. */
   public void expect(long total) {
     if (total - promised >= GRAIN) {

@@ -22,10 +22,13 @@ class RepeatedGiantsTest {
     analyst = new SqlClient(CLUSTER.connect());
     analyst.run(
         """
-        CREATE TABLE dust AS SELECT ST_Point(i % 100 + 0.5, i / 100 + 0.5) AS g FROM generate_series(0, 9999) i;
-        CREATE TABLE strips AS SELECT ST_MakeEnvelope(1, 2 * i + 1, 99, 2 * i + 1.5) AS g FROM generate_series(0, 39) i;
-        CREATE TABLE coast AS SELECT ST_Segmentize(ST_MakeEnvelope(0, 0, 100, 100), 0.0025) AS g;
-        CREATE TABLE park AS SELECT ST_Segmentize(ST_MakeEnvelope(0, 0, 100, 100), 0.2) AS g
+        CREATE TABLE dust AS SELECT 1 AS n, ST_Point(i % 200 / 2.0 + 0.2, i / 200 / 2.0 + 0.1) AS g FROM generate_series(0, 39799) i;
+        CREATE TABLE ponds AS SELECT ST_Expand(ST_Point(i % 80 + 10.2, i / 80 + 10.2), 0.1) AS g FROM generate_series(0, 6399) i;
+        CREATE TABLE plots AS SELECT ST_Translate(g, 0.5, 0.5) AS g FROM ponds;
+        INSERT INTO plots SELECT ST_MakeEnvelope(1, i + 0.4, 99, i + 0.5) FROM generate_series(1, 98) i;
+        INSERT INTO ponds SELECT ST_Segmentize(ST_MakeEnvelope(0, 0, 100, 100), 0.0025);
+        CREATE TABLE parks AS SELECT ST_Segmentize(ST_MakeEnvelope(0, 25 * i, 100, 25 * i + 24.99), 0.12) AS g FROM generate_series(0, 3) i;
+        CREATE TABLE huts AS SELECT ST_Expand(ST_Point(i % 5 * 20 + 10, i / 5 * 25 + 10), 1) AS g FROM generate_series(0, 19) i
         """);
     CLUSTER.catalog().setMinTiles(256);
     analyst.run("CALL system.rebalance()");
@@ -48,14 +51,14 @@ class RepeatedGiantsTest {
   @Test
   void inTheAnswersToRemoteProbes() throws SQLException {
     String query =
-        "SELECT sum(ST_NPoints(ST_Collect(s.g, c.g)) / 160000) FROM strips s LEFT JOIN coast c ON ST_Intersects(s.g, c.g)";
-    assertThat(exchanged(query, "40")).isLessThan(6L * WORKERS * 16 * 160_000);
+        "SELECT count(*) FILTER (WHERE ST_Area(ST_Intersection(a.g, b.g)) > 1) FROM plots a JOIN ponds b ON ST_Intersects(a.g, b.g)";
+    assertThat(exchanged(query, "98")).isLessThan(6L * WORKERS * 16 * 160_000);
   }
 
   @Test
   void asTheProbeOfAnEdgeThatFollowsADistanceJoin() throws SQLException {
     String query =
-        "SELECT count(d.g) FROM park p LEFT JOIN dust d ON ST_DWithin(p.g, d.g, 0.01) JOIN strips s ON ST_Intersects(p.g, s.g)";
-    assertThat(exchanged(query, "400000")).isLessThan(20 << 20);
+        "SELECT count(d.n) FROM parks p LEFT JOIN dust d ON ST_DWithin(p.g, d.g, 0.001) JOIN huts h ON ST_Intersects(p.g, h.g)";
+    assertThat(exchanged(query, "199000")).isLessThan(20 << 20);
   }
 }

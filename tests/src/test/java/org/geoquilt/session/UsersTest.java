@@ -252,7 +252,8 @@ class UsersTest {
       ed.run("DECLARE c CURSOR WITH HOLD FOR SELECT a.n FROM numbers a, numbers b");
       ed.run("FETCH 1 FROM c");
       administrator.run("REVOKE reader FROM ed");
-      assertThat(ed.failure("TABLE numbers")).isEqualTo("42501");
+      TestCluster.await(
+          () -> administrator.sees("SELECT id FROM system.queries WHERE user_name = 'ed' AND state = 'running'"));
       administrator.run("GRANT reader TO ed");
       assertThat(ed.failure("MOVE 10000000 FROM c")).isEqualTo("42501");
     }

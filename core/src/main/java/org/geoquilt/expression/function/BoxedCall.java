@@ -92,6 +92,9 @@ public final class BoxedCall extends Evaluator {
       }
       throw e;
     }
+    if (makesObjects) {
+      guard.handOver();
+    }
     return Vector.of(call.type(), results);
   }
 

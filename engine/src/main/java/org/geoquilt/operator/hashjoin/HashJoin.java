@@ -1,5 +1,8 @@
 package org.geoquilt.operator.hashjoin;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +33,10 @@ public final class HashJoin extends ConcatenatedSource {
   private final MemoryReservation memory;
   private final HashSpill leftSpill;
   private final HashSpill rightSpill;
+
+  /** The right rows that match nothing for a NULL, if they are kept. They could not be divided. */
+  private final HashSpill unmatchableSpill;
+
   private final Projection leftKeys;
   private final JoinOutput pairJoin;
   private final BitSet matchedRight = new BitSet();
@@ -49,6 +56,7 @@ public final class HashJoin extends ConcatenatedSource {
     this.memory = context.memory().reserve("a join");
     this.leftSpill = new HashSpill(keys.types(), level, context.memory());
     this.rightSpill = new HashSpill(keys.types(), level, context.memory());
+    this.unmatchableSpill = new HashSpill(keys.types(), level, context.memory());
     this.leftKeys = new Projection(keys.left());
     this.pairJoin =
         new JoinOutput(
@@ -62,7 +70,7 @@ public final class HashJoin extends ConcatenatedSource {
     }
     if (table == null && !build()) {
       finished = true;
-      spill(left, leftKeys, leftSpill);
+      spill(left, batch -> leftSpill.write(batch, leftKeys.apply(batch)));
       List<Integer> partitions = IntStream.range(0, HashSpill.PARTITIONS).boxed().toList();
       return ConcatenatedSource.each(partitions, this::joinPartition);
     }
@@ -88,9 +96,9 @@ public final class HashJoin extends ConcatenatedSource {
         memory.resize(needed);
       } else if (!memory.tryResize(needed)) {
         Projection rightKeys = new Projection(keys.right());
-        spill(BatchSource.inSlices(held.drain()), rightKeys, rightSpill);
+        spill(BatchSource.inSlices(held.drain()), rows -> spillRight(rows, rightKeys));
         memory.close();
-        spill(right, rightKeys, rightSpill);
+        spill(right, rows -> spillRight(rows, rightKeys));
         return false;
       }
     }
@@ -99,18 +107,39 @@ public final class HashJoin extends ConcatenatedSource {
     return true;
   }
 
-  private void spill(BatchSource rows, Projection keysOf, HashSpill spill) {
+  private void spill(BatchSource rows, Consumer<Batch> write) {
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
       context.checkpoint();
-      spill.write(batch, keysOf.apply(batch));
+      write.accept(batch);
     }
     rows.close();
   }
 
+  private void spillRight(Batch rows, Projection rightKeys) {
+    Batch values = rightKeys.apply(rows).flat();
+    Batch strict = values.select(keys.strict());
+    IntArrayList matchable = new IntArrayList();
+    IntArrayList others = new IntArrayList();
+    for (int row = 0; row < rows.size(); row++) {
+      (JoinHashTable.hasNull(strict, row) ? others : matchable).add(row);
+    }
+    rightSpill.write(rows.take(matchable.toIntArray()), values.take(matchable.toIntArray()));
+    if (keepsUnmatchedRight()) {
+      unmatchableSpill.write(rows.take(others.toIntArray()), values.take(others.toIntArray()));
+    }
+  }
+
   private BatchSource joinPartition(int index) {
     int level = rightSpill.level() + 1;
-    return new HashJoin(
-        plan, leftSpill.partition(index), rightSpill.partition(index), context, level);
+    List<Supplier<BatchSource>> parts =
+        List.of(
+            () -> new HashJoin(plan, leftSpill.partition(index), rightSpill.partition(index), context, level),
+            () -> unmatchableSpill.partition(index).map(this::besideNulls));
+    return ConcatenatedSource.each(parts, Supplier::get);
+  }
+
+  private Batch besideNulls(Batch rightRows) {
+    return JoinOutput.nulls(plan.left().types(), rightRows.size()).beside(rightRows);
   }
 
   private boolean keepsUnmatchedRight() {
@@ -126,7 +155,7 @@ public final class HashJoin extends ConcatenatedSource {
   private BatchSource unmatchedRight() {
     matchedRight.flip(0, table.rows().size());
     return BatchSource.inSlices(table.rows().take(matchedRight.stream().toArray()))
-        .map(rows -> JoinOutput.nulls(plan.left().types(), rows.size()).beside(rows));
+        .map(this::besideNulls);
   }
 
   @Override
@@ -135,6 +164,7 @@ public final class HashJoin extends ConcatenatedSource {
     memory.close();
     leftSpill.close();
     rightSpill.close();
+    unmatchableSpill.close();
     left.close();
     right.close();
   }

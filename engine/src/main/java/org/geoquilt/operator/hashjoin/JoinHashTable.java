@@ -38,7 +38,7 @@ final class JoinHashTable {
     rowsInKeyOrder = RowNumbers.take(matchable, sorted.rows());
   }
 
-  private static boolean hasNull(Batch batch, int row) {
+  static boolean hasNull(Batch batch, int row) {
     for (Vector column : batch.columns()) {
       if (column.isNull(row)) {
         return true;

@@ -37,6 +37,9 @@ final class Dispatch implements BatchSource {
   /** How often all replicas of a key are tried again, after a pause, before the query fails. */
   private static final int SECOND_CHANCES = 2;
 
+  /** A replica that is merely busy is waited for. Not for ever, as its tasks may wait for ours. */
+  private static final int BUSY_PAUSES = 1200;
+
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private static final long BUFFER_AHEAD_BYTES = 1L << 30;
@@ -58,6 +61,8 @@ final class Dispatch implements BatchSource {
   private long slowestAcceptedNanos;
 
   private int chancesLeft = SECOND_CHANCES;
+  private int busyPausesLeft = BUSY_PAUSES;
+  private boolean metBusyReplica;
   private long lastTick = System.nanoTime();
 
   /**
@@ -177,6 +182,10 @@ final class Dispatch implements BatchSource {
         }
         retry(attempt, attempt.ranges, reason);
       }
+      case TaskReply.Busy _ -> {
+        metBusyReplica = true;
+        retry(attempt, attempt.ranges, "it has too many tasks");
+      }
       case TaskReply.Failed(SqlState state, String message, String hint) -> {
         SqlException error = new SqlException(state, message, hint, null);
         if (!attempt.mayFareBetterElsewhere(state)) {
@@ -258,7 +267,14 @@ final class Dispatch implements BatchSource {
     if (taskFailure != null) {
       throw taskFailure;
     }
-    if (chancesLeft-- == 0) {
+    if (metBusyReplica && busyPausesLeft-- == 0) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the workers that hold these rows have had too many tasks for minutes",
+          "Run it again when the cluster is less busy.",
+          null);
+    }
+    if (!metBusyReplica && chancesLeft-- == 0) {
       throw routing.unavailable(division.stranded().getFirst(), scope.tableNames(template));
     }
     scope.await(
@@ -266,6 +282,7 @@ final class Dispatch implements BatchSource {
           Thread.sleep(PAUSE);
           return null;
         });
+    metBusyReplica = false;
     routing.clearFailures();
   }
 

@@ -26,8 +26,11 @@ public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progre
   /** The worker lacks some table at these keys. It may still answer for the task's other keys. */
   public record Missing(KeyRanges ranges) implements Outcome {}
 
-  /** The worker is unreachable, overloaded or has a bad disk. Another replica may do better. */
+  /** The worker is unreachable or has a bad disk. Another replica may do better. */
   public record Unable(String reason) implements Outcome {}
+
+  /** The worker is sound, but has too many tasks to take another now. */
+  public record Busy() implements Outcome {}
 
   /** The task raised an error. */
   public record Failed(SqlState state, String message, String hint) implements Outcome {}

@@ -181,7 +181,7 @@ public final class TaskService {
     if (!handle.submit(claim, () -> run(task, handle, scope, call, plan))) {
       plan.close();
       scope.close();
-      finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));
+      finish(task, scope, call, List.of(), new TaskReply.Busy());
       return;
     }
     call.onCancel(

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
+import org.junit.jupiter.api.Tag;
+import org.geoquilt.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -144,6 +146,26 @@ class DispatchTest {
     assertThat(workers.tasksReceived).hasValue(2);
   }
 
+  @Test
+  @Tag("slow")
+  @KnownBug(name = "last-replica-is-not-asked", failsWith = "failed in turn")
+  void theLastReplicaAnswersAfterTwoDiedUnderTheTask() {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
+    query = workers.newQuery();
+    AtomicInteger deaths = new AtomicInteger();
+    dieOfTheTask(deaths::incrementAndGet, name(0), name(1), name(2));
+    workers.scripts.replaceAll(
+        (_, dying) -> (task, call) -> {
+          if (deaths.get() < 2) {
+            dying.run(task, call);
+          } else {
+            workers.answer(task, call);
+          }
+        });
+    assertThat(rows(query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN)))
+        .containsExactly(0L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {CrashLimit.MOST_LOSSES - 1, CrashLimit.MOST_LOSSES})
   void aQueryOutlivesDeathsInTurnButNotForEver(int deaths) {
@@ -268,6 +290,20 @@ class DispatchTest {
           hedgeFailed.release();
         });
     assertThat(rows(query.delegate(KeyRanges.ALL, PLAN, name(0)))).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void replicasThatAreAllBusyAreWaitedFor() {
+    long freeAt = System.nanoTime() + Duration.ofSeconds(2).toNanos();
+    everyWorker(
+        (task, call) -> {
+          boolean isFree = System.nanoTime() - freeAt > 0;
+          if (isFree) {
+            sendRows(task.ranges(), call);
+          }
+          end(call, isFree ? new TaskReply.Complete() : new TaskReply.Busy());
+        });
+    assertThat(rows()).isEqualTo(EVERY_TILE);
   }
 
   @Test

@@ -1,0 +1,11 @@
+# Workers that were merely busy failed a query
+
+**Shown by** reading; it has no case. Three replicas that had too many tasks for half a second gave 58000.
+
+**Cause.** A full worker answered as a broken one does, and a dispatch gives those two more chances of 250 ms.
+
+**Fix.** It answers `Busy`, which is waited for, for five minutes at most, since its tasks may be waiting for the asker's; then the error is 53000. Each task that waits for a peer still holds a thread, of which a worker takes 4,096, and 256 more for each user who has fewer.
+
+**Test.** `DispatchTest.replicasThatAreAllBusyAreWaitedFor`.
+
+**Cost.** A new outcome in the protocol between nodes. It was not run under real overload.
