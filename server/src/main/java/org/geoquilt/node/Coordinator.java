@@ -122,7 +122,7 @@ public final class Coordinator {
   }
 
   /** It is shown as up only once its own copy has caught up, since then another may be stopped. */
-  private static void awaitVote(Node node, String ownServer) {
+  static void awaitVote(Node node, String ownServer) {
     try (ZooKeeperStore own =
         new ZooKeeperStore(ownServer, Duration.ZERO, node.options().certificates())) {
       node.retryUntil(own::canCommit);

@@ -48,6 +48,8 @@ public final class Gateway {
   public static void startBeside(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     NodeOptions options = node.options();
+    // Until then the others may have another history, which this machine must not remember.
+    Coordinator.awaitVote(node, options.catalog().split(",", 2)[0]);
     node.connect(
         new ZooKeeperStore(
             options.catalog(), true, ZooKeeperStore.USUAL_TIMEOUT, options.certificates()),
