@@ -60,5 +60,9 @@ class RepeatedGiantsTest {
     String query =
         "SELECT count(d.n) FROM parks p LEFT JOIN dust d ON ST_DWithin(p.g, d.g, 0.001) JOIN huts h ON ST_Intersects(p.g, h.g)";
     assertThat(exchanged(query, "199000")).isLessThan(20 << 20);
+    String plan = String.join("\n", analyst.run("EXPLAIN ANALYZE " + query));
+    assertThat(plan)
+        .as("each park is searched for a few times")
+        .containsPattern("tree search: \\d{1,3}\\b");
   }
 }

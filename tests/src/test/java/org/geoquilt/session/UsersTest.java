@@ -253,7 +253,9 @@ class UsersTest {
       ed.run("FETCH 1 FROM c");
       administrator.run("REVOKE reader FROM ed");
       TestCluster.await(
-          () -> administrator.sees("SELECT id FROM system.queries WHERE user_name = 'ed' AND state = 'running'"));
+          () ->
+              administrator.sees(
+                  "SELECT id FROM system.queries WHERE user_name = 'ed' AND state = 'running'"));
       administrator.run("GRANT reader TO ed");
       assertThat(ed.failure("MOVE 10000000 FROM c")).isEqualTo("42501");
     }

@@ -1,11 +1,11 @@
 package org.geoquilt.operator.hashjoin;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -133,7 +133,9 @@ public final class HashJoin extends ConcatenatedSource {
     int level = rightSpill.level() + 1;
     List<Supplier<BatchSource>> parts =
         List.of(
-            () -> new HashJoin(plan, leftSpill.partition(index), rightSpill.partition(index), context, level),
+            () ->
+                new HashJoin(
+                    plan, leftSpill.partition(index), rightSpill.partition(index), context, level),
             () -> unmatchableSpill.partition(index).map(this::besideNulls));
     return ConcatenatedSource.each(parts, Supplier::get);
   }

@@ -117,6 +117,7 @@ public final class CoordinatorCommand extends NodeCommand {
             NodeMain.class.getName(),
             "gateway",
             "--supervised",
+            coordinators == null ? "--outside-ensemble" : null,
             "--name=" + Coordinator.gatewayName(number),
             "--dir=" + node.path(GatewayProcess.DIRECTORY),
             "--zookeeper=" + (coordinators == null ? zooKeeper : coordinators.serversFrom(number)),

@@ -23,6 +23,10 @@ public final class GatewayCommand extends NodeCommand {
   @Option(names = "--supervised", hidden = true)
   boolean supervised;
 
+  /** That coordinator has no server: the list is of an outside ensemble. */
+  @Option(names = "--outside-ensemble", hidden = true)
+  boolean outsideEnsemble;
+
   @Override
   String name() {
     return name;
@@ -43,6 +47,8 @@ public final class GatewayCommand extends NodeCommand {
     offerToOomKiller();
     if (supervised) {
       Thread.ofPlatform().daemon().name("parent").start(GatewayCommand::dieWithParent);
+    }
+    if (supervised && !outsideEnsemble) {
       Gateway.startBeside(node, ports.clients(node), ports.console(node));
     } else {
       Gateway.start(node, ports.clients(node), ports.console(node));

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.dispatch;
 
-import org.junit.jupiter.api.Tag;
-import org.geoquilt.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -21,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.cluster.dispatch.ScriptedWorkers.Script;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.cluster.health.WorkerLoad;
@@ -32,6 +31,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,13 +155,14 @@ class DispatchTest {
     AtomicInteger deaths = new AtomicInteger();
     dieOfTheTask(deaths::incrementAndGet, name(0), name(1), name(2));
     workers.scripts.replaceAll(
-        (_, dying) -> (task, call) -> {
-          if (deaths.get() < 2) {
-            dying.run(task, call);
-          } else {
-            workers.answer(task, call);
-          }
-        });
+        (_, dying) ->
+            (task, call) -> {
+              if (deaths.get() < 2) {
+                dying.run(task, call);
+              } else {
+                workers.answer(task, call);
+              }
+            });
     assertThat(rows(query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN)))
         .containsExactly(0L);
   }
