@@ -5,7 +5,7 @@ expected output assumes that every earlier statement worked, and Geoquilt refuse
 
 **Lockstep.** So the oracle is a live PostGIS, and a statement commits in both systems or in neither. A table that Geoquilt
 cannot create then exists in neither, and whatever reads it is "rejected by both", which we count apart from "equal". Geoquilt
-has no savepoints, so after a failure inside a script's transaction both roll back and repeat it. One thing escapes:
+had no savepoints then, so after a failure inside a script's transaction both roll back and repeat it. One thing escapes:
 PostgreSQL's sequences move even in a transaction that is rolled back.
 
 **The suite was not enough.** After its findings, a throw-away script called each scalar function, operator and cast that we

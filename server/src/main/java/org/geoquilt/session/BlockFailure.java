@@ -12,8 +12,8 @@ import org.geoquilt.error.SqlState;
 /**
  * Decides how the COMMIT of a failed transaction block is answered. PostgreSQL answers with the tag
  * ROLLBACK, which drivers take for success. That is kept where PostgreSQL would have stored nothing
- * either. But a client may have gone on after an error that PostgreSQL would not have made, or
- * believe that it has gone back to a savepoint, and then its COMMIT must fail.
+ * either. But a client may have gone on after an error that PostgreSQL would not have made, and
+ * then its COMMIT must fail.
  */
 final class BlockFailure {
   /** Errors that never stand for something that only Geoquilt lacks or refuses. */
@@ -83,6 +83,11 @@ final class BlockFailure {
     return error.state() == SqlState.UNDEFINED_COLUMN
         && (SYSTEM_COLUMN.matcher(error.getMessage()).find()
             || CATALOG.matcher(text.toLowerCase(Locale.ROOT)).find());
+  }
+
+  /** The block has gone back to before them. */
+  void forgetErrors() {
+    unlikePostgres = null;
   }
 
   /** Nothing if the tag ROLLBACK says enough. */

@@ -22,6 +22,7 @@ public final class PendingLabel {
 
   private final Settings settings;
   private boolean mayBeLoad;
+  private boolean failed;
 
   PendingLabel(Settings settings) {
     this.settings = settings;
@@ -49,11 +50,17 @@ public final class PendingLabel {
     mayBeLoad = true;
   }
 
-  /** The transaction has ended, or has failed. */
-  void end(boolean failed) {
+  /** The label stays until the end, since the transaction may go back to a savepoint. */
+  void noteFailure() {
+    failed = true;
+  }
+
+  /** The transaction has ended, or has failed for good. */
+  void end() {
     if (failed && mayBeLoad) {
       settings.takeLoadLabel();
     }
     mayBeLoad = false;
+    failed = false;
   }
 }

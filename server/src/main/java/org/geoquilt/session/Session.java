@@ -31,6 +31,7 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
@@ -165,7 +166,15 @@ public final class Session implements Backend.Target, AutoCloseable {
   public void beginWork() {
     access.relax();
     cancellation.begin(settings.duration(Setting.STATEMENT_TIMEOUT), access.timeLimit());
-    services.driver().cpuShares().begin(access.name(), cancellation::check);
+    try {
+      services.driver().cpuShares().begin(access.name(), cancellation::check);
+    } catch (SqlException cancelled) {
+      CpuShares.end();
+      // The work may be to go back to one. Any other statement finds the cancellation itself.
+      if (!control.hasSavepoint()) {
+        throw cancelled;
+      }
+    }
   }
 
   /** How long to wait for a client that is idle, or else in a statement or transaction. */
@@ -296,9 +305,11 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
-    cancellation.check();
-    expect(command);
     Statement statement = command.statement();
+    if (!StatementKinds.tidiesUp(statement)) {
+      cancellation.check();
+    }
+    expect(command);
     try (StatementContext context = context(command, parameters)) {
       context.transaction().run(statement, control.inBlock());
       temporaryTables.requireLasting(command.inPublic(), context::snapshot);
@@ -306,6 +317,7 @@ public final class Session implements Backend.Target, AutoCloseable {
         case null -> new StatementResult.Done("");
         // Nothing may stop a commit halfway, or fail it once it is made.
         case Statement.Commit _ -> run(command, context);
+        case Statement step when StatementKinds.tidiesUp(step) -> run(command, context);
         default -> interruptibly(() -> run(command, context));
       };
     }
@@ -346,6 +358,10 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Begin begin -> done("BEGIN", () -> begin(begin));
       case Statement.Commit _ -> control.commitBlock();
       case Statement.Rollback _ -> control.rollBackBlock();
+      case Statement.Savepoint(String name) -> done("SAVEPOINT", () -> control.savepoint(name));
+      case Statement.Release(String name) -> done("RELEASE", () -> control.release(name));
+      case Statement.RollbackTo(String name) ->
+          done("ROLLBACK", () -> control.rollBackTo(name, this::terminate));
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.ImportSnapshot snapshot ->
@@ -417,7 +433,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     control.endImplicitTransaction();
   }
 
-  /** Aborts the transaction after an error. A block stays open, and failed, until it is ended. */
+  /**
+   * Aborts the transaction after an error, unless it has a savepoint. A block stays open, and
+   * failed.
+   */
   public void fail(SqlException error) {
     control.fail(error);
   }

@@ -9,7 +9,9 @@ public interface SessionListener {
   /** Forgets one prepared statement, or all if the name is null. */
   void deallocate(String name);
 
-  /** The transaction is about to end, and every result that is still open must be closed. */
+  /**
+   * The transaction is about to end or go back, and every result that is still open must be closed.
+   */
   void transactionEnded();
 
   /** The session must end. It comes on any thread, and must not block. */

@@ -1,6 +1,8 @@
 package org.geoquilt.session;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
@@ -28,6 +30,7 @@ final class TransactionControl {
   private final PendingLabel pendingLabel;
   private final SessionListener client;
   private final Supplier<Load.KeySearch> keys;
+  private final Savepoints savepoints = new Savepoints();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
   private BlockFailure failure = new BlockFailure();
@@ -61,15 +64,20 @@ final class TransactionControl {
     return transaction != null;
   }
 
+  boolean hasSavepoint() {
+    return !savepoints.isEmpty();
+  }
+
   /** Of the block at hand. */
   BlockFailure failure() {
     return failure;
   }
 
-  /** Throws if the block has failed, unless the statement ends it. */
+  /** Throws if the block has failed, unless the statement ends it or goes back. */
   void admit(Statement statement) {
     if (status == TransactionStatus.FAILED
         && statement != null
+        && !(statement instanceof Statement.RollbackTo)
         && !StatementKinds.endsTransaction(statement)) {
       throw new SqlException(
           SqlState.IN_FAILED_TRANSACTION,
@@ -90,6 +98,53 @@ final class TransactionControl {
       warn(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
     }
     status = TransactionStatus.IN_BLOCK;
+  }
+
+  void savepoint(String name) {
+    requireBlock("SAVEPOINT");
+    List<Runnable> steps =
+        List.of(cursors.savepoint(), transaction.savepoint(), settings.savepoint());
+    savepoints.add(name, () -> steps.forEach(Runnable::run));
+    transaction.setRecoverable(true);
+  }
+
+  void release(String name) {
+    requireBlock("RELEASE SAVEPOINT");
+    savepoints.release(name);
+    transaction.setRecoverable(!savepoints.isEmpty());
+  }
+
+  /**
+   * If the work cannot be undone, it ends the session: drivers swallow an error here, and then roll
+   * back the whole block without a word.
+   */
+  void rollBackTo(String name, Consumer<SqlException> endSession) {
+    requireBlock("ROLLBACK TO SAVEPOINT");
+    Runnable undo = savepoints.returnTo(name);
+    try {
+      client.transactionEnded();
+      undo.run();
+    } catch (RuntimeException | OutOfMemoryError cause) {
+      savepoints.clear();
+      status = TransactionStatus.FAILED;
+      SqlException lost =
+          new SqlException(
+              SqlState.TRANSACTION_ROLLBACK,
+              "the whole transaction was rolled back: " + cause.getMessage(),
+              "Nothing was changed. Connect again, and commit more often.",
+              cause);
+      endSession.accept(lost);
+      throw lost;
+    }
+    status = TransactionStatus.IN_BLOCK;
+    failure.forgetErrors();
+  }
+
+  private void requireBlock(String command) {
+    if (!inBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_TRANSACTION, command + " can only be used in transaction blocks");
+    }
   }
 
   StatementResult commitBlock() {
@@ -135,11 +190,17 @@ final class TransactionControl {
   void fail(SqlException error) {
     failure.noteError(error);
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
-    pendingLabel.end(true);
-    abort();
+    pendingLabel.noteFailure();
+    if (savepoints.isEmpty()) {
+      pendingLabel.end();
+      abort();
+    } else {
+      client.transactionEnded();
+    }
   }
 
   private void commit() {
+    savepoints.clear();
     failure = new BlockFailure();
     client.transactionEnded();
     try (Transaction ending = transaction) {
@@ -156,18 +217,19 @@ final class TransactionControl {
       }
       cursors.endTransaction(true);
       settings.commit();
-      pendingLabel.end(false);
+      pendingLabel.end();
     }
   }
 
   void abort() {
+    savepoints.clear();
     failure = status == TransactionStatus.IDLE ? new BlockFailure() : failure;
     try (Transaction ending = transaction) {
       transaction = null;
       client.transactionEnded();
       cursors.endTransaction(false);
       settings.rollback();
-      pendingLabel.end(false);
+      pendingLabel.end();
       if (ending != null && ending.changesRows()) {
         settings.takeLoadLabel();
       }

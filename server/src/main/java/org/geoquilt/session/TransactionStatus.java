@@ -5,7 +5,7 @@ public enum TransactionStatus {
   /** Outside a block. Statements that arrive together still form one transaction. */
   IDLE,
   IN_BLOCK,
-  /** In a block that an error has aborted, which accepts nothing but its end. */
+  /** In a block that an error has aborted, which accepts only its end, or ROLLBACK TO. */
   FAILED;
 
   /** As {@code pg_stat_activity} shows a session that waits for its client. */

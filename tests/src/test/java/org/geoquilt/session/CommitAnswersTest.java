@@ -45,21 +45,21 @@ class CommitAnswersTest {
   }
 
   @Test
-  void aDriverThatGoesBackToASavepointUnaskedLearnsThatItsCommitFailed() throws SQLException {
+  void aDriverThatGoesBackToASavepointUnaskedCommitsTheRest() throws SQLException {
     try (Connection connection = DriverManager.getConnection(CLUSTER.url(1) + "&autosave=always")) {
       SqlClient careful = new SqlClient(connection);
       connection.setAutoCommit(false);
       careful.run("INSERT INTO nests VALUES (1, NULL)");
       assertThat(careful.failure("INSERT INTO nests VALUES (NULL, NULL)")).isEqualTo("23502");
-      assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "40000");
-      assertThat(careful.run("TABLE nests")).isEmpty();
+      connection.commit();
+      assertThat(ann.run("SELECT id FROM nests")).containsExactly("1");
     }
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ROLLBACK TO marked",
+        "ROLLBACK TO unmarked",
         "SELECT * FROM nests FOR UPDATE",
         "SELECT pg_advisory_lock(1)",
         "DELETE FROM nests WHERE ctid = '(0,1)'",
@@ -95,7 +95,7 @@ class CommitAnswersTest {
   @Test
   void aCommitIsQuietWhereNothingIsLostByIt() throws SQLException {
     ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL)");
-    assertThat(ann.failure("ROLLBACK TO marked")).isEqualTo("0A000");
+    assertThat(ann.failure("ROLLBACK TO marked")).isEqualTo("3B001");
     ann.run("ROLLBACK; BEGIN; TABLE nests");
     assertThat(ann.failure("SELECT pg_advisory_lock(1)")).isNotNull();
     ann.run("COMMIT; BEGIN; INSERT INTO nests VALUES (1, NULL)");

@@ -87,8 +87,7 @@ class TransactionsTest {
   @Test
   void nothingThatWasToBeUndoneIsEverCommitted() throws SQLException {
     ann.run("BEGIN; SAVEPOINT kept; RELEASE kept; SAVEPOINT undone; TRUNCATE plots");
-    assertThat(ann.failure("ROLLBACK TO undone")).isEqualTo("0A000");
-    assertThat(ann.failure("END")).isEqualTo("40000");
+    ann.run("ROLLBACK TO undone; END");
     assertThat(ann.run(IDS)).containsExactly("1", "2");
   }
 

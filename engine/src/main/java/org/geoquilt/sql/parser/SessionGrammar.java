@@ -105,22 +105,25 @@ final class SessionGrammar {
 
   static Statement end(Tokens tokens) {
     boolean commit = tokens.atAny("commit", "end");
-    tokens.next();
+    boolean rollback = tokens.next().is("rollback");
     tokens.acceptAny("work", "transaction");
-    if (tokens.atAny("to", "prepared") || tokens.at("and", "chain")) {
-      throw SqlException.unsupported(
-          "going back to a savepoint, or a prepared or chained transaction,");
+    if (rollback && tokens.accept("to")) {
+      return new Statement.RollbackTo(savepointName(tokens));
+    } else if (tokens.at("prepared") || tokens.at("and", "chain")) {
+      throw SqlException.unsupported("a prepared or chained transaction");
     }
     tokens.accept("and", "no", "chain");
     return commit ? new Statement.Commit() : new Statement.Rollback();
   }
 
-  /** Drivers set and release these unasked. Only going back to one is refused. */
   static Statement savepoint(Tokens tokens) {
-    String tag = tokens.accept("release") ? "RELEASE" : "SAVEPOINT";
-    tokens.accept("savepoint");
-    tokens.name();
-    return new Statement.NoOp(tag, List.of());
+    return tokens.next().is("release")
+        ? new Statement.Release(savepointName(tokens))
+        : new Statement.Savepoint(tokens.name());
+  }
+
+  private static String savepointName(Tokens tokens) {
+    return tokens.accept("savepoint") && tokens.atEnd() ? "savepoint" : tokens.name();
   }
 
   static Statement call(Tokens tokens) {

@@ -180,6 +180,12 @@ public sealed interface Statement {
 
   record Rollback() implements Statement {}
 
+  record Savepoint(String name) implements Statement {}
+
+  record Release(String savepoint) implements Statement {}
+
+  record RollbackTo(String savepoint) implements Statement {}
+
   /** A procedure by its dotted name, such as {@code system.drain}, with literal arguments. */
   record Call(String procedure, List<String> arguments) implements Statement {}
 

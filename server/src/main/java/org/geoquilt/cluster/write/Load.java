@@ -25,7 +25,8 @@ import org.geoquilt.tiling.sampling.Sample;
  * A transaction under snapshot isolation: one atomic write to any number of tables. It gathers a
  * {@link WriteSet}, whose rows are sorted at the gateway and go to the workers when the load reads
  * them, or when its {@link LoadCommitter} commits it. Those of a {@link ParallelWrite} never come
- * here. For one thread at a time; after any error it can only be closed.
+ * here. For one thread at a time; after any error it can only be closed, or go back to a {@link
+ * #savepoint}.
  */
 public final class Load implements AutoCloseable {
   /** How a load ended well; {@code repeated} if its label had been committed before. */
@@ -89,6 +90,24 @@ public final class Load implements AutoCloseable {
       writes.rebase(later);
     }
     frozen.replaceAll((_, _) -> later);
+  }
+
+  /**
+   * Returns what undoes all that follows, and can do so repeatedly. If that fails, the load must be
+   * closed. It goes back to the present snapshot too, so a load that was rebased must be so again
+   * before it reads. Parts that the workers were sent meanwhile are left to garbage collection.
+   */
+  public Runnable savepoint() {
+    Runnable ofSorters = sorters.savepoint();
+    Runnable ofWrites = writes.savepoint();
+    Runnable ofCommitter = committer.savepoint();
+    Set<Long> keptFrozen = Set.copyOf(frozen.keySet());
+    return () -> {
+      ofWrites.run();
+      ofSorters.run();
+      ofCommitter.run();
+      frozen.keySet().retainAll(keptFrozen);
+    };
   }
 
   /** Sends the rows written so far to the workers, and returns a snapshot that includes them. */

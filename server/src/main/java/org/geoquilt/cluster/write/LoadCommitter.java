@@ -102,6 +102,19 @@ final class LoadCommitter {
         : givenSerials.getOrDefault(table, 0L);
   }
 
+  /** Returns what forgets all that is noted from now on. */
+  Runnable savepoint() {
+    Map<Long, Long> given = Map.copyOf(givenSerials);
+    boolean restored = restores;
+    Runnable ofKeys = keys.savepoint();
+    return () -> {
+      givenSerials.clear();
+      givenSerials.putAll(given);
+      restores = restored;
+      ofKeys.run();
+    };
+  }
+
   void noteRestore() {
     restores = true;
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.storage.PartIdentity;
@@ -27,12 +29,21 @@ final class PartSorters implements AutoCloseable {
   /** Which sorter a row goes to. */
   record Target(long table, boolean tombstones) {}
 
+  /** Each part costs the commit a sync, and some drivers set a savepoint before every statement. */
+  private static final int MAX_SEALS_FOR_SAVEPOINTS = 256;
+
   private final Catalog catalog;
   private final long leaseId;
   private final SortSpace room;
   private final BiConsumer<Long, Part> onSealed;
   private final Map<Target, PartSorter> open = new LinkedHashMap<>();
   private final Map<Long, PartSorter> sealed = new HashMap<>();
+  private final Map<Long, Part> parts = new HashMap<>();
+
+  /** Whether a failure has cut a change short, so that an open sorter may have lost rows. */
+  private boolean torn;
+
+  private int sealsForSavepoints;
   private Sampler sampler;
   private boolean leaseIdTaken;
   private long cachedBytes;
@@ -62,6 +73,8 @@ final class PartSorters implements AutoCloseable {
                     schema,
                     room.directory(),
                     this::weigh));
+    boolean wasTorn = torn;
+    torn = true;
     append.accept(sorter, rows);
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
       PartSorter largest =
@@ -72,6 +85,7 @@ final class PartSorters implements AutoCloseable {
         largest.flush();
       }
     }
+    torn = wasTorn;
   }
 
   /** The first part takes the lease's own id, which saves most loads a write to the catalog. */
@@ -118,10 +132,50 @@ final class PartSorters implements AutoCloseable {
 
   private void seal(Target target) {
     PartSorter sorter = open.get(target);
+    boolean wasTorn = torn;
+    torn = true;
     PartFacts facts = sorter.finish();
     sorter.cacheIf(this::tryCache);
     sealed.put(sorter.part(), open.remove(target));
-    onSealed.accept(target.table, Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts));
+    Part part = Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts);
+    parts.put(part.id(), part);
+    onSealed.accept(target.table, part);
+    torn = wasTorn;
+  }
+
+  /**
+   * Returns what takes back the rows that are added from now on, after the write set has been put
+   * back. A sorter cannot give up rows, so the open ones are sealed, though only so often. After
+   * that it fails if rows have joined those of a sorter that was open.
+   */
+  Runnable savepoint() {
+    if (!open.isEmpty() && sealsForSavepoints < MAX_SEALS_FOR_SAVEPOINTS) {
+      sealsForSavepoints++;
+      sealAll();
+    }
+    Map<Target, PartSorter> kept = new LinkedHashMap<>(open);
+    Map<Target, Long> rows = Map.copyOf(Maps.transformValues(kept, PartSorter::rows));
+    return () -> {
+      kept.forEach((target, sorter) -> keep(target, sorter, rows.get(target)));
+      for (Target target : List.copyOf(open.keySet())) {
+        if (!open.get(target).equals(kept.get(target))) {
+          open.remove(target).close();
+        }
+      }
+      torn = false;
+    };
+  }
+
+  private void keep(Target target, PartSorter sorter, long rows) {
+    Part part = parts.get(sorter.part());
+    if (torn || sorter.rows() != rows || (part == null && !sorter.equals(open.get(target)))) {
+      throw SqlException.unsupported(
+          "taking back rows after more than "
+              + MAX_SEALS_FOR_SAVEPOINTS
+              + " savepoints with writes");
+    } else if (part != null) {
+      onSealed.accept(target.table, part);
+    }
   }
 
   private boolean tryCache(long bytes) {

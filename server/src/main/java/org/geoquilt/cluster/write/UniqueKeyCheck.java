@@ -26,6 +26,12 @@ final class UniqueKeyCheck {
     chosen.add(table);
   }
 
+  /** Returns what forgets the tables that are noted from now on. */
+  Runnable savepoint() {
+    Set<Long> kept = Set.copyOf(chosen);
+    return () -> chosen.retainAll(kept);
+  }
+
   /** Whether any version could call for a search. */
   static boolean concerns(TableEdit edit) {
     return !edit.removes() && !edit.defined().rules(TableRule.Key.class).isEmpty();

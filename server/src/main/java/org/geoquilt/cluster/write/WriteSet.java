@@ -30,6 +30,17 @@ final class WriteSet {
     edits.replaceAll((table, edit) -> edit.kind() == TableEdit.Kind.KEEP ? seen(table) : edit);
   }
 
+  /** Returns what puts the edits and their base back. The sketches, mere estimates, stay. */
+  Runnable savepoint() {
+    Snapshot earlier = base;
+    Map<Long, TableEdit> kept = Map.copyOf(edits);
+    return () -> {
+      base = earlier;
+      edits.clear();
+      edits.putAll(kept);
+    };
+  }
+
   /** The table's edit, for removing all the rows that the load sees now. */
   TableEdit seen(long table) {
     return base.table(table).map(edit(table)::havingSeen).orElseGet(() -> edit(table));

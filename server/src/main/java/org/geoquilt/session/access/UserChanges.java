@@ -38,6 +38,18 @@ public final class UserChanges {
     pending = users.known();
   }
 
+  /** Returns what takes back all later changes. */
+  public Runnable savepoint() {
+    int count = changes.size();
+    Accounts earlier = pending;
+    boolean needed = needsAdministrator;
+    return () -> {
+      changes.subList(count, changes.size()).clear();
+      pending = earlier;
+      needsAdministrator = needed;
+    };
+  }
+
   /** Returns the command's tag. */
   public String add(Statement.UserManagement statement) {
     if (changes.size() >= MAX_CHANGES) {

@@ -112,6 +112,22 @@ public final class Cursors {
     }
   }
 
+  /** Returns what closes the cursors that are declared from now on. Others keep their places. */
+  public Runnable savepoint() {
+    List<Cursor> kept = open.values().stream().map(Declared::cursor).toList();
+    return () -> {
+      closeIfOpen(interrupted);
+      interrupted = null;
+      Map.copyOf(open)
+          .forEach(
+              (name, each) -> {
+                if (!kept.contains(each.cursor())) {
+                  close(name);
+                }
+              });
+    };
+  }
+
   /** A FETCH that has failed may have taken rows that it never sent, so its cursor ends too. */
   public void endTransaction(boolean committed) {
     if (!committed) {

@@ -153,6 +153,19 @@ public final class Settings {
     return label;
   }
 
+  /** Returns what takes back all later changes, but for that of the isolation level. */
+  public Runnable savepoint() {
+    Map<String, String> earlier = current;
+    Map<String, String> earlierLocal = Map.copyOf(local);
+    return () -> {
+      String level = get(Setting.ISOLATION);
+      current = earlier;
+      local.clear();
+      local.putAll(earlierLocal);
+      local.put(Setting.ISOLATION, level);
+    };
+  }
+
   public void commit() {
     local.clear();
     committed = current;

@@ -11,6 +11,13 @@ public final class StatementKinds {
     return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
   }
 
+  /** The steps by which drivers undo a nested block. They swallow errors, so none is cancelled. */
+  public static boolean tidiesUp(Statement statement) {
+    return statement instanceof Statement.RollbackTo
+        || statement instanceof Statement.Release
+        || statement instanceof Statement.Deallocate;
+  }
+
   public static boolean storesQuery(Statement statement) {
     return statement instanceof Statement.Insert
         || statement instanceof Statement.CreateTableAs

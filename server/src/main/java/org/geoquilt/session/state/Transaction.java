@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -290,6 +291,10 @@ public final class Transaction implements AutoCloseable {
    */
   public void excuse(SqlException failure) {
     ownLabel.excuse(failure);
+    discardLoad();
+  }
+
+  private void discardLoad() {
     try (Load _ = load) {
       load = null;
     }
@@ -375,6 +380,40 @@ public final class Transaction implements AutoCloseable {
         copied.remove(source.id());
       }
     }
+  }
+
+  /** Says whether the client can go back to a savepoint after an error. */
+  public void setRecoverable(boolean hasSavepoint) {
+    ownLabel.setRecoverable(hasSavepoint);
+  }
+
+  /** Returns what undoes all that follows. A load that is undone still uses its label up. */
+  public Runnable savepoint() {
+    Load loadThen = load;
+    UserChanges usersThen = userChanges;
+    Runnable ofLoad = load == null ? () -> {} : load.savepoint();
+    Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
+    Runnable ofLabel = ownLabel.savepoint();
+    Map<Long, Table> copiedThen = Map.copyOf(copied);
+    LoadSignature signatureThen = signature;
+    boolean returnedRows = returnsStoredRows;
+    return () -> {
+      if (Objects.equals(load, loadThen)) {
+        ofLoad.run();
+      } else {
+        // It began later; or a failure was excused, and nothing can be stored.
+        discardLoad();
+      }
+      userChanges = usersThen;
+      ofUsers.run();
+      ofLabel.run();
+      copied.clear();
+      copied.putAll(copiedThen);
+      signature = signatureThen;
+      returnsStoredRows = returnedRows;
+      // The next statement must not lag, since the load is back at an earlier snapshot.
+      appendedTo.clear();
+    };
   }
 
   /** Whether its commit has anything to do. */

@@ -16,11 +16,15 @@ final class TransactionLabel {
   /** Failures of the connection, the session, its rights or the cluster. No table causes those. */
   private static final Pattern NEVER_EXCUSED = Pattern.compile("(08|25|28|57|58|XX)...|42501");
 
+  /** Bad values, which the first attempt will have met too, and gone back from if it could. */
+  private static final Pattern OF_VALUES = Pattern.compile("(22|23)...");
+
   private final GatewayServices services;
   private final Settings settings;
   private String name;
   private SqlException excused;
   private LoadRecord earlier;
+  private boolean recoverable;
 
   TransactionLabel(GatewayServices services, Settings settings) {
     this.services = services;
@@ -49,11 +53,23 @@ final class TransactionLabel {
     return name;
   }
 
+  void setRecoverable(boolean hasSavepoint) {
+    recoverable = hasSavepoint;
+  }
+
+  /** Returns what lets go of a label that is bound later, unless a failure was excused by it. */
+  Runnable savepoint() {
+    String bound = name;
+    return () -> name = hasExcused() ? name : bound;
+  }
+
   /** The load that has committed the label, if its effects could have caused this failure. */
   Optional<LoadRecord> possibleCause(SqlException failure) {
     // A conflict passes, and only a script can be compared without running the statements.
     boolean conflict = failure.state() == SqlState.SERIALIZATION_FAILURE;
-    return NEVER_EXCUSED.matcher(failure.state().code()).matches()
+    String code = failure.state().code();
+    return NEVER_EXCUSED.matcher(code).matches()
+            || (recoverable && OF_VALUES.matcher(code).matches())
         ? Optional.empty()
         : services
             .catalog()

@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 /**
  * Interleaves three clients' transactions, at both isolation levels, on Geoquilt and on PostgreSQL
  * in step. Every statement and commit must answer alike, or fail on Geoquilt with an error that
- * tells of the conflict. The transaction is then rolled back on both, as it is where PostgreSQL
- * fails or would wait for a lock. The properties {@code firstSeed} and {@code scripts} make a
- * longer run.
+ * tells of the conflict. The transaction is then rolled back on both, to a savepoint or wholly, as
+ * it is where PostgreSQL fails or would wait for a lock. The properties {@code firstSeed} and
+ * {@code scripts} make a longer run.
  */
 @Tag("peers")
 class RandomTransactionsTest {
@@ -26,7 +26,6 @@ class RandomTransactionsTest {
   private static final List<String> TABLES = List.of("a", "b", "c");
   private static final String ROWS = "SELECT id || ':' || n || ST_AsText(geom) FROM %s ORDER BY 1";
   private static final String CONFLICT = Driver.ERROR + "40001";
-  private static final String LOST_COMMIT = Driver.ERROR + "40000";
 
   private final List<String> log = new ArrayList<>();
   private final Multiset<String> tally = TreeMultiset.create();
@@ -120,6 +119,7 @@ class RandomTransactionsTest {
     private boolean open;
     private boolean repeatable;
     private boolean replaces;
+    private int savepoints;
 
     Client(String name, Driver ours, Driver theirs) {
       this.name = name;
@@ -135,15 +135,20 @@ class RandomTransactionsTest {
             "SET TRANSACTION ISOLATION LEVEL "
                 + (repeatable ? "REPEATABLE READ" : "READ COMMITTED"));
       }
+      if (random.nextInt(4) == 0) {
+        onBoth("SAVEPOINT s" + savepoints++ % 3);
+      }
       for (String sql : draw(id)) {
         replaces |= sql.startsWith("TRUNCATE") || sql.startsWith("DROP");
         if (!run(sql)) {
           return;
         }
       }
-      switch (random.nextInt(30)) {
+      switch (random.nextInt(savepoints == 0 ? 30 : 45)) {
         case 0 -> rollBack();
-        case 1 -> goBackToASavepoint();
+        case 30, 31, 32, 33, 34, 35, 36 -> goBack();
+        case 37, 38, 39, 40, 41 -> failHalfway();
+        case 42, 43, 44 -> onBoth("RELEASE s" + --savepoints % 3);
         case 2, 3, 4, 5, 6, 7, 8, 9, 10 -> commit();
         default -> {}
       }
@@ -159,7 +164,11 @@ class RandomTransactionsTest {
       } else if (agrees(ours.run(sql), expected)) {
         return true;
       }
-      rollBack();
+      if (savepoints > 0) {
+        goBack();
+      } else {
+        rollBack();
+      }
       return false;
     }
 
@@ -178,13 +187,24 @@ class RandomTransactionsTest {
       rollBack();
     }
 
-    /** PostgreSQL would keep the row, so the driver must not report a commit without it. */
-    private void goBackToASavepoint() throws IOException {
-      for (String sql : List.of("INSERT INTO a (id) VALUES (0)", "SAVEPOINT s", "ROLLBACK TO s")) {
-        ours.run(sql);
-      }
-      assertThat(ours.run("COMMIT")).isEqualTo(LOST_COMMIT);
-      rollBack();
+    /** To one of the last three savepoints, whose names differ. */
+    private void goBack() throws IOException {
+      savepoints -= random.nextInt(Math.min(3, savepoints));
+      onBoth("ROLLBACK TO s" + (savepoints - 1) % 3);
+      tally.add("went back");
+    }
+
+    private void failHalfway() throws IOException {
+      String sql = "INSERT INTO a (id) SELECT 1 / (5000 - n) FROM generate_series(1, 5000) n";
+      log.add(name + ": " + sql);
+      assertThat(theirs.run(sql)).startsWith(Driver.ERROR);
+      assertThat(ours.run(sql)).isIn(CONFLICT, Driver.ERROR + "22012");
+      goBack();
+    }
+
+    private void onBoth(String sql) throws IOException {
+      log.add(name + ": " + sql);
+      assertThat(ours.run(sql)).isEqualTo(theirs.run(sql)).doesNotStartWith(Driver.ERROR);
     }
 
     private boolean agrees(String actual, String expected) {
@@ -202,6 +222,7 @@ class RandomTransactionsTest {
       open = false;
       repeatable = false;
       replaces = false;
+      savepoints = 0;
     }
   }
 }

@@ -1,0 +1,181 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** ROLLBACK TO undoes all that came after its savepoint and nothing else, or ends the session. */
+class SavepointsTest {
+  private static final TestCluster CLUSTER = new TestCluster(2);
+  private static final String IDS = "SELECT id FROM t ORDER BY id";
+  private static final String ENDLESS =
+      "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b"
+          + " WHERE md5(a::text || b) = ''";
+
+  private SqlClient ann;
+  private SqlClient bob;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    ann = new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"));
+    bob = new SqlClient(CLUSTER.connect());
+    bob.run(
+        """
+        DROP TABLE IF EXISTS t, u CASCADE;
+        CREATE TABLE t (id int PRIMARY KEY);
+        INSERT INTO t VALUES (1), (2)
+        """);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+    bob.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (3), (9)",
+        "INSERT INTO t VALUES (9); TABLE t",
+        "SET geoquilt.small_write_rows = 0; UPDATE t SET id = id + 10",
+        "DELETE FROM t",
+        "TRUNCATE t; INSERT INTO t VALUES (9)",
+        "DROP TABLE t",
+        "ALTER TABLE t ALTER id TYPE text",
+        "ALTER TABLE t RENAME TO u; CREATE TABLE t (n int)",
+        "CREATE TEMP TABLE u AS TABLE t",
+        "SAVEPOINT s; DELETE FROM t; RELEASE s; SAVEPOINT later; INSERT INTO t VALUES (9)"
+      })
+  void whatFollowsASavepointIsUndone(String unwanted) throws SQLException {
+    ann.run("BEGIN; SAVEPOINT s; " + unwanted + "; ROLLBACK TO s");
+    ann.run("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3); SAVEPOINT s");
+    for (int round = 0; round < 2; round++) {
+      ann.run(unwanted + "; ROLLBACK TO SAVEPOINT s");
+    }
+    ann.run("INSERT INTO t VALUES (4); COMMIT");
+    assertThat(bob.run(IDS)).containsExactly("2", "3", "4");
+    assertThat(ann.failure("TABLE u")).isEqualTo("42P01");
+  }
+
+  @Test
+  void soIsWhatFailsHalfway() throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s");
+    assertThatThrownBy(() -> ann.copy("t", "9\n".repeat(50_000) + "x\n"))
+        .hasMessageContaining("line 50001");
+    assertThat(ann.failure("RELEASE s")).isEqualTo("25P02");
+    assertThat(ann.failure("ROLLBACK TO other")).isEqualTo("3B001");
+    ann.run("ROLLBACK TO s; SET geoquilt.small_write_rows = 0");
+    assertThat(ann.failure("UPDATE t SET id = 10 / (id - 2)")).isEqualTo("22012");
+    ann.run("ROLLBACK TO s; SET statement_timeout = 300");
+    assertThat(ann.failure(ENDLESS)).isEqualTo("57014");
+    ann.run("ROLLBACK TO s; COMMIT");
+    assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aBlockThatDoesNotGoBackStoresNothing() throws SQLException {
+    assertThat(ann.failure("BEGIN; DELETE FROM t; SAVEPOINT s; SELECT 1 / 0")).isEqualTo("22012");
+    ann.run("COMMIT");
+    assertThat(ann.failure("BEGIN; ROLLBACK TO s")).isEqualTo("3B001");
+    assertThat(ann.failure("ROLLBACK; SAVEPOINT s")).isEqualTo("25P01");
+    assertThat(bob.run(IDS)).containsExactly("1", "2");
+  }
+
+  @Test
+  void settingsCursorsAndUsersGoBackToo() throws SQLException {
+    ann.run("BEGIN; SET app.mark = 'kept'; CREATE USER kept; DECLARE early CURSOR FOR " + IDS);
+    ann.run("SAVEPOINT s; SET LOCAL app.mark = 'undone'; CREATE USER undone; FETCH 1 FROM early");
+    ann.run("DECLARE late CURSOR FOR TABLE t; SET TRANSACTION READ ONLY; ROLLBACK TO s");
+    assertThat(ann.failure("FETCH 1 FROM late")).isEqualTo("34000");
+    ann.run("ROLLBACK TO s");
+    assertThat(ann.run("FETCH 1 FROM early")).containsExactly("2");
+    assertThat(ann.run("SHOW app.mark")).containsExactly("kept");
+    ann.run("CREATE USER undone; ROLLBACK TO s; COMMIT");
+    assertThat(bob.run("SELECT rolname FROM pg_roles")).contains("kept").doesNotContain("undone");
+  }
+
+  @Test
+  void aCursorThatWasCancelledDoesNotSeemToHaveEnded() throws SQLException {
+    ann.run("BEGIN; DECLARE early CURSOR FOR TABLE t; SAVEPOINT s; SET statement_timeout = 300");
+    assertThat(ann.failure(ENDLESS)).isEqualTo("57014");
+    assertThat(ann.failure("ROLLBACK TO s; FETCH ALL FROM early")).isEqualTo("57014");
+  }
+
+  @Test
+  void onlyTheConflictsOfWhatIsUndoneGoWithIt() throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s; DELETE FROM t WHERE id = 1");
+    bob.run("DELETE FROM t WHERE id = 2");
+    assertThat(ann.failure(IDS)).isEqualTo("40001");
+    ann.run("ROLLBACK TO s");
+    assertThat(ann.run(IDS)).containsExactly("1", "3");
+    ann.run("DELETE FROM t WHERE id = 1; SAVEPOINT s");
+    bob.run("DELETE FROM t WHERE id = 1");
+    assertThat(ann.failure(IDS)).isEqualTo("40001");
+    assertThat(ann.failure("ROLLBACK TO s; COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void aLabelNamesWhatIsLeft() throws SQLException {
+    String begin = "SET geoquilt.load_label = 'left'; BEGIN; SAVEPOINT s";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(begin);
+      assertThat(ann.failure("INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
+      ann.run("ROLLBACK TO s; INSERT INTO t VALUES (9); ROLLBACK TO s");
+      ann.run("INSERT INTO t VALUES (3); COMMIT");
+    }
+    assertThat(ann.failure(begin + "; INSERT INTO t VALUES (9); INSERT INTO t VALUES (3); COMMIT"))
+        .isEqualTo("42710");
+    assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
+  }
+
+  private void insertOneByOne() throws SQLException {
+    ann.run("BEGIN; SAVEPOINT first");
+    for (int id = 3; id <= 300; id++) {
+      ann.run("INSERT INTO t VALUES (" + id + "); SAVEPOINT s");
+    }
+  }
+
+  @Test
+  void afterVeryManySavepointsWhatAddedNoRowsToTheirTableIsStillUndone() throws SQLException {
+    insertOneByOne();
+    assertThat(ann.failure("INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
+    for (String unwanted : List.of("SELECT 1", "DELETE FROM t", "TRUNCATE t")) {
+      ann.run("ROLLBACK TO s; " + unwanted);
+    }
+    ann.run("ROLLBACK TO s; COMMIT");
+    assertThat(bob.run("SELECT count(*) FROM t")).containsExactly("300");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t VALUES (0)", "TRUNCATE t"})
+  void whatCannotBeUndoneEndsTheSession(String unwanted) throws SQLException {
+    insertOneByOne();
+    ann.run(unwanted);
+    assertThatThrownBy(() -> ann.run("ROLLBACK TO s")).hasMessageContaining("whole transaction");
+    assertThatThrownBy(() -> ann.run("ROLLBACK")).isInstanceOf(SQLException.class);
+    assertThat(bob.run(IDS)).containsExactly("1", "2");
+  }
+
+  @Test
+  void theFirstOfVeryManySavepointsIsKept() throws SQLException {
+    insertOneByOne();
+    ann.run("SAVEPOINT s;".repeat(1000) + "ROLLBACK TO first; INSERT INTO t VALUES (3); COMMIT");
+    assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
+  }
+}
