@@ -19,3 +19,4 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [many writers](bulk-load.md), [small loads](small-loads.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md), [the console](console.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
+- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; and the [check of the promises](promise-check.md).
