@@ -224,7 +224,7 @@ final class RandomQueries {
         pick(
             "SELECT DISTINCT p, n FROM %s",
             "SELECT n FROM %s GROUP BY n, p",
-            "SELECT p, n FROM %s UNION SELECT 9, 1",
+            "SELECT p, n FROM %s UNION SELECT 8, 1",
             "SELECT sum(DISTINCT n) AS n FROM %s GROUP BY p",
             "SELECT mode() WITHIN GROUP (ORDER BY n) AS n FROM %s GROUP BY p");
     String rows = "(SELECT p, round(1, p %% 4) AS n FROM (%s) u) v".formatted(query);

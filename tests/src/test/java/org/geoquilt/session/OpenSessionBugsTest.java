@@ -1,0 +1,61 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.KnownBug;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What PostgreSQL does, where a fix of a session's state has left a remainder. */
+class OpenSessionBugsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+  private SqlClient client;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(CLUSTER.connect());
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    client.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @Test
+  @KnownBug(name = "set-config-in-a-subquery", failsWith = "in this part of a query")
+  void aScalarSubquerySetsAParameter() throws SQLException {
+    client.run("SELECT (SELECT set_config('app.tenant', 'a', false))");
+    assertThat(client.run("SHOW app.tenant")).containsExactly("a");
+  }
+
+  @Test
+  @KnownBug(name = "public-in-a-string-finds-a-temporary-table", failsWith = "not in public")
+  void aTemporaryTableIsNotFoundInPublic() throws SQLException {
+    client.run("CREATE TEMP TABLE scratch (n integer)");
+    assertThat(client.run("SELECT to_regclass('public.scratch') IS NULL"))
+        .as("it is not in public")
+        .containsExactly("t");
+  }
+
+  @Test
+  @KnownBug(name = "rolled-back-value-moves-the-serial", failsWith = "never stored")
+  void aGivenValueThatIsRolledBackMovesNoCounter() throws SQLException {
+    client.run("CREATE TABLE numbered (id serial)");
+    client.run("BEGIN");
+    client.run("INSERT INTO numbered VALUES (1000000)");
+    client.run("INSERT INTO numbered DEFAULT VALUES");
+    client.run("ROLLBACK");
+    assertThat(client.run("INSERT INTO numbered DEFAULT VALUES RETURNING id").getFirst())
+        .as("the million was never stored")
+        .hasSizeLessThan(7);
+  }
+}
