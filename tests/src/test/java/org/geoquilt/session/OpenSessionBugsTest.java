@@ -58,4 +58,16 @@ class OpenSessionBugsTest {
         .as("the million was never stored")
         .hasSizeLessThan(7);
   }
+
+  @Test
+  @KnownBug(name = "label-does-not-cover-a-lone-drop", failsWith = "does not exist")
+  void theRetryOfALoneDropSparesATableMadeSince() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      client.run("CREATE TABLE own AS SELECT 1 AS n");
+      client.run("SET geoquilt.load_label = 'drop'");
+      client.run("DROP TABLE own");
+      client.run("RESET geoquilt.load_label");
+    }
+    assertThat(client.run("TABLE own")).containsExactly("1");
+  }
 }

@@ -84,12 +84,27 @@ public final class Load implements AutoCloseable {
    */
   public void rebase(Snapshot later) {
     if (later.version() != writes.base().version()) {
-      // Conflicts are found by the edits, so these must show all that is still in the sorters.
-      sorters.sealTombstones();
-      sorters.openTables().forEach(table -> writes.put(writes.edit(table)));
+      completeEdits();
       writes.rebase(later);
     }
     frozen.replaceAll((_, _) -> later);
+  }
+
+  /** Whether others have committed what keeps it from being rebased, and so from committing. */
+  public boolean conflictsWith(Snapshot later) {
+    completeEdits();
+    try {
+      writes.applyTo(later);
+      return false;
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+
+  /** Conflicts are found by the edits, so these must show all that is still in the sorters. */
+  private void completeEdits() {
+    sorters.sealTombstones();
+    sorters.openTables().forEach(table -> writes.put(writes.edit(table)));
   }
 
   /**

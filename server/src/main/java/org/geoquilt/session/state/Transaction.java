@@ -60,6 +60,9 @@ public final class Transaction implements AutoCloseable {
   /** Whether the statement at hand goes by the snapshot of the one before it. */
   private boolean lagging;
 
+  /** Whether that statement can do without a snapshot that the load conflicts with. */
+  private boolean readsNoRows;
+
   private String soleCommand;
   private Runnable soleCommit;
   private boolean committed;
@@ -75,7 +78,11 @@ public final class Transaction implements AutoCloseable {
     this.settings = settings;
     ownLabel = new TransactionLabel(services, settings);
     signature = LoadSignature.of(access.name());
-    snapshots = new TransactionSnapshots(access::pin, this::readFrom);
+    snapshots =
+        new TransactionSnapshots(
+            access::pin,
+            this::readFrom,
+            later -> readsNoRows && load != null && load.conflictsWith(later));
     settings.beginTransaction();
   }
 
@@ -102,6 +109,7 @@ public final class Transaction implements AutoCloseable {
     // A pin is a write to the catalog, which would cost a stream of small inserts most of its
     // time. They read no rows, and the commit finds out if their table has changed.
     lagging = StatementKinds.appendsValuesTo(statement).filter(appendedTo::contains).isPresent();
+    readsNoRows = statement instanceof Statement.CopyFrom || statement instanceof Statement.Call;
     if (!lagging && !isRepeatable()) {
       snapshots.outdate();
     }

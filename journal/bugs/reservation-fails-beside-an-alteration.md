@@ -1,0 +1,11 @@
+# A reservation failed when its table was altered
+
+**Shown by** `faults/short`, at b0dcf851: a transaction that only reserved tiles got 40001 beside an `ALTER TABLE`. It has no case.
+
+**Cause.** Since [each statement takes a new snapshot](stale-copy-loses-a-load.md), a conflict was reported at the next statement, also to a transaction that is never committed.
+
+**Fix.** `COPY FROM` and `CALL`, which read no rows, stay on the old snapshot if the load conflicts with the new one. The commit, or the next read, still fails.
+
+**Test.** `ReservationTest`.
+
+**Cost.** Such a statement checks the load's edits once more.
