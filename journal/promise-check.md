@@ -1,7 +1,7 @@
 # The promises, checked again
 
-A repeat of the check against the saved list, `../shared/promises/PROMISES.md`, by someone who read the documents and none of the code.
-It was made while the fixes were landing, so each run names its commit. **No run was on a commit later than 7c8ee707.** "Held" means only that these runs did not break it.
+A repeat of the check against the saved list, `../shared/promises/PROMISES.md`, from the documents and none of the code.
+It was made while the fixes were landing, so each run names its commit. **No run was on a commit later than 2eb000f9**; 10158eb7 came too late. "Held" means only that these runs did not break it.
 
 The saved check gained a *second history*, `check-second`, with the kinds of request and fault that its records lacked: savepoints through a driver, `system.append`,
 `READ COMMITTED` transactions that write and then read, delete or swap, retries of definitions, other loads under used labels, commits after replicas died,
@@ -9,6 +9,15 @@ backups with a materialised view and the order of rows, time zones, read errors,
 The first history, its judge and `try-directly` are as they were.
 
 ## Findings
+
+| finding | latest state |
+|--:|---|
+| 1 | gone on 2eb000f9: 6 of 6 retries were right (run 16) |
+| 2 | did not recur on 2eb000f9 (run 18). That is one try at a race |
+| 3 | gone on 2eb000f9: 28 of 28 nested blocks in run 16, and 14 in run 17, stored what PostgreSQL would |
+| 4 | gone on 641f1247 (run 14) |
+| 5 | did not recur on 641f1247 (run 15), but that made only about 10 commits a second, against 18 when it stalled |
+| 6 | **open** on 2eb000f9 |
 
 1. **The retry of a load that drops a table is refused (P6).** New since 2ac506ec; seen on b2c6389b, and reproduced on 705cfe52. Commit `DROP TABLE IF EXISTS own; DELETE FROM marks`
    under a label, make a table `own` again, and send the load again: 42710, "belongs to another load". Nothing is changed.
@@ -19,11 +28,14 @@ The first history, its judge and `try-directly` are as they were.
    No `COMMIT` is sent, so the fix of `rollback-to-savepoint-loses-the-commit` does not reach it.
 4. **`settle` exits with 0 just after a coordinator's death (P73).** On 705cfe52. It is `settle-misses-dead-coordinator`, whose fix had not landed.
 5. **A stream of one-row commits stalls a cluster of one worker (unconfirmed; P34, P44).** On e96c6ce4, on starved cores, `try-directly P7` made 14,100 of its 19,990 commits in 13 minutes. Then `count(*)` twice gave no answer in 20 s.
-   The worker logged that it was wedged, and the controller that "other writers changed the catalog first, 300 times in a row". It was not tried on another commit.
+   The worker logged that it was wedged, and the controller that "other writers changed the catalog first, 300 times in a row". See run 15.
+6. **A `DROP TABLE` that is alone in its transaction ignores its label (P6, if that counts as a load).** The same on 2ac506ec and 2eb000f9. It leaves no row in `system.loads`.
+   Sent again, it gets 42P01; and if a table of that name was made since, it drops that one. A lone `TRUNCATE`, and a `DROP` beside an `INSERT` or `DELETE`, are retried rightly.
+   `clients.md` gives the label to a transaction that "adds or removes rows", and none to an "other definition". It does not say which of them a `DROP` is.
 
 ## The runs
 
-All had three cores, mostly shared by two runs, and `-XX:TieredStopAtLevel=1`. The first history is `check run DIR --seed N --seconds S`, with S = 480 in run 1 and 600 in run 9.
+All had three cores, mostly shared by two runs, and `-XX:TieredStopAtLevel=1`. The first history is `check run DIR --seed N --seconds S`, with S = 480 in run 1, 600 in run 9, 660 in run 13 and 380 in run 19; the last two chose their `--episodes`.
 The second is `check-second run DIR --seed N --episodes ...`. Runs 2 to 7 show that it notices the known bugs; they had `--patience` 90 to 150.
 
 | run | commit | history, seed | episodes | seconds | faults | answers | loads stored | verdict |
@@ -40,10 +52,19 @@ The second is `check-second run DIR --seed N --episodes ...`. Runs 2 to 7 show t
 | 10 | b2c6389b | second, 3131 | all 13 | 1,479 | 27 | 278 | 662 | **failed**: finding 3, and (b) |
 | 11 | 705cfe52 | `try-directly`, all but P7 | | | | | | **failed**: findings 2 and 4 |
 | 12 | 7c8ee707 | second, 3141 | one worker twice, one replica, a coordinator | 396 | 4 | 132 | 285 | **failed**: finding 3 |
+| 13 | 641f1247 | first, 3201 | all 12 kinds | 786 | 22 | 842 | 299 | passed |
+| 14 | 641f1247 | `try-directly P73` | | | | | | passed |
+| 15 | 641f1247 | `try-directly P7` | | | | | | passed, in 37 minutes |
+| 16 | 2eb000f9 | findings 1 and 3, with variants | | | | | | **failed** in 2 of 36 cases: finding 6 |
+| 17 | 2eb000f9 | second, 3211 | one worker, one replica, old coordinator, lost tile | 726 | 5 | 134 | 240 | passed |
+| 18 | 2eb000f9 | `try-directly P17` | | | | | | passed |
+| 19 | 2eb000f9 | first, 3212 | one worker, a coordinator, dead links, a gateway, lost tile | 634 | 6 | 197 | 57 | passed |
+| 20 | 2eb000f9 | second, 3213 | forced recovery with loss | 339 | 7 | 35 | 60 | passed |
 
 An earlier `try-directly`, on e96c6ce4, broke P6 by `retry-fails-on-its-own-effect` and `label-retry-of-create-table-as`, which were not yet fixed. It was stopped in P7: finding 5.
 Its leftovers starved runs 9 and 10 for their first six minutes, before their clients began. The loads of runs 2 to 8 include those that finding 3 lost.
 The judges noticed all 18 spoilings of run 9's record, and all 10 of run 10's. `faults/check`, `beyond-memory` and the cases of `bugs` were not run for this note.
+Runs 13 to 20 had about half of their cores' time, and runs 14 to 20 shared three cores, so run 17 played only 4 of its 12 episodes in its 600 s. A second copy of run 15, on a memory disk, was no faster and was stopped after 316 commits.
 
 - (a) The known bugs of requests, as far as a run met them: `stale-copy-loses-a-load`, `stale-reads-after-a-write`, `rollback-to-savepoint-loses-the-commit`, `failed-command-has-written`,
   `label-hides-other-statements`, `label-refill-is-dropped`, `label-outlives-a-failed-load`, `retry-fails-on-its-own-effect`, `label-retry-of-create-table-as`,
@@ -51,90 +72,93 @@ The judges noticed all 18 spoilings of run 9's record, and all 10 of run 10's. `
 - (b) One transaction that the judge took for an append got 40001, "another transaction deleted from log". That client's nested blocks sometimes delete, and the record did not list a deletion that was to be undone.
   So the check was very probably wrong, but that record cannot prove it. It is now recorded, and run 12 raised no such alarm.
 
-The second history was changed while it was being tried, and nobody else has reviewed it yet:
+The second history was changed while it was being tried:
 - Runs 2, 3 and 5 missed bugs that they aimed at. So read errors now meet a table that no cache holds, tiles rest during the episodes that aim at one, and the open transactions commit at once.
 - Finding 3 was first charged to P1 and P5, in every later answer, which could have hidden another loss. It is now charged once for each attempt, to P76. Run 10 was judged again so.
 - In run 10 no swap committed, since others always wrote to its table and it rightly got 40001. The others now keep away at times, and six swaps committed in run 12.
 
+A separate reading of these additions found that the first history, its judge and the trials demand what they did. The second judge is lenient in two places: it accepts 0A000, 25P02 and 40000 for
+`ROLLBACK TO`, which now works, and 40001 for a transaction whose only `DELETE` was undone. Runs 17 and 20 needed neither excuse.
+
 ## Verdicts
 
-From runs 9 to 12. The figures count checks.
+Each is from the latest commit on which the promise was checked. The figures count checks.
 
-| promise | verdict | by what |
-|---|---|---|
-| P1 | held | first history 124, second history 415; with real power losses. But see finding 3 |
-| P2 | held | second history 18, direct 7 |
-| P3 | held | first history 348, second history 410 |
-| P4 | **broken** | finding 2. Checks: first history 52, second history 410 |
-| P5 | held | first history 20, second history 410, direct 2 |
-| P6 | **broken** | finding 1. Checks: first history 109, second history 96, direct 7 |
-| P7 | held | first history 71, second history 22; the last 20,000 labels were not checked: see finding 5 |
-| P8 | held | first history 3, second history 42, direct 10 |
-| P9 | held | second history 22, direct 2 |
-| P10 | held | first history 42, second history 701; one alarm, which was very probably the check's: see (b) |
-| P11 | held | first history 348, second history 502 |
-| P12 | held | first history 22, direct 5 |
-| P13 | held | first history 87, second history 221 |
-| P14 | held | second history 410, direct 2 |
-| P15 | held | direct 6 |
-| P16 | held | direct 5 |
-| P17 | **broken** | finding 2. Checks: first history 32, direct 30 |
-| P18 | held | first history 348, second history 410 |
-| P19 | held | first history 470, second history 502 |
-| P20 | held | first history 341 |
-| P21 | held | first history 22 |
-| P22 | held | first history 21, second history 8, direct 9 |
-| P23 | held | first history 26, second history 97 |
-| P24 | held | first history 104 |
-| P25 | held | first history 6 |
-| P26 | held | first history 14, direct 7 |
-| P27 | held | first history 249 |
-| P28 | held | first history 91, second history 40 |
-| P29 | held | first history 440, second history 72; a sample only: the histories' references. The functions were not swept |
-| P30 | held | first history 19 |
-| P31 | held | first history 12, second history 422 |
-| P32 | held | second history 72, direct 11 |
-| P33 | held | first history 874, second history 3,956 |
-| P34 | held | first history 432, second history 470; on small tables only. But see finding 5 |
-| P35 | not checked | needs a quiet machine |
-| P36 | held | first history 35, direct 2 |
-| P37 | held | direct 4 |
-| P38 | held | direct 6 |
-| P39 | held | direct 9 |
-| P40 | held | direct 3 |
-| P41 | not checked | needs a quiet machine |
-| P42 | held | direct 8; the numbers of connections were not tried |
-| P43 | held | first history 7 |
-| P44 | held | first history 13, second history 29, direct 1; healing took up to 137 s on starved cores. But see finding 5 |
-| P45 | held | first history 1, second history 1; two power losses of all workers, and kills of all nodes; no power loss of coordinators |
-| P46 | held | first history 59 |
-| P47 | held | direct 4 |
-| P48 | held | second history 6; empty and old disks, and read errors; no damaged bytes |
-| P49 | held | second history 1; a coordinator's directory only |
-| P50 | held | second history 54; two forced recoveries |
-| P51 | held | first history 76, second history 29; a full disk, failing reads, and a gateway's hung disk; no worker's hung or read-only disk |
-| P52 | not checked | only `faults/check` damages scratch files |
-| P53 | not checked | run 9 ended before its rolling restart |
-| P54 | not checked | only `faults/check` drops a lost tile's tables |
-| P55 | held | first history 1 |
-| P56 | held | first history 5; `--host-label` was not tried |
-| P57 | held | second history: three coordinators were replaced by empty ones, two of them while the others ran |
-| P58 | held | first history 15, second history 35 |
-| P59 | held | first history 14, second history 24, direct 8 |
-| P60 | held | direct 7 |
-| P61 | held | direct 6; a backup of release 0.1 only; no directory |
-| P62 | held | direct 2 |
-| P63 | held | direct 5 |
-| P64 | held | direct 5 |
-| P65 | held | direct 5 |
-| P66 | held | direct 2 |
-| P67 | held | direct 5 |
-| P68 | held | direct 3 |
-| P69 | held | direct 6 |
-| P70 | held | direct 2 |
-| P71 | held | direct 3; `test` was not run |
-| P72 | held | direct 5 |
-| P73 | **broken** | finding 4. Checks: direct 3 |
-| P74 | held | direct 7 |
-| P75 | held | direct 9; on healthy nodes |
-| P76 | **broken** | finding 3. Checks: second history 101, direct 10 |
+| promise | verdict | commit | by what |
+|---|---|---|---|
+| P1 | held | 2eb000f9 | run 17: 136, run 19: 59, run 20: 37; with real power losses |
+| P2 | held | 2eb000f9 | run 17: 7 |
+| P3 | held | 2eb000f9 | run 17: 134, run 19: 152, run 20: 35 |
+| P4 | held | 2eb000f9 | run 17: 134, run 19: 40, run 20: 35; finding 2 did not recur |
+| P5 | held | 2eb000f9 | run 17: 134, run 19: 16, run 20: 35; as to atomicity. `ROLLBACK TO` now goes back to its savepoint, where the list says that it aborts the load |
+| P6 | held | 2eb000f9 | run 17: 23, run 19: 55, run 20: 5; finding 1 is gone (run 16). **But see finding 6** |
+| P7 | held | 2eb000f9 | run 17: 6, run 19: 47; on 641f1247 a label was known after 19,990 more loads (run 15) |
+| P8 | held | 2eb000f9 | run 17: 8, run 19: 2, run 20: 3 |
+| P9 | held | 2eb000f9 | run 17: 6 |
+| P10 | held | 2eb000f9 | run 17: 216, run 19: 53, run 20: 90 |
+| P11 | held | 2eb000f9 | run 17: 154, run 19: 152, run 20: 40 |
+| P12 | held | 2eb000f9 | run 19: 12 |
+| P13 | held | 2eb000f9 | run 17: 4, run 19: 23 |
+| P14 | held | 2eb000f9 | run 17: 134, run 20: 35 |
+| P15 | held | 705cfe52 | run 11: 6 |
+| P16 | held | 705cfe52 | run 11: 5 |
+| P17 | held | 2eb000f9 | run 18: 30, run 19: 11; finding 2 did not recur, but it was a race that showed in one scene of six |
+| P18 | held | 2eb000f9 | run 17: 134, run 19: 152, run 20: 35 |
+| P19 | held | 2eb000f9 | run 17: 154, run 19: 209, run 20: 40 |
+| P20 | held | 2eb000f9 | run 19: 145 |
+| P21 | held | 2eb000f9 | run 19: 7 |
+| P22 | held | 2eb000f9 | run 17: 8, run 19: 4 |
+| P23 | held | 2eb000f9 | run 17: 29, run 19: 11, run 20: 5 |
+| P24 | held | 2eb000f9 | run 19: 52 |
+| P25 | held | 2eb000f9 | run 19: 1 |
+| P26 | held | 2eb000f9 | run 19: 3 |
+| P27 | held | 2eb000f9 | run 19: 110 |
+| P28 | held | 2eb000f9 | run 17: 2, run 19: 21 |
+| P29 | held | 2eb000f9 | run 17: 26; a sample only; the functions were not swept |
+| P30 | held | 2eb000f9 | run 19: 6 |
+| P31 | held | 2eb000f9 | run 17: 140, run 19: 4, run 20: 41 |
+| P32 | held | 2eb000f9 | run 17: 26 |
+| P33 | held | 2eb000f9 | run 17: 911, run 19: 500, run 20: 454 |
+| P34 | held | 2eb000f9 | run 17: 151, run 19: 242, run 20: 50; on small tables only |
+| P35 | not checked | | needs a quiet machine |
+| P36 | held | 2eb000f9 | run 19: 14 |
+| P37 | held | 705cfe52 | run 11: 4 |
+| P38 | held | 705cfe52 | run 11: 6 |
+| P39 | held | 705cfe52 | run 11: 9 |
+| P40 | held | 705cfe52 | run 11: 3 |
+| P41 | not checked | | needs a quiet machine |
+| P42 | held | 705cfe52 | run 11: 8; the numbers of connections were not tried |
+| P43 | held | 2eb000f9 | run 19: 4 |
+| P44 | held | 2eb000f9 | run 17: 7, run 19: 8, run 20: 3; healing took up to 115 s on starved cores |
+| P45 | held | 641f1247 | run 13: 2; a power loss of all nodes, and three kills or power losses while all started |
+| P46 | held | 2eb000f9 | run 19: 34 |
+| P47 | held | 705cfe52 | run 11: 4 |
+| P48 | held | 2eb000f9 | run 17: 2; a coordinator's old disk; workers' empty disks and read errors last on b2c6389b; no damaged bytes |
+| P49 | held | b2c6389b | run 10: 1; a coordinator's directory only |
+| P50 | held | 2eb000f9 | run 20: 28; one forced recovery, with loss; one without loss last on b2c6389b |
+| P51 | held | 2eb000f9 | run 17: 6; a worker's hung disk; a full one on 641f1247; no read-only one |
+| P52 | not checked | | only `faults/check` damages scratch files |
+| P53 | held | 641f1247 | run 13: 531; two rolling restarts, of seven workers and one coordinator in all |
+| P54 | not checked | | only `faults/check` drops a lost tile's tables |
+| P55 | held | 2eb000f9 | run 19: 1 |
+| P56 | held | 2eb000f9 | run 19: 1; `--host-label` was not tried |
+| P57 | held | b2c6389b | run 10: three coordinators were replaced by empty ones, two of them while the others ran |
+| P58 | held | 2eb000f9 | run 17: 14, run 19: 10, run 20: 10 |
+| P59 | held | 2eb000f9 | run 17: 12, run 19: 6, run 20: 12 |
+| P60 | held | 705cfe52 | run 11: 7 |
+| P61 | held | 705cfe52 | run 11: 6; a backup of release 0.1 only; no directory |
+| P62 | held | 705cfe52 | run 11: 2 |
+| P63 | held | 705cfe52 | run 11: 5 |
+| P64 | held | 705cfe52 | run 11: 5 |
+| P65 | held | 705cfe52 | run 11: 5 |
+| P66 | held | 705cfe52 | run 11: 2 |
+| P67 | held | 705cfe52 | run 11: 5 |
+| P68 | held | 705cfe52 | run 11: 3 |
+| P69 | held | 705cfe52 | run 11: 6 |
+| P70 | held | 705cfe52 | run 11: 2 |
+| P71 | held | 705cfe52 | run 11: 3; `test` was not run |
+| P72 | held | 705cfe52 | run 11: 5 |
+| P73 | held | 641f1247 | run 14: 3; finding 4 is gone |
+| P74 | held | 705cfe52 | run 11: 7 |
+| P75 | held | 705cfe52 | run 11: 9; on healthy nodes |
+| P76 | held | 2eb000f9 | run 17: 37, run 20: 9; savepoints through psycopg: finding 3 is gone. The other clients last on 705cfe52 |

@@ -9,3 +9,5 @@
 **Test.** `HeldValuesTest`.
 
 **Cost.** A task that has made many objects, even short-lived ones, must leave as much of the heap free as a greedy call does.
+
+**What remains.** The case, run again on a machine that was overloaded, saw no `OutOfMemoryError` but still fails: the other user waited 3.0 s, and its limit is 2 s.

@@ -13,3 +13,5 @@ Counting bytes in the commits would have spared the flags, but every trim would 
 
 **Cost.** One more read of the catalog for each commit, and ten a second for each coordinator; not measured. A follower that is more than 8 MiB behind is sent the whole tree. Statistics miss the loads that come while the catalog is crowded.
 Pins that hold a sixth of the heap stop all loads until they end. Format: `TableIndex.statistics_chunk`. Earlier builds do not know it, and must not trim beside this one.
+
+**Not confirmed by the case.** Run again on a machine that was overloaded, it ran out of time and gave no verdict.
