@@ -162,3 +162,22 @@ Each is from the latest commit on which the promise was checked. The figures cou
 | P74 | held | 705cfe52 | run 11: 7 |
 | P75 | held | 705cfe52 | run 11: 9; on healthy nodes |
 | P76 | held | 2eb000f9 | run 17: 37, run 20: 9; savepoints through psycopg: finding 3 is gone. The other clients last on 705cfe52 |
+
+## The repository's own fault check
+
+These runs were not independent. The machine lost 30 to 60% of its processor time to others throughout. No limit, workload or seed was changed.
+
+`faults/short` failed three times in `disk_hangs`: a large grouping, two of which run at once, took over 180 s without the sick worker. Each time the test suite ran beside it.
+
+| commit | beside it | the grouping alone, before the fault | the two, with the disk hung | result |
+|---|---|--:|---|---|
+| b0dcf851 | the test suite | 59 s | both over 180 s | failed |
+| 10158eb7 | the test suite | 46 s | 159 s, over 180 s | failed |
+| 10158eb7 | the suite and the next row | 80 s | both over 180 s | failed |
+| 2ac506ec | the suite and the row above | 87 s | 132 s, 167 s | not stuck |
+| 10158eb7 | one test class, at first | 39 s | 112 s, 117 s | both passes passed |
+
+Without a fault the query costs the two builds about the same processor time (18 to 21 s, and 16 to 21 s). So starvation is the likely cause, but the one pass does not exclude
+that the fixes made this query slower while a disk hangs. The first run also showed a reservation that failed with 40001, which 10158eb7 mends.
+
+`faults/check --seed 4401 --upgrade-from` failed once, with 55000 in place of 40001. d3df2ed7 mends that, and the run was not repeated.
