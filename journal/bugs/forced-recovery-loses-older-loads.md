@@ -16,4 +16,5 @@ Not covered: a coordinator that catches up and dies again within the seconds bef
 **Cost.** Garbage is deleted up to a second later. While a coordinator is down, what was dropped, merged or moved since it left keeps its space. Each coordinator writes to the catalog up to twice a second while versions are made; not measured.
 A new note, `copies`.
 
-**Attacked.** Someone who did not write the fix read `CopyPins` and its keeper, and found nothing; no recovery was forced.
+**Attacked.** Someone who did not write the fix killed a coordinator, then deleted, truncated, dropped and altered, loaded for a minute, and drained all three workers to new ones. A recovery from that copy, without the old workers, gave every earlier row.
+The same attack found that [the catalog grew meanwhile](absent-coordinator-keeps-every-layout.md), and that [some lost loads' rows were deleted](forced-recovery-deletes-a-lost-load.md).

@@ -10,4 +10,5 @@
 
 **Cost.** A merge that cannot succeed is tried again at each change of a worker's state.
 
-**Attacked.** Someone who did not write the fix read it, and found nothing; no merge was made to fail.
+**Attacked.** Someone who did not write the fix made small merges fail in a test, and found two ways to the same stop: a worker that was back before the merge had ended, and a merge that was kept waiting with no worker's state changing.
+A rest now ends if the workers are not as they were when the merge began, and one after under a million rows lasts 30 s at most. Both are in `SmallLoadsTest`.

@@ -410,7 +410,8 @@ public final class Catalog implements AutoCloseable {
   /** Deletes the versions that nobody has pinned, but for so many. It is as safe. */
   public void trimVersions(int spare) {
     long head = versions.head().value().getVersion();
-    versions.forgetBefore(head - spare, copyPins.with(pins.anywhere(head))::includes);
+    SnapshotPins.Pinned open = pins.anywhere(head);
+    versions.forgetBefore(head - spare, copyPins.with(open)::includes, open.oldest());
   }
 
   /** Ends this node's pins, leases and membership at once. */

@@ -26,7 +26,7 @@ final class ForcedRecoveries {
     after
         .addLatestRecoveriesBuilder()
         .setToken(ThreadLocalRandom.current().nextLong())
-        .setFirstSkippedId(counter.value().getValue());
+        .setFirstSkippedId(leases.firstOpenId());
     return entries.apply(
         List.of(
             Leases.advance(counter, IDS_SKIPPED),
@@ -42,7 +42,10 @@ final class ForcedRecoveries {
     return tokens;
   }
 
-  /** The ids that only a history that was given up can have handed out. */
+  /**
+   * The ids that a history that was given up may have committed: those that were skipped, and those
+   * of the writes that were open when the two parted.
+   */
   static RangeSet<Long> skippedIds(CatalogProto.Identity identity) {
     return ImmutableRangeSet.unionOf(
         identity.getLatestRecoveriesList().stream()

@@ -36,7 +36,7 @@ public record LoadRecord(
         State.COMMITTED,
         version,
         request.rows(),
-        Optional.of(request.signature()).filter(_ -> labelled),
+        Optional.of(request.signature().abridged()).filter(_ -> labelled),
         labelled ? request.tableIds() : Set.of());
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The fingerprint of a request, kept with its idempotency key: it tells a retry from another load
@@ -25,6 +26,9 @@ import java.util.function.UnaryOperator;
  */
 public record LoadSignature(
     String user, Set<String> tables, long digest, Optional<LoadScript> script) {
+  /** Enough to tell a person which load it was. */
+  private static final int STORED_TABLES = 3;
+
   public LoadSignature {
     tables = ImmutableSortedSet.copyOf(tables);
   }
@@ -70,6 +74,22 @@ public record LoadSignature(
     return hasher.hash().asLong();
   }
 
+  /**
+   * As the catalog keeps it for thousands of loads, and so of a bounded size. The script's hashes
+   * cover the tables' names, and a retry brings them along.
+   */
+  LoadSignature abridged() {
+    return script
+        .map(
+            own ->
+                new LoadSignature(
+                    user,
+                    tables.stream().limit(STORED_TABLES).collect(Collectors.toSet()),
+                    digest,
+                    Optional.of(new LoadScript(own.creations(), own.statements(), Set.of()))))
+        .orElse(this);
+  }
+
   /** Whether its statements are known to be all those of an earlier load. */
   public boolean hasScriptOf(LoadSignature earlier) {
     return script.flatMap(own -> earlier.script.filter(own::repeats)).isPresent();
@@ -81,7 +101,8 @@ public record LoadSignature(
       return Optional.of("by the user \"" + earlier.user + "\"");
     } else if (hasScriptOf(earlier)) {
       return Optional.empty();
-    } else if (!tables.equals(earlier.tables)) {
+    } else if (!tables.equals(earlier.tables)
+        && !(earlier.script.isPresent() && abridged().tables.equals(earlier.tables))) {
       return Optional.of("for other tables (" + String.join(", ", earlier.tables) + ")");
     }
     return earlier.script.isEmpty() && digest == earlier.digest

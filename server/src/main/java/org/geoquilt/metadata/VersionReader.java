@@ -214,10 +214,12 @@ final class VersionReader {
 
   /**
    * Deletes the versions before a limit that are not pinned, oldest first, and the chunks that only
-   * they use. After a pinned one, the first and the last version of each layout stay: an open
-   * transaction may have sent its rows by any of them.
+   * they use.
+   *
+   * @param oldestOpen the oldest snapshot of any transaction. After it, the first and the last
+   *     version of each layout stay, since the transaction may have sent its rows by any of them
    */
-  void forgetBefore(long limit, LongPredicate pinned) {
+  void forgetBefore(long limit, LongPredicate pinned, long oldestOpen) {
     List<Long> numbers = entries.numbers(CatalogEntries.VERSIONS);
     CatalogProto.Root kept = null;
     for (int at = 0; at + 1 < numbers.size() && numbers.get(at) < limit; at++) {
@@ -228,6 +230,7 @@ final class VersionReader {
       }
       if (pinned.test(root.getVersion())
           || (kept != null
+              && root.getVersion() > oldestOpen
               && (kept.getLayout() != root.getLayout() || root.getLayout() != next.getLayout()))) {
         kept = root;
       } else if (!forget(kept, root, next)) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -62,6 +63,27 @@ class CatalogSpaceTest {
     }
     assertThat(ensemble.bytes()).isLessThan(2 * LONG);
     assertThat(coordinator.latest()).isEqualTo(gateway.latest());
+  }
+
+  @Test
+  void theRecordOfALabelDoesNotGrowWithTheNamesOfItsTables() {
+    List<String> names = IntStream.range(0, 100).mapToObj(n -> "x".repeat(60) + n).toList();
+    LoadSignature signature =
+        LoadSignature.of("ann").plusTables(names).scripted(script -> script.then(names));
+    LoadRequest request = new LoadRequest("nightly", signature, Set.of(0L), 1);
+    load(table -> table);
+    long before = ensemble.bytes();
+    try (Lease lease = gateway.openLoad(request.label())) {
+      gateway.commit(lease, request, base -> new CatalogChange(CatalogTest.withPart(base, 99)));
+    }
+    assertThat(ensemble.bytes() - before).isLessThan(2000);
+
+    LoadRecord stored = coordinator.load("nightly").orElseThrow();
+    request.requireRetryOf(stored);
+    LoadRequest other =
+        new LoadRequest("nightly", signature.scripted(script -> script.then(names)), Set.of(0L), 1);
+    assertThatThrownBy(() -> other.requireRetryOf(stored))
+        .hasMessageContaining("with other rows or statements");
   }
 
   @Test

@@ -3,8 +3,13 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.geometry.Cell;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.Test;
 
 class CopyPinsTest {
@@ -13,11 +18,14 @@ class CopyPinsTest {
 
   /** Commits, and the first coordinator keeps up. */
   private void commit(int count) {
+    commit(count, CatalogTest::withPart);
+  }
+
+  private void commit(int count, BiFunction<Snapshot, Long, Snapshot> change) {
     for (int made = 0; made < count; made++) {
       long part = catalog.newId();
       try (Lease lease = catalog.openWrite()) {
-        Snapshot next =
-            catalog.update(lease, base -> new CatalogChange(CatalogTest.withPart(base, part)));
+        Snapshot next = catalog.update(lease, base -> new CatalogChange(change.apply(base, part)));
         pins.advance(1, next.version());
       }
       pins.closeStalled();
@@ -39,6 +47,47 @@ class CopyPinsTest {
 
     pins.advance(2, 205);
     assertThat(retained()).containsExactly(205L);
+  }
+
+  @Test
+  void aCopyThatIsAwayKeepsNoLayoutThatCameAfterIt() {
+    commit(5);
+    pins.advance(2, 5);
+    commit(200, CopyPinsTest::reweighed);
+    int kept = retained().size();
+    commit(200, CopyPinsTest::reweighed);
+    assertThat(retained()).contains(5L, 5L + CopyPins.STALLED_LOOKS).hasSize(kept);
+  }
+
+  @Test
+  void aTransactionBesideItStillKeepsEachLayoutSinceItsSnapshot() {
+    commit(5);
+    pins.advance(2, 5);
+    commit(100, CopyPinsTest::reweighed);
+    try (SnapshotPin _ = catalog.pin()) {
+      catalog.maintain();
+      commit(100, CopyPinsTest::reweighed);
+      assertThat(retained())
+          .containsAll(LongStream.rangeClosed(105, 205).boxed().toList())
+          .doesNotContain(30L, 104L);
+    }
+  }
+
+  private static Snapshot reweighed(Snapshot base, long weight) {
+    return base.withLayout(new Layout(List.of(new Tile(Cell.ROOT, weight, List.of("w")))));
+  }
+
+  @Test
+  void aForcedRecoveryKeepsThePartsOfWritesThatWereOpenSinceALostCopyMayHaveCommittedThem() {
+    long ended = catalog.newId();
+    long part;
+    try (Lease _ = catalog.openLoad(null)) {
+      part = catalog.newId();
+      catalog.acceptLoss();
+    }
+    assertThat(List.of(ended, part))
+        .filteredOn(catalog.retention().skippedIds()::contains)
+        .containsExactly(part);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,22 @@ class PowerLossTest {
 
       assertThat(copies.tables(1)).containsExactly("saved");
       assertThat(copies.disk(1).directory().resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aForcedStartThatCannotKeepTheDamagedFilesChangesNone() throws IOException {
+    try (TestCluster cluster = new TestCluster(1, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      stopAfterALongRecord(copies, 1);
+      tear(copies, 1, false);
+      // Copying this fails, as any copy does on a full disk.
+      Path spoiler = copies.disk(1).directory().resolve("version-2/log.0");
+      Files.createSymbolicLink(spoiler, Path.of("nowhere"));
+      assertThatThrownBy(copies.disk(1)::salvage).isInstanceOf(UncheckedIOException.class);
+      Files.deleteIfExists(spoiler);
+      copies.force(1);
+      assertThat(copies.tables(1)).containsExactly("saved");
     }
   }
 

@@ -31,6 +31,9 @@ final class Compactor {
 
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
 
+  /** A small merge that took long was kept waiting, and its like are what new loads need. */
+  private static final Duration LONGEST_SMALL_REST = Duration.ofSeconds(30);
+
   /** A compaction that found no quorum wasted a merge, so its like rest ten times as long. */
   private static final int REST_RATIO = 10;
 
@@ -45,7 +48,10 @@ final class Compactor {
 
   private record TableState(List<Part> parts, long since) {}
 
-  /** After a failure, only much smaller merges are tried, until this time or other workers. */
+  /**
+   * After a failure, only much smaller merges are tried, until this time or until the workers are
+   * not as they were when the merge began.
+   */
   private record Rest(long table, long mostRows, long until, List<Member> workers) {}
 
   private final Catalog catalog;
@@ -80,10 +86,11 @@ final class Compactor {
           && !catalog.isFrozen(table.id())
           && !compact(needed.get())) {
         long failedAt = nanos.getAsLong();
+        Duration longest = needed.get().rows() < NOTABLE_ROWS ? LONGEST_SMALL_REST : LONGEST_REST;
         long rest =
-            Math.clamp(REST_RATIO * (failedAt - now), LEAST_REST.toNanos(), LONGEST_REST.toNanos());
+            Math.clamp(REST_RATIO * (failedAt - now), LEAST_REST.toNanos(), longest.toNanos());
         long most = Math.floorDiv(needed.get().rows() - 1, SMALLER_RATIO);
-        rests.add(new Rest(table.id(), most, failedAt + rest, catalog.members().workers()));
+        rests.add(new Rest(table.id(), most, failedAt + rest, workers));
       }
     }
   }

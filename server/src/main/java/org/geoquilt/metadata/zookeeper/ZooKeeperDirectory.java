@@ -131,11 +131,17 @@ public record ZooKeeperDirectory(Path directory) {
   public Optional<StoreImage> salvage() {
     try {
       List<Path> files = files("(log|snapshot)");
-      setAside();
-      Files.createDirectory(data());
+      // The copy changes only once all its files are kept, so a full disk or a crash loses none.
+      Path kept = Files.createDirectory(cleared(DAMAGED));
+      List<Path> all = MoreFiles.listFiles(data());
+      for (Path file : all) {
+        Files.copy(file, kept.resolve(file.getFileName()));
+      }
       // Without the epochs' files, it claims no later epoch than its log has.
-      for (Path file : files) {
-        Files.copy(directory.resolve(DAMAGED).resolve(file.getFileName()), file);
+      for (Path file : all) {
+        if (!files.contains(file)) {
+          Files.delete(file);
+        }
       }
       for (Path log : files("log")) {
         new LogFile(log).cutAtFirstBadRecord();
@@ -235,14 +241,18 @@ public record ZooKeeperDirectory(Path directory) {
   /** Leaves it empty. The files are kept beside it for an operator, until this happens again. */
   public void setAside() {
     try {
-      Path kept = directory.resolve(DAMAGED);
-      if (Files.exists(kept)) {
-        MoreFiles.deleteRecursively(kept, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
-      Files.move(data(), kept);
+      Files.move(data(), cleared(DAMAGED));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Path cleared(String name) throws IOException {
+    Path path = directory.resolve(name);
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return path;
   }
 
   /** Leaves it empty. The files are kept beside it, where this says, until an operator decides. */

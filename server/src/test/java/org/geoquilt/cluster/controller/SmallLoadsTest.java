@@ -43,6 +43,7 @@ class SmallLoadsTest implements Replicas {
   private final List<Part> parts = new ArrayList<>();
   private long nanos;
   private long mostMergedRows = Long.MAX_VALUE;
+  private Runnable duringFailure = () -> {};
 
   @BeforeEach
   void placeHalfOfTheTilesOnEachThreeWorkers() {
@@ -102,6 +103,36 @@ class SmallLoadsTest implements Replicas {
   }
 
   @Test
+  void aMergeThatARestartSpoiledIsTriedAgainThoughTheWorkerWasBackBeforeItEnded() {
+    Compactor compactor =
+        afterASmallMergeHasFailed(
+            () -> catalog.members().join(new Registration("a", Member.Role.WORKER, "a", "a", 2)));
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(2);
+  }
+
+  @Test
+  void aSmallMergeThatWasKeptWaitingAndFailedHoldsUpOthersForSecondsOnly() {
+    Compactor compactor = afterASmallMergeHasFailed(() -> {});
+    nanos += Duration.ofSeconds(31).toNanos();
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(2);
+  }
+
+  private Compactor afterASmallMergeHasFailed(Runnable meanwhile) {
+    for (int load = 0; load < 8; load++) {
+      load(1, ONE_TILE, NEAR);
+    }
+    mostMergedRows = 0;
+    duringFailure = meanwhile;
+    Compactor compactor = new Compactor(catalog, fanOut, () -> nanos);
+    compactor.step();
+    assertThat(catalog.latest().parts()).hasSize(9);
+    mostMergedRows = Long.MAX_VALUE;
+    return compactor;
+  }
+
+  @Test
   void rowsAreWeighedAgainOnlyWhenEnoughHaveComeSinceTheLastTime() {
     Set<String> surveyed = ConcurrentHashMap.newKeySet();
     Reconciler reconciler =
@@ -158,6 +189,9 @@ class SmallLoadsTest implements Replicas {
   public Inventory merge(String worker, Merge merge) {
     if (merge.parts().stream().mapToLong(Part::rows).sum() > mostMergedRows) {
       nanos += Duration.ofSeconds(10).toNanos();
+      if (worker.equals("a")) {
+        duringFailure.run();
+      }
       throw new SqlException(SqlState.DISK_FULL, "no room");
     }
     disks.get(worker).put(merge.into(), merge.ranges());
