@@ -4,14 +4,15 @@
 
 **Cause.** A bad block condemns its file, and repair copied only from sound files.
 
-**Fix.** `Salvage` asks the peers for the bad blocks by position and checksum, which mends equal files wherever their damage lies. Files that cover different keys have no blocks in common; of those it keeps the key ranges that need no bad block, and repair joins the replicas' ranges. Rows are still lost if they need a bad block in every replica and no two of the files are equal.
+**Fix.** `Salvage` reads the peers' files, sound or corrupt, and tries in turn:
+1. their blocks by position and checksum, which mends equal files;
+2. each value of a bad block from any file that has it in a good one (`SegmentMender`). Rows are matched by id, and a file's bad ids are inferred from the rows that the others show in its keys. A giant is put together from several files' fragments;
+3. a vote among the bad blocks, most of whose bytes are still right. The file is written again, and counts only if every block has its first checksum. That mends files of one block, too;
+4. the key ranges that need no lost value, which repair joins.
 
-**Test.** `DamageTest.replicasWithDifferentBadBlocksMendEachOther`, `SalvageTest.theKeysThatNeedNoBadBlockAreKeptAndRight`.
+With only 1 and 4, `different-bad-blocks-in-unequal-files` remained: with more than three workers a part's files differ, and one flipped bit in each lost tables of points, polygons and giants.
 
-**Cost.** A new call between workers. Nothing while a sound copy exists; the time of a salvage was not measured.
+**Test.** `DamageTest.replicasWithDifferentBadBlocksMendEachOther`, `UnequalReplicasTest`, `SalvageTest`, `RandomSalvageTest`.
 
-**Open:** `different-bad-blocks-in-unequal-files`. With more than three workers a part's files differ, and one block can hold a whole field of many rows. So rows are lost although each of their values has a good copy somewhere.
-Mending that means reading the peers' corrupt files field by field, which has not been tried. The files are kept. `SalvageTest.unequalFilesWithBadBlocksInDifferentFieldsMendEachOther` is the expected failure.
-By the code, nothing is salvaged either if the footer is bad in every replica.
-
-**Attacked.** Someone who did not write the fix flipped one bit in every large file of five workers, on one of them in the footer: no answer was wrong and a table without shapes came back, but those of points, polygons and giants gave 58000, which is the open case above.
+**Cost.** Two new calls between workers. Nothing while a sound copy exists; the time of a salvage was not measured. A wrong vote passes a block's checksum once in 2^32 times, as any damage does.
+A file whose footer is bad has no checksums to vouch for its values, so it gives only whole blocks to an equal file.

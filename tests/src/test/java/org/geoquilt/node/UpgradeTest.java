@@ -159,6 +159,21 @@ class UpgradeTest {
     }
   }
 
+  /** As release 0.1 left them after read errors that passed. */
+  @Test
+  void filesThatTheFirstReleaseSetAsideComeBack() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    for (int worker = 1; worker <= 4; worker++) {
+      for (Path file :
+          Directories.list(directory.resolve("worker-" + worker + "/segments"), "39-*")) {
+        Files.move(file, file.resolveSibling("39.corrupt"));
+      }
+    }
+    cluster = new TestCluster(directory, 1, 4);
+    awaitAllReplicas();
+    requireTheSameAnswers();
+  }
+
   /** It fails if a field's number, a type's OID, a key or a hash has changed since. */
   @Test
   void theSecondReleaseIsReadAsItIs() throws Exception {

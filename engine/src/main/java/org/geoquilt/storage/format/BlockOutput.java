@@ -3,6 +3,7 @@ package org.geoquilt.storage.format;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -18,7 +19,20 @@ public final class BlockOutput {
   private final ByteBuffer block = littleEndian(Blocks.BLOCK_BYTES);
   private final IntArrayList checksums = new IntArrayList();
 
+  /** Null unless it must be repeated. */
+  private final Blocks original;
+
   public BlockOutput(OutputStream out, Runnable afterBlock) {
+    this(out, afterBlock, null);
+  }
+
+  /** One that fails with XX001 unless it is given the body that this file's checksums describe. */
+  public static BlockOutput repeating(Blocks original, OutputStream out) {
+    return new BlockOutput(out, () -> {}, original);
+  }
+
+  private BlockOutput(OutputStream out, Runnable afterBlock, Blocks original) {
+    this.original = original;
     this.afterBlock = afterBlock;
     this.out = out;
     block.putInt(Blocks.MAGIC).putInt(Blocks.VERSION);
@@ -77,6 +91,14 @@ public final class BlockOutput {
     writeWord(0);
     long bodyBytes = position();
     flushBlock();
+    if (original != null && bodyBytes != original.bodyBytes()) {
+      throw original.corruption("it was rebuilt with another length");
+    }
+    writeFooter(checksums, descriptor, bodyBytes, out);
+  }
+
+  static void writeFooter(IntList checksums, byte[] descriptor, long bodyBytes, OutputStream out)
+      throws IOException {
     ByteBuffer rest =
         littleEndian(Integer.BYTES * checksums.size() + descriptor.length + Blocks.TRAILER_BYTES);
     checksums.forEach(rest::putInt);
@@ -86,6 +108,10 @@ public final class BlockOutput {
   }
 
   private void flushBlock() throws IOException {
+    if (original != null) {
+      original.verify(
+          checksums.size(), MemorySegment.ofArray(block.array()).asSlice(0, block.position()));
+    }
     checksums.add(checksum(block));
     out.write(block.array(), 0, block.position());
     block.clear();

@@ -8,6 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.google.common.util.concurrent.Striped;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -82,17 +83,46 @@ public final class Blocks {
 
   /** The same, for an earlier version that was framed alike. */
   public Blocks(BlockSource source, String name, int version) {
+    this(source, name, version, true);
+  }
+
+  /** For a salvage, which has a use for the other blocks even if the first is bad. */
+  public static Blocks ofDamaged(BlockSource source, String name) {
+    return ofDamaged(source, name, VERSION);
+  }
+
+  /** The same, for an earlier version. */
+  public static Blocks ofDamaged(BlockSource source, String name, int version) {
+    return new Blocks(source, name, version, false);
+  }
+
+  private Blocks(BlockSource source, String name, int version, boolean needsFirstBlock) {
     this.version = version;
     this.source = source;
     this.name = name;
-    requireKnownVersion();
+    if (needsFirstBlock) {
+      requireKnownVersion();
+    }
     bodyBytes = verifyFooter();
     checksums = new int[Math.toIntExact(Math.ceilDiv(bodyBytes, BLOCK_BYTES))];
     MemorySegment footer = readFooter();
     MemorySegment.copy(footer, INT, 0, checksums, 0, checksums.length);
     descriptor = footer.asSlice((long) Integer.BYTES * checksums.length).toArray(JAVA_BYTE);
     pages = new Page[checksums.length];
-    verifyStored(0, new byte[length(0)]);
+    if (needsFirstBlock) {
+      verifyStored(0, new byte[length(0)]);
+    } else if (isSound(0)) {
+      requireKnownVersion();
+    }
+  }
+
+  private boolean isSound(int block) {
+    try {
+      verifyStored(block, new byte[length(block)]);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /** Before any checksum: another version may keep those elsewhere, and would seem damaged. */
@@ -258,8 +288,8 @@ public final class Blocks {
     verify(block, read(start(block), MemorySegment.ofArray(buffer).asSlice(0, length(block))));
   }
 
-  private void verify(int block, MemorySegment bytes) {
-    if (checksum(bytes) != checksums[block]) {
+  void verify(int block, MemorySegment bytes) {
+    if (block >= checksums.length || checksum(bytes) != checksums[block]) {
       throw corruption("block " + block + " fails its checksum");
     }
   }
@@ -285,6 +315,27 @@ public final class Blocks {
       out.write(bytes);
     }
     out.write(read(bodyBytes, Math.toIntExact(source.size() - bodyBytes)).toArray(JAVA_BYTE));
+  }
+
+  /** Where the first block is bad, only its word for it tells the version. */
+  public void requireStatedVersion() {
+    if (read(Integer.BYTES, Integer.BYTES).get(INT, 0) != version) {
+      throw unknown("another version than " + version);
+    }
+  }
+
+  /** Writes the file in the present version, with another descriptor. Bad blocks stay as bad. */
+  public void upgradeUnchecked(byte[] upgradedDescriptor, OutputStream out) throws IOException {
+    MemorySegment first = read(0, length(0));
+    // A CRC is linear, so the new version changes that of the sound block as it does this one's.
+    int[] sums = checksums.clone();
+    sums[0] ^= checksum(first);
+    first.set(INT, Integer.BYTES, VERSION);
+    sums[0] ^= checksum(first);
+    for (int block = 0; block < sums.length; block++) {
+      out.write((block == 0 ? first : read(start(block), length(block))).toArray(JAVA_BYTE));
+    }
+    BlockOutput.writeFooter(IntList.of(sums), upgradedDescriptor, bodyBytes, out);
   }
 
   /** Whether any check has failed. */

@@ -67,7 +67,7 @@ public final class FragmentCodec {
   }
 
   /** Whether the cell of any fragment meets the ranges. */
-  static boolean reach(MemorySegment bytes, KeyRanges ranges) {
+  public static boolean reach(MemorySegment bytes, KeyRanges ranges) {
     for (long at = 0; at < bytes.byteSize(); at += sizeAt(bytes, at)) {
       if (ranges.intersects(cellAt(bytes, at))) {
         return true;

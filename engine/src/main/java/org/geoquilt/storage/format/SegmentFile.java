@@ -64,7 +64,11 @@ public final class SegmentFile implements Segment {
   }
 
   public SegmentFile(BlockSource source, String name) {
-    blocks = new Blocks(source, name);
+    this(new Blocks(source, name));
+  }
+
+  public SegmentFile(Blocks blocks) {
+    this.blocks = blocks;
     descriptor = SegmentDescriptor.of(blocks);
     int rows = descriptor.rows();
     numbers = new PackedNumbers[descriptor.numbers().size()];
@@ -218,7 +222,8 @@ public final class SegmentFile implements Segment {
         : numbers[HOME_KEY].get(row);
   }
 
-  private static long keyOfPoint(double x, double y, long rowId) {
+  /** The home key of a point, or of a placeless row. */
+  public static long keyOfPoint(double x, double y, long rowId) {
     return Double.isNaN(x) ? Grid.placelessKey(rowId) : Grid.key(x, y, rowId);
   }
 

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.buffer.PooledFile;
@@ -32,9 +33,21 @@ final class LegacySegment implements AutoCloseable {
 
   /** Fails with 0A000 if the file has another version, and with XX001 if it is damaged. */
   LegacySegment(WatchedDisk disk, Path path, BufferPool pool) throws IOException {
+    this(disk, path, pool, source -> new Blocks(source, path.toString(), VERSION));
+  }
+
+  /** One of which only the footer need be sound. */
+  static LegacySegment damaged(WatchedDisk disk, Path path, BufferPool pool) throws IOException {
+    return new LegacySegment(
+        disk, path, pool, source -> Blocks.ofDamaged(source, path.toString(), VERSION));
+  }
+
+  private LegacySegment(
+      WatchedDisk disk, Path path, BufferPool pool, Function<PooledFile, Blocks> framing)
+      throws IOException {
     file = new PooledFile(disk, path, Files.size(path), pool);
     try {
-      blocks = new Blocks(file, path.toString(), VERSION);
+      blocks = framing.apply(file);
     } catch (RuntimeException e) {
       file.close(Stream.empty());
       throw e;
@@ -50,6 +63,12 @@ final class LegacySegment implements AutoCloseable {
       out.write(blocks.slice(from, Math.min(end, from + Blocks.BLOCK_BYTES)));
     }
     out.finish(upgradedDescriptor(cluster));
+  }
+
+  /** The same for a salvage: its bad blocks are copied, and still fail their checksums. */
+  void writeUnchecked(UUID cluster, OutputStream stream) throws IOException {
+    blocks.requireStatedVersion();
+    blocks.upgradeUnchecked(upgradedDescriptor(cluster), stream);
   }
 
   private byte[] upgradedDescriptor(UUID cluster) throws IOException {

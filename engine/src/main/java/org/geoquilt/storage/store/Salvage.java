@@ -2,15 +2,20 @@ package org.geoquilt.storage.store;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.geoquilt.error.SqlException;
@@ -18,21 +23,23 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.disk.DiskFile;
+import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.format.SegmentFile;
-import org.geoquilt.storage.write.SegmentMerger;
+import org.geoquilt.storage.write.SegmentMender;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The last resort for rows without a sound copy: makes new segments from a store's corrupt files.
- * Nothing is taken from a block that fails its checksum.
+ * Nothing is kept that no checksum vouches for.
  *
  * <p>First it copies the whole file, which succeeds if the errors have passed, or if peers have the
- * same file with its damage elsewhere. Otherwise it keeps the key ranges that need no bad block.
- * Peers do likewise, and repair then puts the ranges together.
+ * same file with its damage elsewhere. Then a {@link SegmentMender} takes the values of the bad
+ * blocks from the part's other files, here and at the peers. If some are lost, it keeps the key
+ * ranges that need none of those. Peers do likewise, and repair then puts the ranges together.
  */
-public final class Salvage {
+public final class Salvage implements SegmentShelf {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
   /** The search for readable keys tells so many slices of a file apart. */
@@ -61,8 +68,7 @@ public final class Salvage {
   }
 
   /** Brings back what it can of a part in these ranges. Only a full disk is an error. */
-  public void recover(
-      long part, KeyRanges ranges, Function<Blocks.Identity, Optional<byte[]>> spares) {
+  public void recover(long part, KeyRanges ranges, List<? extends SegmentShelf> peers) {
     long start = System.nanoTime();
     restsUntil.values().removeIf(end -> end - start <= 0);
     List<Path> files = directory.quarantined(part);
@@ -70,8 +76,9 @@ public final class Salvage {
       return;
     }
     for (Path file : files) {
-      try {
-        recover(part, file, store.inventoryOf(part).lacking(part, ranges), spares);
+      try (Arena arena = Arena.ofConfined()) {
+        ShelvedFile own = new ShelvedFile(this, file.getFileName().toString(), size(file), arena);
+        recover(part, own, store.inventoryOf(part).lacking(part, ranges), peers, arena);
       } catch (IOException | SqlException e) {
         if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
           throw known;
@@ -84,23 +91,68 @@ public final class Salvage {
   }
 
   private void recover(
-      long part, Path file, KeyRanges lacking, Function<Blocks.Identity, Optional<byte[]>> spares)
+      long part,
+      ShelvedFile file,
+      KeyRanges lacking,
+      List<? extends SegmentShelf> peers,
+      Arena arena)
       throws IOException {
-    StoredSegment stored = directory.open(file);
-    try {
-      SegmentFile segment = stored.segment();
-      KeyRanges wanted = lacking.intersection(segment.coverage());
-      if (!wanted.isEmpty() && isOf(part, segment) && !copyWhole(file, segment, spares)) {
-        KeyRanges readable =
-            readable(segment, wanted, 0, Math.ceilDiv(segment.rows(), Segment.RUN_ROWS));
-        if (!readable.isEmpty()) {
-          store.add(part, out -> write(segment, readable, out));
-          LOG.warn("salvaged the readable ranges of {}", file);
-        }
-      }
-    } finally {
-      stored.release();
+    SegmentFile segment = open(file);
+    KeyRanges wanted = lacking.intersection(segment.coverage());
+    if (wanted.isEmpty() || !isOf(part, segment)) {
+      return;
     }
+    List<ShelvedFile> others = new ArrayList<>(list(this, part, arena));
+    others.removeIf(other -> other.name().equals(file.name()));
+    peers.forEach(peer -> others.addAll(list(peer, part, arena)));
+    Function<Blocks.Identity, Optional<byte[]>> spares =
+        block -> others.stream().flatMap(other -> other.spare(block).stream()).findFirst();
+    if (!replace(file, part, out -> segment.blocks().copyTo(out, spares))) {
+      mend(file, segment, wanted, others);
+    }
+  }
+
+  private void mend(
+      ShelvedFile file, SegmentFile segment, KeyRanges wanted, List<ShelvedFile> others)
+      throws IOException {
+    List<SegmentFile> witnesses = new ArrayList<>();
+    Map<SegmentFile, SegmentFile> unchecked = new HashMap<>();
+    unchecked.put(segment, open(file.unchecked()));
+    for (ShelvedFile other : others) {
+      try {
+        witnesses.add(open(other));
+        unchecked.put(witnesses.getLast(), open(other.unchecked()));
+      } catch (SqlException e) {
+        LOG.info("of no use for a salvage: {}", e.getMessage());
+      }
+    }
+    Volume scratch = directory.scratch();
+    SegmentStore.Content guessed =
+        out -> SegmentMender.reconstruct(segment, witnesses, unchecked, scratch, out);
+    try (SegmentMender mender = new SegmentMender(segment, witnesses, scratch)) {
+      int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
+      KeyRanges readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
+      boolean all = readable.equals(wanted);
+      if ((all || !replace(file, segment.part(), guessed)) && !readable.isEmpty()) {
+        store.add(segment.part(), out -> mender.write(readable, out));
+        LOG.warn("salvaged {} missing rows from {}", all ? "the" : "some", file.name());
+      }
+    }
+  }
+
+  private static List<ShelvedFile> list(SegmentShelf shelf, long part, Arena arena) {
+    try {
+      return shelf.files(part).entrySet().stream()
+          .map(file -> new ShelvedFile(shelf, file.getKey(), file.getValue(), arena))
+          .toList();
+    } catch (IOException e) {
+      LOG.info("some files of part {} are out of reach: {}", part, e.getMessage());
+      return List.of();
+    }
+  }
+
+  private static SegmentFile open(ShelvedFile file) {
+    return new SegmentFile(Blocks.ofDamaged(file, file.name()));
   }
 
   private boolean isOf(long part, SegmentFile segment) {
@@ -113,43 +165,38 @@ public final class Salvage {
     }
   }
 
-  private boolean copyWhole(
-      Path file, SegmentFile segment, Function<Blocks.Identity, Optional<byte[]>> spares) {
+  /** Whether the content could be written, and has taken the file's place. */
+  private boolean replace(ShelvedFile file, long part, SegmentStore.Content whole) {
     try {
-      store.add(segment.part(), out -> segment.blocks().copyTo(out, spares));
+      store.add(part, whole);
     } catch (SqlException e) {
       requireDamage(e);
       return false;
     }
-    delete(file.getFileName().toString());
-    LOG.warn("salvaged all of {}", file);
+    delete(file.name());
+    LOG.warn("salvaged all of {}", file.name());
     return true;
   }
 
   /** Bisection: those of the keys that can be read. Their rows begin in the runs [from, to). */
-  private KeyRanges readable(SegmentFile segment, KeyRanges keys, int from, int to)
-      throws IOException {
+  private static KeyRanges readable(
+      SegmentMender mender, KeyRanges keys, int from, int to, int finest) throws IOException {
     try {
       if (!keys.isEmpty()) {
-        write(segment, keys, OutputStream.nullOutputStream());
+        mender.write(keys, OutputStream.nullOutputStream());
       }
       return keys;
     } catch (SqlException e) {
       requireDamage(e);
     }
-    if (to - from <= Math.max(1, segment.rows() / Segment.RUN_ROWS / SLICES)) {
+    if (to - from <= finest) {
       return KeyRanges.NONE;
     }
     int middle = (from + to) >>> 1;
-    long cut = segment.runKey(middle);
+    long cut = mender.runKey(middle).orElse(0L);
     KeyRanges below = cut == 0 ? KeyRanges.NONE : keys.intersection(KeyRanges.of(0, cut));
-    return readable(segment, below, from, middle)
-        .union(readable(segment, keys.minus(below), middle, to));
-  }
-
-  private void write(SegmentFile segment, KeyRanges keys, OutputStream out) throws IOException {
-    SegmentMerger.write(
-        segment.identity(), keys, List.of(segment), List.of(), directory.scratch(), out, () -> {});
+    return readable(mender, below, from, middle, finest)
+        .union(readable(mender, keys.minus(below), middle, to, finest));
   }
 
   private static void requireDamage(SqlException failure) {
@@ -158,20 +205,28 @@ public final class Salvage {
     }
   }
 
-  /** For a peer: that block, if one of a part's corrupt files has it unharmed. */
-  public Optional<byte[]> spare(long part, Blocks.Identity block) {
-    byte[] bytes = new byte[Math.clamp(block.length(), 0, Blocks.BLOCK_BYTES)];
-    for (Path path : directory.quarantined(part)) {
-      try (DiskFile file = store.disk().open(path, READ)) {
-        file.read(block.start(), ByteBuffer.wrap(bytes));
-        if (block.matches(bytes)) {
-          return Optional.of(bytes);
-        }
-      } catch (IOException e) {
-        LOG.debug("{} has no spare block: {}", path, e.toString());
-      }
+  @Override
+  public Map<String, Long> files(long part) throws IOException {
+    Map<String, Long> sizes = new TreeMap<>();
+    for (Path file :
+        Iterables.concat(directory.quarantined(part), directory.filesOf(part, false))) {
+      sizes.put(file.getFileName().toString(), size(file));
     }
-    return Optional.empty();
+    return sizes;
+  }
+
+  /** Zero if it has gone. */
+  private static long size(Path file) {
+    return file.toFile().length();
+  }
+
+  @Override
+  public byte[] read(String name, long position, int length) throws IOException {
+    byte[] bytes = new byte[Math.clamp(length, 0, Blocks.BLOCK_BYTES)];
+    try (DiskFile file = store.disk().open(directory.fileNamed(name), READ)) {
+      file.read(position, ByteBuffer.wrap(bytes));
+    }
+    return bytes;
   }
 
   /** Deletes a corrupt file whose rows are safe, by the name that an inventory gave it. */

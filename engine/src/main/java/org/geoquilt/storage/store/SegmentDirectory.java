@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -21,9 +22,12 @@ import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.buffer.BufferPool;
+import org.geoquilt.storage.buffer.Page;
+import org.geoquilt.storage.buffer.PooledFile;
 import org.geoquilt.storage.disk.DiskErrors;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.disk.WatchedDisk;
+import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.format.SegmentFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -159,6 +163,34 @@ final class SegmentDirectory {
   /** Makes or replaces the file, unless the content writes nothing or the check throws. */
   boolean write(Path finished, SegmentStore.Content content, Consumer<SegmentFile> check)
       throws IOException {
+    return writeChecked(finished, content, partial -> verify(partial, check));
+  }
+
+  /** Adds a corrupt file beside another. Only the check reads it. */
+  void writeCorrupt(Path beside, SegmentStore.Content content, Consumer<SegmentFile> check)
+      throws IOException {
+    writeChecked(
+        withExtension(beside, "-copy" + CORRUPT),
+        content,
+        partial -> {
+          PooledFile file = new PooledFile(disk, partial, Files.size(partial), pool);
+          Stream<Page> pages = Stream.empty();
+          try {
+            Blocks blocks = Blocks.ofDamaged(file, partial.toString());
+            pages = blocks.pages();
+            check.accept(new SegmentFile(blocks));
+          } finally {
+            file.close(pages);
+          }
+        });
+  }
+
+  private interface FileCheck {
+    void check(Path file) throws IOException;
+  }
+
+  private boolean writeChecked(Path finished, SegmentStore.Content content, FileCheck check)
+      throws IOException {
     Path partial = withExtension(finished, Volume.PARTIAL);
     try {
       try (SyncingOutput out = new SyncingOutput(disk, partial)) {
@@ -168,7 +200,7 @@ final class SegmentDirectory {
         }
         out.sync();
       }
-      verify(partial, check);
+      check.check(partial);
       Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);
       sync(directory);
       return true;
@@ -251,6 +283,10 @@ final class SegmentDirectory {
     return file.getFileName().toString().split("[-.]", 2)[0];
   }
 
+  List<Path> corruptFiles() {
+    return List.copyOf(quarantined.keySet());
+  }
+
   /** The corrupt files by their names, each with its part. */
   Map<String, Long> quarantined() {
     Map<String, Long> parts = new HashMap<>();
@@ -283,6 +319,14 @@ final class SegmentDirectory {
       disk.delete(file);
       quarantined.remove(file);
     }
+  }
+
+  /** For a name that a peer has sent, which must not lead anywhere else. */
+  Path fileNamed(String name) throws NoSuchFileException {
+    if (name.contains("/") || !(name.endsWith(SEGMENT) || name.endsWith(CORRUPT))) {
+      throw new NoSuchFileException(name);
+    }
+    return directory.resolve(name);
   }
 
   StoredSegment open(Path file) throws IOException {

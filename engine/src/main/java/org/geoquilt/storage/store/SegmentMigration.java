@@ -68,6 +68,7 @@ public final class SegmentMigration {
       for (Path file : directory.tidy()) {
         adopt(file);
       }
+      directory.corruptFiles().forEach(this::keepForSalvage);
       setAsideContradictions();
     } catch (IOException e) {
       throw DiskErrors.of("upgrade the segments", volume.path(), e);
@@ -84,10 +85,32 @@ public final class SegmentMigration {
       }
       switch (e.state()) {
         case FEATURE_NOT_SUPPORTED -> LOG.debug("{} is not of release 0.1", file);
-        case DATA_CORRUPTED -> LOG.error("{} is not adopted: {}", file, e.getMessage());
+        case DATA_CORRUPTED -> {
+          LOG.error("{} is not adopted: {}", file, e.getMessage());
+          keepForSalvage(file);
+        }
         default -> throw e;
       }
     }
+  }
+
+  /**
+   * Copies a file that is damaged, or that release 0.1 set aside, as a corrupt one that {@link
+   * Salvage} can read. It is used only if its rows have no sound copy.
+   */
+  private void keepForSalvage(Path file) {
+    try (LegacySegment old = LegacySegment.damaged(volume.disk(), file, BufferPool.COMMON)) {
+      directory.writeCorrupt(file, out -> old.writeUnchecked(cluster, out), this::requireNeeded);
+    } catch (IOException | SqlException e) {
+      LOG.info("{} is not kept for a salvage: {}", file, e.getMessage());
+    }
+  }
+
+  private void requireNeeded(SegmentFile segment) {
+    if (!parts.containsKey(segment.part())) {
+      throw segment.blocks().corruption("no table has its part");
+    }
+    requireExpected(segment);
   }
 
   /**

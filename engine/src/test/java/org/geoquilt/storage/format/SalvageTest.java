@@ -6,14 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentShelf;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +56,7 @@ class SalvageTest {
     assertThat(files()).hasSize(2).contains(kept);
 
     flip(kept, 100);
-    store.salvage().recover(1, KeyRanges.ALL, _ -> Optional.empty());
+    store.salvage().recover(1, KeyRanges.ALL, List.of());
     assertThat(store.held(PART)).isEqualTo(KeyRanges.ALL);
     assertThat(store.inventory(0).damaged()).isEmpty();
   }
@@ -68,7 +68,7 @@ class SalvageTest {
     flip(file, (int) Files.size(file) / 2);
     store.scrub(() -> {});
 
-    store.salvage().recover(1, KeyRanges.ALL, block -> Optional.of(new byte[block.length()]));
+    store.salvage().recover(1, KeyRanges.ALL, List.of(shelfOfZeros()));
 
     assertThat(store.inventory(0).damaged()).hasSize(1);
     try (SegmentRefs refs = store.newRefs()) {
@@ -81,7 +81,6 @@ class SalvageTest {
 
   /** With more than three workers, a part's files cover different keys. */
   @Test
-  @KnownBug(name = "different-bad-blocks-in-unequal-files", failsWith = "keys that both had")
   void unequalFilesWithBadBlocksInDifferentFieldsMendEachOther(@TempDir Path elsewhere)
       throws IOException {
     RandomRows few = RandomRows.of(random, 2_000, 0, true);
@@ -94,13 +93,27 @@ class SalvageTest {
       store.scrub(() -> {});
       peer.scrub(() -> {});
 
-      store.salvage().recover(1, some, block -> peer.salvage().spare(1, block));
-      peer.salvage().recover(1, some, block -> store.salvage().spare(1, block));
+      store.salvage().recover(1, some, List.of(peer.salvage()));
+      peer.salvage().recover(1, some, List.of(store.salvage()));
 
       assertThat(some.minus(store.held(PART)).minus(peer.held(PART)))
           .as("lost keys that both had")
           .isEqualTo(KeyRanges.NONE);
     }
+  }
+
+  private static SegmentShelf shelfOfZeros() {
+    return new SegmentShelf() {
+      @Override
+      public Map<String, Long> files(long part) {
+        return Map.of("1.corrupt", 1L << 30);
+      }
+
+      @Override
+      public byte[] read(String file, long position, int length) {
+        return new byte[length];
+      }
+    };
   }
 
   private void add(KeyRanges coverage) {

@@ -1,12 +1,10 @@
 package org.geoquilt.cluster.replication;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,7 +14,6 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcException;
-import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,27 +61,16 @@ final class SegmentFetch {
       }
     }
     if (!lacking(copy).isEmpty()) {
-      store.salvage().recover(copy.part(), copy.ranges(), block -> spare(copy, block));
+      List<PeerShelf> shelves =
+          copy.peers().stream()
+              .map(peer -> new PeerShelf(peers, peer, () -> isReachable(peer)))
+              .toList();
+      store.salvage().recover(copy.part(), copy.ranges(), shelves);
     }
   }
 
   private KeyRanges lacking(Replicas.Copy copy) {
     return store.inventoryOf(copy.part()).lacking(copy.part(), copy.ranges());
-  }
-
-  private Optional<byte[]> spare(Replicas.Copy copy, Blocks.Identity block) {
-    var wanted = new SegmentProtocol.SpareBlock(copy.part(), block);
-    for (String peer : Iterables.filter(copy.peers(), this::isReachable)) {
-      try {
-        byte[] bytes = peers.ask(peer, SegmentProtocol.SPARE, wanted, PROBE_LIMIT).bytes();
-        if (block.matches(bytes)) {
-          return Optional.of(bytes);
-        }
-      } catch (RpcException | SqlException e) {
-        LOG.info("no spare block of part {} from {}: {}", copy.part(), peer, e.getMessage());
-      }
-    }
-    return Optional.empty();
   }
 
   /**

@@ -3,6 +3,7 @@ package org.geoquilt.cluster.replication;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,7 +14,6 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
@@ -30,7 +30,13 @@ public final class SegmentProtocol {
 
   record Share(long part, KeyRanges ranges) {}
 
-  record SpareBlock(long part, Blocks.Identity block) {}
+  record FilesOf(long part) {}
+
+  record FileSizes(Map<String, Long> sizes) {}
+
+  record FileExtent(String file, long position, int length) {}
+
+  record RawBytes(byte[] bytes) {}
 
   /** Sync a part's segment for some ranges. No other spool has a row that is present there. */
   public record Assembly(PartIdentity part, KeyRanges ranges, List<Spool> spools) {}
@@ -56,9 +62,13 @@ public final class SegmentProtocol {
   static final RpcMethod.ServerStreaming<Share, Chunk> EXPORT =
       new RpcMethod.ServerStreaming<>("segment/Export", Share.class, Chunk.class);
 
-  /** The chunk is empty if no corrupt file has that block unharmed. */
-  static final RpcMethod.Unary<SpareBlock, Chunk> SPARE =
-      new RpcMethod.Unary<>("segment/Spare", SpareBlock.class, Chunk.class);
+  /** This and the next are a peer's {@code SegmentShelf}. */
+  static final RpcMethod.Unary<FilesOf, FileSizes> FILES =
+      new RpcMethod.Unary<>("segment/Files", FilesOf.class, FileSizes.class);
+
+  /** The answer is empty if the bytes cannot be read. */
+  static final RpcMethod.Unary<FileExtent, RawBytes> READ =
+      new RpcMethod.Unary<>("segment/Read", FileExtent.class, RawBytes.class);
 
   /** It ends without an answer. As a stream, it lets the worker notice that the caller has gone. */
   static final RpcMethod.ServerStreaming<Fetch, EmptyMessage> COPY =

@@ -3,9 +3,11 @@ package org.geoquilt.cluster.replication;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -105,7 +107,8 @@ public final class SegmentService implements AutoCloseable {
     server.serve(
         SegmentProtocol.EXPORT_SPOOL,
         (share, call) -> on(exporters, () -> exportSpool(share, call)));
-    server.serve(SegmentProtocol.SPARE, wanted -> on(listers, () -> spare(wanted)));
+    server.serve(SegmentProtocol.FILES, wanted -> on(listers, () -> files(wanted)));
+    server.serve(SegmentProtocol.READ, wanted -> on(listers, () -> read(wanted)));
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
     server.serve(SegmentProtocol.COPY, this::copy);
@@ -119,7 +122,8 @@ public final class SegmentService implements AutoCloseable {
     Stream.<RpcMethod<?, ?>>of(
             SegmentProtocol.EXPORT,
             SegmentProtocol.EXPORT_SPOOL,
-            SegmentProtocol.SPARE,
+            SegmentProtocol.FILES,
+            SegmentProtocol.READ,
             SegmentProtocol.PROBE,
             SegmentProtocol.LIST,
             SegmentProtocol.COPY,
@@ -195,9 +199,23 @@ public final class SegmentService implements AutoCloseable {
     return new EmptyMessage();
   }
 
-  private SegmentProtocol.Chunk spare(SegmentProtocol.SpareBlock wanted) {
-    return new SegmentProtocol.Chunk(
-        wanted.part(), store.salvage().spare(wanted.part(), wanted.block()).orElse(new byte[0]));
+  private SegmentProtocol.FileSizes files(SegmentProtocol.FilesOf wanted) {
+    try {
+      return new SegmentProtocol.FileSizes(store.salvage().files(wanted.part()));
+    } catch (IOException e) {
+      LOG.warn("could not list the files of part {}: {}", wanted.part(), e.toString());
+      return new SegmentProtocol.FileSizes(Map.of());
+    }
+  }
+
+  private SegmentProtocol.RawBytes read(SegmentProtocol.FileExtent wanted) {
+    try {
+      return new SegmentProtocol.RawBytes(
+          store.salvage().read(wanted.file(), wanted.position(), wanted.length()));
+    } catch (IOException e) {
+      LOG.debug("could not read {}: {}", wanted, e.toString());
+      return new SegmentProtocol.RawBytes(new byte[0]);
+    }
   }
 
   private SegmentProtocol.Held probe(SegmentProtocol.Parts parts) {

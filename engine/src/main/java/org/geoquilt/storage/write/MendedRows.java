@@ -1,0 +1,206 @@
+package org.geoquilt.storage.write;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.geoquilt.storage.Segment.RUN_ROWS;
+import static org.geoquilt.storage.format.SegmentFields.FOOTPRINT;
+import static org.geoquilt.storage.format.SegmentFields.FORM;
+import static org.geoquilt.storage.format.SegmentFields.FRAGMENTS;
+import static org.geoquilt.storage.format.SegmentFields.HOME_KEY;
+import static org.geoquilt.storage.format.SegmentFields.MIN_X;
+import static org.geoquilt.storage.format.SegmentFields.MIN_Y;
+import static org.geoquilt.storage.format.SegmentFields.ROW_ID;
+import static org.geoquilt.storage.format.SegmentFields.SHAPE;
+import static org.geoquilt.storage.write.DamagedCopy.tryRead;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.storage.format.Blobs;
+import org.geoquilt.storage.format.Blocks;
+import org.geoquilt.storage.format.NumberPacking;
+import org.geoquilt.storage.format.Numbers;
+import org.geoquilt.storage.format.SegmentFields;
+import org.geoquilt.storage.format.SegmentFile;
+
+/**
+ * The rows of a damaged segment, in which each value that lies in a bad block is read from another
+ * file of the part. One that has no good copy fails with XX001. For one thread.
+ */
+final class MendedRows {
+  /** So many rows are looked for in another file at once. */
+  private static final int CHUNK = 512 * RUN_ROWS;
+
+  private final DamagedCopy own;
+  private final List<DamagedCopy> others;
+
+  // Of the rows in one chunk: their places in it by their ids, and where other files have them.
+  private int chunk = -1;
+  private final Long2IntMap places = new Long2IntOpenHashMap();
+  private final Map<DamagedCopy, int[]> elsewhere = new HashMap<>();
+
+  MendedRows(DamagedCopy own, List<DamagedCopy> others) {
+    this.own = own;
+    this.others = others;
+  }
+
+  /**
+   * As fields, in which a giant has at least its fragments at these keys.
+   *
+   * @param rowAt for each row of the fields, its number in the damaged segment
+   */
+  SegmentFields fields(KeyRanges keys, IntUnaryOperator rowAt) {
+    SegmentFields stored = own.file.fields();
+    return new SegmentFields(
+        IntStream.range(0, stored.numbers().size()).mapToObj(f -> numbers(f, rowAt)).toList(),
+        IntStream.range(0, stored.blobs().size()).mapToObj(f -> blobs(f, keys, rowAt)).toList());
+  }
+
+  /** Only the filler of a NULL can differ between files, and so lie outside the bounds. */
+  private Numbers numbers(int field, IntUnaryOperator rowAt) {
+    long least = own.file.fields().number(field).least();
+    long greatest = own.file.fields().number(field).greatest();
+    return new NumberPacking.Computed(
+        least, greatest, at -> Math.clamp(number(field, rowAt.applyAsInt(at)), least, greatest));
+  }
+
+  private Blobs blobs(int field, KeyRanges keys, IntUnaryOperator rowAt) {
+    Blobs stored = own.file.fields().blob(field);
+    return new Blobs() {
+      @Override
+      public boolean isBlank() {
+        return stored.isBlank();
+      }
+
+      @Override
+      public MemorySegment get(int at) {
+        int row = rowAt.applyAsInt(at);
+        return tryRead(() -> stored.get(row)).orElseGet(() -> borrowBlob(field, row, keys));
+      }
+    };
+  }
+
+  private long number(int field, int row) {
+    return field == ROW_ID
+        ? own.rowId(row).orElseThrow(this::lost)
+        : tryRead(() -> own.file.fields().number(field).get(row))
+            .orElseGet(() -> borrowNumber(field, row));
+  }
+
+  private long borrowNumber(int field, int row) {
+    if (field == HOME_KEY && number(FORM, row) <= SpatialForm.POINT.code()) {
+      return SegmentFile.keyOfPoint(
+          Double.longBitsToDouble(number(MIN_X, row)),
+          Double.longBitsToDouble(number(MIN_Y, row)),
+          number(ROW_ID, row));
+    }
+    return borrow(row, _ -> true, (fields, at) -> fields.number(field).get(at));
+  }
+
+  /** Files differ only in what they have of a giant's shape. */
+  private MemorySegment borrowBlob(int field, int row, KeyRanges keys) {
+    Predicate<SegmentFile> hasIt = _ -> true;
+    if (field == FRAGMENTS) {
+      return isGiant(row) ? borrowFragments(row, keys) : BlobBuffer.EMPTY;
+    } else if (field == FOOTPRINT && !isGiant(row)) {
+      return BlobBuffer.EMPTY;
+    } else if (field == SHAPE && isGiant(row)) {
+      long home = number(HOME_KEY, row);
+      hasIt = file -> file.coverage().contains(home);
+    }
+    return MemorySegment.ofBuffer(
+        borrow(row, hasIt, (fields, at) -> fields.blob(field).get(at).asByteBuffer()));
+  }
+
+  private boolean isGiant(int row) {
+    return number(FORM, row) == SpatialForm.GIANT.code();
+  }
+
+  /** From as many files as it takes to cover the keys. Some may come twice. */
+  private MemorySegment borrowFragments(int row, KeyRanges keys) {
+    KeyRanges open =
+        tryRead(() -> blobs(FOOTPRINT, keys, at -> at).get(row))
+            .map(footprint -> keys.intersection(new KeyRanges(footprint.toArray(Blocks.LONG))))
+            .orElse(keys);
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    for (DamagedCopy other : others) {
+      int at = open.intersects(other.file.coverage()) ? find(row, other) : DamagedCopy.UNKNOWN;
+      Optional<MemorySegment> fragments =
+          switch (at) {
+            case DamagedCopy.UNKNOWN -> Optional.empty();
+            case DamagedCopy.ABSENT -> Optional.of(BlobBuffer.EMPTY);
+            default ->
+                tryRead(() -> other.file.fields().blob(FRAGMENTS).get(at))
+                    .or(() -> other.guess(fields -> fields.blob(FRAGMENTS).get(at)));
+          };
+      if (fragments.isPresent()) {
+        all.writeBytes(fragments.get().toArray(JAVA_BYTE));
+        open = open.minus(other.file.coverage());
+      }
+    }
+    return open.isEmpty()
+        ? MemorySegment.ofArray(all.toByteArray())
+        : own.guess(fields -> fields.blob(FRAGMENTS).get(row)).orElseThrow(this::lost);
+  }
+
+  /** If no good block has the value, then any guesses vote. */
+  private <T> T borrow(
+      int row, Predicate<SegmentFile> hasIt, BiFunction<SegmentFields, Integer, T> read) {
+    Multiset<T> votes = LinkedHashMultiset.create();
+    for (DamagedCopy other : others) {
+      int at = hasIt.test(other.file) ? find(row, other) : DamagedCopy.ABSENT;
+      if (at >= 0) {
+        Optional<T> value = tryRead(() -> read.apply(other.file.fields(), at));
+        if (value.isPresent()) {
+          return value.get();
+        }
+        other.guess(fields -> read.apply(fields, at)).ifPresent(votes::add);
+      }
+    }
+    own.guess(fields -> read.apply(fields, row)).ifPresent(votes::add);
+    return votes.elementSet().stream()
+        .max(Comparator.comparingInt(votes::count))
+        .orElseThrow(this::lost);
+  }
+
+  /** The number that a row has in another file. */
+  private int find(int row, DamagedCopy other) {
+    if (own.rowId(row).isEmpty()) {
+      throw lost();
+    }
+    int first = row - row % CHUNK;
+    int count = Math.min(CHUNK, own.file.rows() - first);
+    if (chunk != row / CHUNK) {
+      chunk = row / CHUNK;
+      elsewhere.clear();
+      places.clear();
+      IntStream.range(0, count)
+          .forEach(place -> own.rowId(first + place).ifPresent(id -> places.put((long) id, place)));
+    }
+    if (!elsewhere.containsKey(other)) {
+      int[] found = new int[count];
+      int firstRun = first / RUN_ROWS;
+      other.find(places, own.keyFrom(firstRun), own.keyBefore(firstRun + CHUNK / RUN_ROWS), found);
+      elsewhere.put(other, found);
+    }
+    return elsewhere.get(other)[row - first];
+  }
+
+  private SqlException lost() {
+    return own.file.blocks().corruption("a value in a bad block has no other copy");
+  }
+}

@@ -1,0 +1,228 @@
+package org.geoquilt.storage.write;
+
+import static org.geoquilt.storage.Segment.RUN_ROWS;
+import static org.geoquilt.storage.format.SegmentFields.FORM;
+import static org.geoquilt.storage.format.SegmentFields.FRAGMENTS;
+import static org.geoquilt.storage.format.SegmentFields.HOME_KEY;
+import static org.geoquilt.storage.format.SegmentFields.MAX_X;
+import static org.geoquilt.storage.format.SegmentFields.MAX_Y;
+import static org.geoquilt.storage.format.SegmentFields.MIN_X;
+import static org.geoquilt.storage.format.SegmentFields.MIN_Y;
+import static org.geoquilt.storage.write.DamagedCopy.tryRead;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.storage.disk.ScratchFile;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.BlockOutput;
+import org.geoquilt.storage.format.FragmentCodec;
+import org.geoquilt.storage.format.SegmentFields;
+import org.geoquilt.storage.format.SegmentFile;
+
+/**
+ * Rewrites a segment that has bad blocks, with each value from whichever file of its part has it in
+ * a good one. The files may cover different keys, and may all be damaged. For one thread.
+ *
+ * <p>Rows are matched by their ids. Where a file's ids are bad they are inferred: it holds just the
+ * rows that are present in its coverage, in a known order. So if the files together show as many
+ * such rows as it has, then those are its rows.
+ */
+public final class SegmentMender implements AutoCloseable {
+  private record Sighting(long homeKey, long rowId, SegmentFile file, int row) {}
+
+  private final Volume scratch;
+  private final List<SegmentFile> files;
+  private final DamagedCopy own;
+  private final MendedRows rows;
+
+  /** Null if they are bad. */
+  private final float[] runBounds;
+
+  // These hold the inferred ids.
+  private final Arena arena = Arena.ofConfined();
+  private final List<ScratchFile> spilled = new ArrayList<>();
+
+  /** Of the other files, those are ignored that are not of the same part. */
+  public SegmentMender(SegmentFile damaged, List<SegmentFile> others, Volume scratch) {
+    this(damaged, others, Map.of(), scratch);
+  }
+
+  private SegmentMender(
+      SegmentFile damaged,
+      List<SegmentFile> others,
+      Map<SegmentFile, SegmentFile> unchecked,
+      Volume scratch) {
+    this.scratch = scratch;
+    files = new ArrayList<>(others);
+    files.removeIf(file -> !file.identity().equals(damaged.identity()));
+    files.removeIf(file -> file.rows() > 0 && !file.schema().equals(damaged.schema()));
+    Function<SegmentFile, DamagedCopy> copy =
+        file -> new DamagedCopy(file, unchecked.get(file), this::inferIds);
+    own = copy.apply(damaged);
+    rows = new MendedRows(own, files.stream().map(copy).toList());
+    files.add(damaged);
+    runBounds = damaged.onlyPoints() ? null : tryRead(damaged::runBounds).orElse(null);
+  }
+
+  /**
+   * Writes the whole segment again, even where a value has no copy in a good block: most of a bad
+   * block is still right, so the bad ones vote. That is only a guess, and fails with XX001 unless
+   * every block comes out with the checksum that it had at first.
+   *
+   * @param unchecked for each of the files, the same without its checksums
+   */
+  public static void reconstruct(
+      SegmentFile damaged,
+      List<SegmentFile> others,
+      Map<SegmentFile, SegmentFile> unchecked,
+      Volume scratch,
+      OutputStream out)
+      throws IOException {
+    try (SegmentMender mender = new SegmentMender(damaged, others, unchecked, scratch)) {
+      mender.write(damaged.coverage(), BlockOutput.repeating(damaged.blocks(), out));
+    } catch (IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException e) {
+      throw damaged.blocks().corruption("a guess at a bad block makes no sense: " + e);
+    }
+  }
+
+  /** The home key of a run's first row, if it can be had. */
+  public Optional<Long> runKey(int run) {
+    SegmentFields all = rows.fields(KeyRanges.NONE, row -> row);
+    return tryRead(() -> own.file.runKey(run))
+        .or(() -> tryRead(() -> all.number(HOME_KEY).get(run * RUN_ROWS)));
+  }
+
+  /** Writes the segment for keys that the damaged one covers. XX001 if a value has no good copy. */
+  public void write(KeyRanges keys, OutputStream out) throws IOException {
+    write(keys, new BlockOutput(out, () -> {}));
+  }
+
+  private void write(KeyRanges keys, BlockOutput out) throws IOException {
+    try (ScratchFile file = new ScratchFile(scratch);
+        Arena frames = Arena.ofConfined()) {
+      MergeOrder chosen = select(keys, new SpillStream(file), frames);
+      SegmentFields fields = rows.fields(keys, at -> (int) chosen.get(at));
+      SegmentWriter.write(
+          own.file.identity(),
+          own.file.schema(),
+          keys,
+          new RowReferences(List.of(fields), MergeOrder.identity(chosen.rows), Map.of()),
+          out);
+    }
+  }
+
+  /** The numbers of the rows that are present at the keys. */
+  private MergeOrder select(KeyRanges keys, SpillStream numbers, Arena frames) {
+    SegmentFields all = rows.fields(keys, row -> row);
+    boolean every = keys.contains(own.file.coverage());
+    for (int run = 0; run < own.runs(); run++) {
+      IntPredicate chosen = every ? _ -> true : presenceInRun(run, all, keys);
+      int first = run * RUN_ROWS;
+      for (int row = first; row - first < RUN_ROWS && row < own.file.rows(); row++) {
+        if (chosen.test(row)) {
+          numbers.writeLong(row);
+        }
+      }
+    }
+    return finish(numbers, frames);
+  }
+
+  /** Asks the run's bounds first, so that a value which is lost spoils only the keys near it. */
+  private IntPredicate presenceInRun(int run, SegmentFields all, KeyRanges keys) {
+    boolean homesMeet = keys.intersects(KeyRanges.of(own.keyFrom(run), afterKeysOf(run)));
+    if (homesMeet) {
+      return row -> isPresent(all, row, keys);
+    } else if (own.file.onlyPoints()) {
+      return _ -> false;
+    }
+    int at = 4 * run;
+    boolean boxesMeet =
+        runBounds == null
+            || keys.intersects(
+                new Box(runBounds[at], runBounds[at + 1], runBounds[at + 2], runBounds[at + 3]));
+    return row -> {
+      long form = all.number(FORM).get(row);
+      return (form == SpatialForm.GIANT.code() || (boxesMeet && form > SpatialForm.POINT.code()))
+          && isPresent(all, row, keys);
+    };
+  }
+
+  private long afterKeysOf(int run) {
+    return Math.min(own.keyBefore(run + 1), Grid.KEY_LIMIT - 1) + 1;
+  }
+
+  private static boolean isPresent(SegmentFields fields, int row, KeyRanges keys) {
+    long form = fields.number(FORM).get(row);
+    if (form == SpatialForm.GIANT.code()) {
+      return FragmentCodec.reach(fields.blob(FRAGMENTS).get(row), keys);
+    }
+    return keys.contains(fields.number(HOME_KEY).get(row))
+        || (form == SpatialForm.ORDINARY.code()
+            && keys.intersects(
+                new Box(
+                    fields.number(MIN_X).getDouble(row),
+                    fields.number(MIN_Y).getDouble(row),
+                    fields.number(MAX_X).getDouble(row),
+                    fields.number(MAX_Y).getDouble(row))));
+  }
+
+  /** A k-way merge of the rows that any file shows to be in this one. */
+  private Optional<MergeOrder> inferIds(SegmentFile target) {
+    Queue<Sighting> next =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Sighting::homeKey).thenComparingLong(Sighting::rowId));
+    files.stream()
+        .filter(file -> file.coverage().intersects(target.coverage()))
+        .forEach(file -> firstSighting(file, 0, target).ifPresent(next::add));
+    spilled.add(new ScratchFile(scratch));
+    SpillStream ids = new SpillStream(spilled.getLast());
+    for (Sighting last = null; !next.isEmpty(); ) {
+      Sighting seen = next.remove();
+      if (last == null || last.rowId != seen.rowId) {
+        ids.writeLong(seen.rowId);
+      }
+      last = seen;
+      firstSighting(seen.file, seen.row + 1, target).ifPresent(next::add);
+    }
+    return Optional.of(finish(ids, arena)).filter(all -> all.rows == target.rows());
+  }
+
+  private static Optional<Sighting> firstSighting(SegmentFile file, int from, SegmentFile target) {
+    Optional<Sighting> first = Optional.empty();
+    for (int at = from; first.isEmpty() && at < file.rows(); at++) {
+      int row = at;
+      first =
+          tryRead(() -> file == target || isPresent(file.fields(), row, target.coverage()))
+              .filter(present -> present)
+              .flatMap(
+                  _ -> tryRead(() -> new Sighting(file.homeKey(row), file.rowId(row), file, row)));
+    }
+    return first;
+  }
+
+  private static MergeOrder finish(SpillStream longs, Arena frames) {
+    longs.finish();
+    return new MergeOrder(
+        Math.toIntExact(longs.size() / Long.BYTES), longs.reader(frames, 1)::copyLongs);
+  }
+
+  @Override
+  public void close() {
+    spilled.forEach(ScratchFile::close);
+    arena.close();
+  }
+}

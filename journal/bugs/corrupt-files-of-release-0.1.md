@@ -1,0 +1,11 @@
+# Files that release 0.1 had set aside were never salvaged
+
+**Shown by** a directory of release 0.1 in which all three files of a part were `.corrupt`, as after read errors that passed. After the upgrade the table gave 58000 for good.
+
+**Cause** The upgrade rewrote only sound `.segment` files, and a salvage reads only the present version.
+
+**Fix** The upgrade also copies corrupt and damaged files into the present version, as corrupt files with the same bad blocks. The originals stay. Like any other, a copy must agree with what the catalog knows of its part, so one whose bounds are in a bad block is not made.
+
+**Test** `UpgradeTest.filesThatTheFirstReleaseSetAsideComeBack`.
+
+**Cost** Room for those copies, until their parts have all their replicas.
