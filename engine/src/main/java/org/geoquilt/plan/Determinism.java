@@ -64,7 +64,7 @@ public final class Determinism {
 
   private static boolean hasRowWiseSteps(Plan plan) {
     return switch (plan) {
-      case Scan _, Values _, Filter _, Project _, Generate _, Join _, SpatialJoin _, Union _ ->
+      case Scan _, Values _, SharedPlan _, Filter _, Project _, Generate _, Join _, SpatialJoin _, Union _ ->
           plan.inputs().stream().allMatch(Determinism::hasRowWiseSteps);
       default -> false;
     };
@@ -75,6 +75,7 @@ public final class Determinism {
       // Pre-aggregated rows differ, but the groups that they are added to do not. So it is with the
       // rows that a group limit need not have kept.
       case Values _,
+          SharedPlan _,
           PreAggregate _,
           Union _,
           Generate _,

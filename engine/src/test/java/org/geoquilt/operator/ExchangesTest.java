@@ -114,6 +114,24 @@ class ExchangesTest {
     }
   }
 
+  /** The draws are too many to broadcast, and their pairs too many to send back to the workers. */
+  @Test
+  void aSideAtTheGatewayThatIsLargerThanMemoryIsJoinedThere() {
+    for (JoinKind kind : JoinKind.values()) {
+      try (var cluster =
+          new SimulatedCluster(directory, 1 << 20).withFaults().with(5, ExchangeLimits.ofRows(40))) {
+        Plan left = table(cluster, 50, id -> 3 * id);
+        Plan right = new Sort(table(cluster, 100, id -> id), List.of(rising(1)), Long.MAX_VALUE);
+        Plan join = new Join(kind, left, right, across("=", left, 0, right, 0));
+        Plan groups = counts(new Union(List.of(counts(join, 0), table(cluster, 5, id -> id))), 0);
+        Plan unsorted = new Join(kind, left, right.inputs().getFirst(), ((Join) join).condition());
+        assertThat(HashMultiset.create(cluster.run(join)))
+            .isEqualTo(HashMultiset.create(cluster.run(unsorted)));
+        assertThat(cluster.run(groups)).doesNotHaveDuplicates();
+      }
+    }
+  }
+
   private static Plan padded(Plan rows) {
     return new Project(
         rows,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -58,11 +57,50 @@ class SpillingJoinsTest {
   @ValueSource(
       strings = {
         "SELECT * FROM item ORDER BY parent",
-        "SELECT id, note FROM item UNION ALL SELECT -i, '' FROM generate_series(1, 3) i"
+        "SELECT id, note FROM item UNION ALL SELECT -i, '' FROM generate_series(1, 3) i",
+        "SELECT * FROM item OFFSET 0 LIMIT 300000",
+        "SELECT id, note || random() AS note FROM item",
+        "SELECT id, repeat('x', 160) || id AS note FROM generate_series(1, 300000) id"
       })
-  @KnownBug(name = "equi-join-does-not-spill", failsWith = "out of memory")
   void withASideThatEndsAtTheGateway(String side) throws SQLException {
     assertThat(analyst.run(COUNT + "LEFT JOIN (" + side + ") b USING (id)"))
         .containsExactly("300000|300000");
+  }
+
+  @Test
+  void withALeftSideThatCannotBeMadeAgain() throws SQLException {
+    assertThat(
+            analyst.run(
+                """
+                SELECT count(*), count(a.note || b.note)
+                FROM (SELECT * FROM item WHERE random() < 2) a LEFT JOIN item b USING (id)
+                """))
+        .containsExactly("300000|300000");
+  }
+
+  /** A limit makes the rows few, but not small. */
+  @ParameterizedTest
+  @CsvSource({"LEFT, 130000|130000", "FULL, 300000|130000"})
+  void withALimitOnTheLeft(String kind, String answer) throws SQLException {
+    assertThat(
+            analyst.run(
+                """
+                SELECT count(*), count(a.note || b.note)
+                FROM (SELECT * FROM item LIMIT 130000) a %s JOIN item b USING (id)
+                """
+                    .formatted(kind)))
+        .containsExactly(answer);
+  }
+
+  @Test
+  void twiceInARow() throws SQLException {
+    assertThat(
+            analyst.run(
+                COUNT
+                    + """
+                    LEFT JOIN (SELECT * FROM item ORDER BY parent) b USING (id)
+                    LEFT JOIN item c ON c.id = b.id + 1 WHERE c.note > a.note IS NOT NULL
+                    """))
+        .containsExactly("299999|299999");
   }
 }

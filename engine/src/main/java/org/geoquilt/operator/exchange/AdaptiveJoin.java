@@ -18,7 +18,6 @@ import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Values;
 
 /**
  * Chooses the exchange of an equi-join from the measured sizes of its sides, as Spark's adaptive
@@ -42,26 +41,38 @@ final class AdaptiveJoin {
 
   List<PlanFragment> run(List<PlanFragment> left, List<PlanFragment> right) {
     MapOutputs build = write("right side of a join", withoutRepeats(right), keys.right());
-    Optional<Values> fewRight =
+    Optional<Plan> fewRight =
         canDivideLeft() ? stages.collectIfFew(build, limits.ofBroadcast()) : Optional.empty();
     if (fewRight.isPresent()) {
       return PlanFragment.then(left, rows -> joined(rows, fewRight.get()));
     }
     MapOutputs probe = write("left side of a join", left, keys.left());
     if (build.size().plus(probe.size()).fitsIn(limits.ofBroadcast())) {
-      Plan rightRows = stages.atGateway(build).getFirst().plan();
-      return PlanFragment.then(stages.atGateway(probe), rows -> joined(rows, rightRows));
+      return atGateway(probe, build);
     }
     List<PlanFragment.Host> hosts =
         MapOutputs.distinct(Stream.concat(probe.hosts().stream(), build.hosts().stream()));
-    MapOutputs rightFiles = stages.inFiles(build, hosts);
-    Optional<Values> fewLeft =
+    Optional<MapOutputs> moved = stages.inFiles(build, hosts);
+    if (moved.isEmpty()) {
+      return atGateway(probe, build);
+    }
+    MapOutputs rightFiles = moved.get();
+    Optional<Plan> fewLeft =
         canDivideRight() && !rightFiles.outputs().isEmpty()
             ? stages.collectIfFew(probe, limits.ofBroadcast())
             : Optional.empty();
     return fewLeft.isPresent()
         ? PlanFragment.then(Shuffles.inPlace(rightFiles), rows -> swapped(fewLeft.get(), rows))
-        : partitioned(stages.inFiles(probe, hosts), rightFiles, hosts);
+        : stages
+            .inFiles(probe, hosts)
+            .map(leftFiles -> partitioned(leftFiles, rightFiles, hosts))
+            .orElseGet(() -> atGateway(probe, rightFiles));
+  }
+
+  /** For sides that are small, or that have more rows at the gateway than it can send. */
+  private List<PlanFragment> atGateway(MapOutputs probe, MapOutputs build) {
+    Plan rightRows = stages.atGateway(build).getFirst().plan();
+    return PlanFragment.then(stages.atGateway(probe), rows -> joined(rows, rightRows));
   }
 
   private MapOutputs write(String purpose, List<PlanFragment> side, List<Expr> by) {

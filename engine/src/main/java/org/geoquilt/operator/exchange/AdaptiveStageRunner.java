@@ -4,12 +4,14 @@ import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Combinable;
 import org.geoquilt.plan.CurveShuffle;
@@ -85,23 +87,22 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
   }
 
   /**
-   * The same rows, as fragments without a broadcast or a shuffle outside of a nested gather. There
-   * is at least one, and at most one at the gateway.
+   * The same rows, as fragments whose tasks have no broadcast or shuffle. There is at least one,
+   * and at most one at the gateway.
    */
   private List<PlanFragment> prepare(Plan plan, Pruning pruning) {
     return switch (plan) {
       case Scan _ -> List.of(new PlanFragment.OverKeys(plan, pruning));
       case Gather _, Values _ -> List.of(new PlanFragment.AtGateway(plan));
       case Broadcast(Plan input, _) ->
-          List.of(new PlanFragment.AtGateway(stages.collect(input.types(), gathered(input))));
+          List.of(new PlanFragment.AtGateway(heldIfRoom(input).orElse(input)));
       case Shuffle(Plan input, Partitioning partitioning) ->
           (isCostlyToFinish(input) ? shuffles.sparingTheGateway() : shuffles)
               .shuffle(
                   prepare(input, pruning),
                   partitioning,
                   Combinable.combinerOf(input).orElse(UnaryOperator.identity()));
-      case SpatialShuffle side ->
-          List.of(new PlanFragment.AtGateway(spatial.write(side, beforeGather(side.input()))));
+      case SpatialShuffle side -> List.of(new PlanFragment.AtGateway(exchanged(side)));
       case CurveShuffle(Plan input, Expr geometry) ->
           spatial.byPlace(prepare(input, pruning), geometry);
       case TableWrite write when write.isPositional() ->
@@ -113,6 +114,14 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
       case SpatialJoin join -> spatialJoin(join, pruning);
       default -> rowWise(plan, prepare(plan.inputs().getFirst(), pruning));
     };
+  }
+
+  private Plan exchanged(SpatialShuffle side) {
+    return spatial.write(
+        side,
+        side.input() instanceof Broadcast once
+            ? List.of(new PlanFragment.AtGateway(whole(once)))
+            : beforeGather(side.input()));
   }
 
   /** A byte of shapes takes a hundred times as long to unite as one of other states to merge. */
@@ -131,8 +140,21 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
   private List<Plan> otherInputs(Plan step) {
     return step.inputs().stream()
         .skip(1)
-        .map(input -> prepare(input, Pruning.NO_KEYS).getFirst().plan())
+        .map(
+            input ->
+                input instanceof Broadcast broadcast
+                    ? whole(broadcast)
+                    : prepare(input, Pruning.NO_KEYS).getFirst().plan())
         .toList();
+  }
+
+  private Plan whole(Broadcast side) {
+    return stages.collect(side.types(), gathered(side.input()));
+  }
+
+  /** The rows as values. If they prove too many, nobody has seen any, so the plan may run anew. */
+  private Optional<Plan> heldIfRoom(Plan rows) {
+    return stages.collectIfRoom(rows.types(), gathered(rows));
   }
 
   /** Probes need no order for a side that has proved small enough to broadcast. */
@@ -171,16 +193,22 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
       return new AdaptiveJoin(join, shuffles).run(prepare(left, pruning), prepare(right, pruning));
     }
     List<PlanFragment> left = prepare(join.left(), pruning);
-    if (join.right() instanceof Broadcast(Plan right, boolean adaptive)) {
-      if (adaptive) {
-        return new AdaptiveJoin(join, shuffles).run(left, beforeGather(right));
-      } else if (PlanFragment.areAtGateway(left)) {
-        // There the join can spill them.
-        return PlanFragment.then(
-            left, rows -> new Join(join.kind(), rows, right, join.condition()));
+    if (!(join.right() instanceof Broadcast(Plan right, boolean adaptive))) {
+      return rowWise(join, left);
+    } else if (adaptive) {
+      return new AdaptiveJoin(join, shuffles).run(left, beforeGather(right));
+    }
+    if (!PlanFragment.areAtGateway(left)) {
+      if (JoinKeys.of(join).left().isEmpty()) {
+        return rowWise(join, left);
+      }
+      Optional<Plan> held = heldIfRoom(right);
+      if (held.isPresent()) {
+        return rowWise(join, left, List.of(held.get()));
       }
     }
-    return rowWise(join, left);
+    // At the gateway the right rows stream into the join, which can spill them.
+    return rowWise(join, shuffles.toGateway(left), List.of(join.right()));
   }
 
   /** The branches over stored rows share their tasks. */

@@ -2,6 +2,7 @@ package org.geoquilt.operator.exchange;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.operator.exchange.MapOutput.Span;
 import org.geoquilt.operator.window.RangeCarries;
@@ -26,10 +27,12 @@ record AdaptiveWindow(Window window, Shuffles shuffles) {
     Exchange.Size few = shuffles.limits().ofShuffle(workers);
     Partitioning hash = Partitioning.Hash.of(window.partition(), window.input().types());
     MapOutputs written = stages.write("partition by hash", relation, hash, workers, few);
-    if (written.size().fitsIn(few)) {
+    Optional<MapOutputs> moved =
+        written.size().fitsIn(few) ? Optional.empty() : stages.inFiles(written, written.hosts());
+    if (moved.isEmpty()) {
       return whole(stages.atGateway(written));
     }
-    MapOutputs files = stages.inFiles(written, written.hosts());
+    MapOutputs files = moved.get();
     return isEven(files)
         ? whole(shuffles.readers(files, written.hosts(), UnaryOperator.identity()))
         : overRanges(Shuffles.inPlace(files));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.exchange.MapOutput.Span;
@@ -42,6 +43,14 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
     return written.size().fitsIn(few) ? stages.atGateway(written) : amongWorkers(written, combiner);
   }
 
+  /** All the rows as one fragment at the gateway, however many. They need not be repeatable. */
+  List<PlanFragment> toGateway(List<PlanFragment> relation) {
+    return PlanFragment.areAtGateway(relation)
+        ? relation
+        : stages.atGateway(
+            stages.write("gather", relation, new Partitioning.Single(), 1, limits.ofGather()));
+  }
+
   /** Rows in ranges of a sort order, unless so few that they may as well stay on their workers. */
   List<PlanFragment> inRangesIfMany(List<PlanFragment> relation, Partitioning.Range range) {
     MapOutputs written = stages.write("sample for ranges", relation, range, 1, Exchange.Size.NONE);
@@ -55,7 +64,11 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
 
   private List<PlanFragment> amongWorkers(MapOutputs written, UnaryOperator<Plan> combiner) {
     List<PlanFragment.Host> hosts = written.hosts();
-    MapOutputs files = stages.inFiles(written, hosts);
+    Optional<MapOutputs> moved = stages.inFiles(written, hosts);
+    if (moved.isEmpty()) {
+      return stages.atGateway(written);
+    }
+    MapOutputs files = moved.get();
     if (written.partitioning() instanceof Partitioning.Range range) {
       files = inRanges(files, range, hosts.size());
     }
@@ -141,7 +154,11 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
         && level.outputs().size() > limits.fanIn()
         && level.size().bytes() <= mostBytes) {
       mostBytes = WORTHWHILE_REDUCTION * level.size().bytes();
-      MapOutputs files = stages.inFiles(level, level.hosts());
+      Optional<MapOutputs> moved = stages.inFiles(level, level.hosts());
+      if (moved.isEmpty()) {
+        break;
+      }
+      MapOutputs files = moved.get();
       List<PlanFragment> merges = new ArrayList<>();
       int count = files.outputs().size();
       for (Span group : Span.cut(count, Math.ceilDiv(count, limits.fanIn()))) {

@@ -17,18 +17,23 @@ import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.SpatialExchange;
+import org.geoquilt.plan.SpatialShuffle;
+import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 
 /** Starts the tasks of a gateway's stages, and keeps what they send it for later stages. */
 final class StageLauncher implements AutoCloseable {
   /** A report is one value, which a caller holds whole. */
   private static final long MOST_INLINE_BYTES = 4 << 20;
+
+  private static final long PIECE_BYTES = 4 << 20;
 
   /** To so few workers, a gateway sends even large rows itself. */
   private static final int FEW_TASKS = 2;
@@ -189,9 +194,21 @@ final class StageLauncher implements AutoCloseable {
 
   /**
    * The same rows, all in shuffle files. Those that came to the gateway go back to their workers,
-   * and those of the gateway's own go to some of the hosts.
+   * and those of the gateway's own go to some of the hosts. It must hold those, in case a file is
+   * lost, so if it has no room for them the result is empty, and nothing has moved.
    */
-  MapOutputs inFiles(MapOutputs written, List<PlanFragment.Host> hosts) {
+  Optional<MapOutputs> inFiles(MapOutputs written, List<PlanFragment.Host> hosts) {
+    List<Plan> own = new ArrayList<>();
+    for (Plan plan : written.local()) {
+      Optional<Plan> rows =
+          needsGateway(plan) || !Determinism.isDeterministic(plan)
+              ? collectIfRoom(plan.types(), List.of(new PlanFragment.AtGateway(plan)))
+              : Optional.of(plan);
+      if (rows.isEmpty()) {
+        return Optional.empty();
+      }
+      own.add(rows.get());
+    }
     List<MapOutput> files = new ArrayList<>();
     List<Writer> writers = new ArrayList<>();
     for (MapOutput output : written.outputs()) {
@@ -204,17 +221,11 @@ final class StageLauncher implements AutoCloseable {
         writers.add(writer(written, rows, output.pull(), output.host()));
       }
     }
-    for (Plan plan : written.local()) {
-      // A join at the gateway runs its broadcast side in place, and a lost file must not draw it
-      // anew.
-      Plan rows =
-          needsGateway(plan) || !Determinism.isDeterministic(plan)
-              ? collect(plan.types(), List.of(new PlanFragment.AtGateway(plan)))
-              : plan;
+    for (Plan rows : own) {
       writers.add(writer(written, rows, rows, hosts.get(writers.size() % hosts.size())));
     }
     files.addAll(await("return of small outputs", writers));
-    return written.with(withRows(files));
+    return Optional.of(written.with(withRows(files)));
   }
 
   private static Writer writer(MapOutputs kind, Plan rows, Plan again, PlanFragment.Host host) {
@@ -224,8 +235,12 @@ final class StageLauncher implements AutoCloseable {
     return new Writer(new PlanFragment.OnWorker(write.mapInputs(_ -> rows), host), write);
   }
 
+  /** A broadcast counts as computed once, so it must not run again for a lost file. */
   private static boolean needsGateway(Plan plan) {
-    return plan instanceof Gather || plan.inputs().stream().anyMatch(StageLauncher::needsGateway);
+    return plan instanceof Gather
+        || plan instanceof Broadcast
+        || plan instanceof SpatialShuffle
+        || plan.inputs().stream().anyMatch(StageLauncher::needsGateway);
   }
 
   /** All the rows that were written, as a relation at the gateway. */
@@ -252,46 +267,69 @@ final class StageLauncher implements AutoCloseable {
 
   /** The whole relation in memory, or 53200. */
   Values collect(List<Type> types, List<PlanFragment> relation) {
-    if (relation.size() == 1
-        && relation.getFirst() instanceof PlanFragment.AtGateway(Values rows)) {
-      return rows;
-    }
-    return collect(
-            types,
-            relation,
-            Long.MAX_VALUE,
-            bytes -> {
-              values.resize(bytes);
-              return true;
-            })
-        .orElseThrow();
+    LongPredicate room =
+        bytes -> {
+          values.resize(bytes);
+          return true;
+        };
+    return collect(types, relation, Long.MAX_VALUE, Long.MAX_VALUE, room).getFirst();
+  }
+
+  /** The rows in memory, unless that would leave too little of it to send them. */
+  Optional<Plan> collectIfRoom(List<Type> types, List<PlanFragment> relation) {
+    return inPieces(types, relation, context.memory().limit() / 3 - values.bytes());
   }
 
   /** The rows in memory, unless they are more than the limit, or than there is room for. */
-  Optional<Values> collectIfFew(MapOutputs written, Exchange.Size most) {
+  Optional<Plan> collectIfFew(MapOutputs written, Exchange.Size most) {
     return written.size().fitsIn(most)
-        ? collect(
+        ? inPieces(
             written.types(),
             atGateway(written),
-            Math.min(2 * most.bytes(), context.memory().limit() / 4),
-            values::tryResize)
+            Math.min(2 * most.bytes(), context.memory().limit() / 4))
         : Optional.empty();
   }
 
-  private Optional<Values> collect(
-      List<Type> types, List<PlanFragment> relation, long mostBytes, LongPredicate room) {
+  /** A worker may have less memory than the gateway. It fetches one piece at a time, and spills. */
+  private Optional<Plan> inPieces(List<Type> types, List<PlanFragment> relation, long mostBytes) {
+    long pieceBytes = Math.min(PIECE_BYTES, context.memory().limit() / 16);
+    List<Values> pieces = collect(types, relation, pieceBytes, mostBytes, values::tryResize);
+    return pieces.size() > 1
+        ? Optional.of(new Union(pieces.stream().map(context::broadcast).toList()))
+        : pieces.stream().map(Plan.class::cast).findAny();
+  }
+
+  /** At least one piece, or none if the rows are too many. */
+  private List<Values> collect(
+      List<Type> types,
+      List<PlanFragment> relation,
+      long pieceBytes,
+      long mostBytes,
+      LongPredicate room) {
+    if (relation.size() == 1
+        && relation.getFirst() instanceof PlanFragment.AtGateway(Values rows)) {
+      return List.of(rows);
+    }
+    List<Values> pieces = new ArrayList<>();
     BufferedRows held = new BufferedRows(types);
     long before = values.bytes();
+    long inPieces = 0;
     try (BatchSource rows = run(relation)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        if (held.bytes() > pieceBytes) {
+          inPieces += held.bytes();
+          pieces.add(new Values(types, held.drain()));
+        }
         held.add(batch);
-        if (held.bytes() > mostBytes || !room.test(before + 2 * held.bytes())) {
+        if (inPieces + held.bytes() > mostBytes
+            || !room.test(before + inPieces + 2 * held.bytes())) {
           values.resize(before);
-          return Optional.empty();
+          return List.of();
         }
       }
     }
-    return Optional.of(new Values(types, held.drain()));
+    pieces.add(new Values(types, held.drain()));
+    return pieces;
   }
 
   @Override

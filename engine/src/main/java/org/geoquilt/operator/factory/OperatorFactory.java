@@ -157,8 +157,8 @@ public final class OperatorFactory {
 
   /** A spatial join needs the rows of its broadcast sides in its plan. */
   private Plan resolved(Plan plan) {
-    if (plan instanceof SpatialExchange.Step) {
-      // Its source is opened by itself, and only if its file is lost.
+    if (plan instanceof SpatialExchange.Step || plan instanceof Join) {
+      // Their inputs are opened by themselves: only if a file is lost, or a piece at a time.
       return plan;
     }
     if (plan instanceof SharedPlan shared) {
