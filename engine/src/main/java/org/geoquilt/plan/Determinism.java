@@ -64,7 +64,15 @@ public final class Determinism {
 
   private static boolean hasRowWiseSteps(Plan plan) {
     return switch (plan) {
-      case Scan _, Values _, SharedPlan _, Filter _, Project _, Generate _, Join _, SpatialJoin _, Union _ ->
+      case Scan _,
+          Values _,
+          SharedPlan _,
+          Filter _,
+          Project _,
+          Generate _,
+          Join _,
+          SpatialJoin _,
+          Union _ ->
           plan.inputs().stream().allMatch(Determinism::hasRowWiseSteps);
       default -> false;
     };

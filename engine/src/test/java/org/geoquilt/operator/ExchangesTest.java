@@ -119,7 +119,9 @@ class ExchangesTest {
   void aSideAtTheGatewayThatIsLargerThanMemoryIsJoinedThere() {
     for (JoinKind kind : JoinKind.values()) {
       try (var cluster =
-          new SimulatedCluster(directory, 1 << 20).withFaults().with(5, ExchangeLimits.ofRows(40))) {
+          new SimulatedCluster(directory, 1 << 20)
+              .withFaults()
+              .with(5, ExchangeLimits.ofRows(40))) {
         Plan left = table(cluster, 50, id -> 3 * id);
         Plan right = new Sort(table(cluster, 100, id -> id), List.of(rising(1)), Long.MAX_VALUE);
         Plan join = new Join(kind, left, right, across("=", left, 0, right, 0));

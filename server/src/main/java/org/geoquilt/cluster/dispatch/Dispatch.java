@@ -264,7 +264,7 @@ final class Dispatch implements BatchSource {
   }
 
   private void pauseOrGiveUp(Division division) {
-    if (taskFailure != null) {
+    if (taskFailure != null && !metBusyReplica) {
       throw taskFailure;
     }
     if (metBusyReplica && busyPausesLeft-- == 0) {

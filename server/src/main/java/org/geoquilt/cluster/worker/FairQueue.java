@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.worker;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +39,11 @@ final class FairQueue<T> {
   /** Of one user's short tasks, so many may be half done and ready for each core. */
   static final int STARTED_PER_CORE = 64;
 
-  /** Beyond so many tasks in any state, only users with {@link #FEW_TASKS} may add one. */
+  /**
+   * Beyond so many tasks in any state, only users with {@link #FEW_TASKS} may add one. So may a
+   * task that another waits for, if there are as few of its depth: the deepest wait for none, so
+   * full workers cannot hold each other up for good.
+   */
   static final int MAX_TASKS = 4096;
 
   static final int FEW_TASKS = 256;
@@ -138,6 +144,7 @@ final class FairQueue<T> {
   private final ThreadLimit threads;
   private final Map<String, User> users = new HashMap<>();
   private final Map<Long, Query> queries = new HashMap<>();
+  private final Multiset<Integer> depths = HashMultiset.create();
 
   /** Searched whole, since one task's progress changes the rank of many, and they are few. */
   private final List<Entry<T>> ready = new ArrayList<>();
@@ -168,7 +175,8 @@ final class FairQueue<T> {
   /** Adds a new task, which is ready; or returns null if its user has too many. */
   Entry<T> enter(T task, TaskClaim claim, long now) {
     User user = users.computeIfAbsent(claim.user(), _ -> new User());
-    if (tasks >= MAX_TASKS && user.tasks >= FEW_TASKS) {
+    boolean hasReserve = claim.delegated() && depths.count(claim.depth()) < FEW_TASKS;
+    if (tasks >= MAX_TASKS && user.tasks >= FEW_TASKS && !hasReserve) {
       return null;
     }
     Query query = queries.computeIfAbsent(claim.query(), _ -> new Query());
@@ -178,6 +186,7 @@ final class FairQueue<T> {
     query.tasks++;
     user.tasks++;
     tasks++;
+    depths.add(claim.depth());
     Entry<T> entry = new Entry<>(task, claim, user, query, now);
     ready.add(entry);
     return entry;
@@ -186,6 +195,7 @@ final class FairQueue<T> {
   /** Forgets a task that has ended. */
   void leave(Entry<T> entry) {
     tasks--;
+    depths.remove(entry.claim.depth());
     threads.forget(entry);
     if (--entry.user.tasks == 0) {
       users.remove(entry.claim.user());

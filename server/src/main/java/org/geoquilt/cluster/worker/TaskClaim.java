@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * @param queryAgeNanos how long its query has been running; an age, so clocks need not agree
  * @param queryCpuNanos what its query has had of a worker so far, as far as the sender knows
  * @param narrow whether its query reads few tiles, and so costs the cluster as a whole little
- * @param delegated whether another task waits for it
+ * @param depth how many other tasks wait for it, each for the next
  * @param reservedBytes the memory that its query holds on this worker
  */
 record TaskClaim(
@@ -17,5 +17,9 @@ record TaskClaim(
     long queryAgeNanos,
     long queryCpuNanos,
     boolean narrow,
-    boolean delegated,
-    LongSupplier reservedBytes) {}
+    int depth,
+    LongSupplier reservedBytes) {
+  boolean delegated() {
+    return depth > 0;
+  }
+}

@@ -162,7 +162,7 @@ public final class TaskService {
             task.queryAgeNanos(),
             task.queryCpuNanos(),
             task.narrow(),
-            task.depth() > 0,
+            task.depth(),
             scope.memory()::reserved);
     MemoryReservation plan = scope.memory().reserve("a task's plan");
     try {

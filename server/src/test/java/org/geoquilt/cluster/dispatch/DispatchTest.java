@@ -307,6 +307,27 @@ class DispatchTest {
     assertThat(rows()).isEqualTo(EVERY_TILE);
   }
 
+  /** One that cannot reach its own peers says 58000, which is not the last word beside these. */
+  @Test
+  void busyReplicasAreWaitedForThoughAnotherHasFailed() {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
+    query = workers.newQuery();
+    AtomicInteger refusals = new AtomicInteger();
+    everyWorker(
+        (task, call) -> {
+          if (refusals.incrementAndGet() > 4) {
+            workers.answer(task, call);
+          } else {
+            end(call, new TaskReply.Busy());
+          }
+        });
+    workers.scripts.put(
+        name(0),
+        (_, call) -> end(call, new TaskReply.Failed(SqlState.UNAVAILABLE, "cut off", null)));
+    assertThat(rows(query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN)))
+        .containsExactly(0L);
+  }
+
   @Test
   void aChosenWorkerThatIsDeadIsReplaced() {
     workers.kill(name(1));

@@ -40,7 +40,7 @@ class FairQueueTest {
   private Job submit(String user, int millis, boolean narrow, long queryCpuNanos) {
     Job job = new Job(millis);
     TaskClaim claim =
-        new TaskClaim(user, ++queries, 0, queryCpuNanos, narrow, false, () -> job.reserved);
+        new TaskClaim(user, ++queries, 0, queryCpuNanos, narrow, 0, () -> job.reserved);
     return queue.enter(job, claim, now++) == null ? null : job;
   }
 
@@ -227,6 +227,24 @@ class FairQueueTest {
     assertThat(submit("b", 1)).isNotNull();
   }
 
+  /** Or workers that are full of waiting tasks would refuse each other's questions for good. */
+  @Test
+  void aFullWorkerTakesABoundedNumberOfTheTasksThatOthersWaitFor() {
+    IntStream.range(0, FairQueue.MAX_TASKS).forEach(_ -> submit("a", 1));
+    for (int depth = 1; depth <= 3; depth++) {
+      TaskClaim question = new TaskClaim("a", 1, 0, 0, false, depth, () -> 0);
+      List<FairQueue.Entry<Job>> taken =
+          IntStream.range(0, FairQueue.FEW_TASKS)
+              .mapToObj(_ -> queue.enter(new Job(1), question, now))
+              .toList();
+      assertThat(taken).doesNotContainNull();
+      assertThat(queue.enter(new Job(1), question, now)).isNull();
+      queue.leave(taken.getFirst());
+      assertThat(queue.enter(new Job(1), question, now)).isNotNull();
+    }
+    assertThat(submit("a", 1)).isNull();
+  }
+
   @Test
   void atTheLimitOnThreadsOnlyAwaitedTasksBeginUntilTheOthersHaveLongBeenWaiting() {
     queue = new FairQueue<>(1, memory, _ -> false, new ThreadLimit(2));
@@ -237,7 +255,7 @@ class FairQueueTest {
     Job third = submit("another", 1);
     assertThat(queue.poll(now)).isNull();
 
-    TaskClaim question = new TaskClaim("analyst", ++queries, 0, 0, false, true, () -> 0);
+    TaskClaim question = new TaskClaim("analyst", ++queries, 0, 0, false, 1, () -> 0);
     FairQueue.Entry<Job> awaited = queue.enter(new Job(1), question, now);
     assertThat(queue.poll(now)).isSameAs(awaited);
     queue.leave(awaited);

@@ -27,7 +27,8 @@ class TaskSchedulerTest {
   private final AtomicLong queries = new AtomicLong();
 
   private TaskClaim claim(long age, boolean delegated) {
-    return new TaskClaim("analyst", queries.incrementAndGet(), age, 0, false, delegated, () -> 0);
+    return new TaskClaim(
+        "analyst", queries.incrementAndGet(), age, 0, false, delegated ? 1 : 0, () -> 0);
   }
 
   private static CompletableFuture<Void> start(
