@@ -9,6 +9,6 @@ have that name then.
 
 **Test** `SessionValuesTest.theSchemaPublicNeverMeansATemporaryTable`.
 
-**Cost** None. The session's catalogs still list its temporary tables in `public`.
+**Cost** None.
 
-**Attacked.** No `public.t` reached a temporary table, though `to_regclass('public.t')` still finds it. The refusal also meets a function or type after `public.` that has a temporary table's name.
+**Attacked.** No `public.t` reached a temporary table, though `to_regclass('public.t')` [still found it](public-in-a-string-finds-a-temporary-table.md). The refusal also meets a function or type after `public.` that has a temporary table's name.

@@ -1,11 +1,14 @@
 # A regclass printed as a number
 
-**Shown by** the block `regclass-prints-as-a-number`: `format('%s', 't'::regclass)` was `20052`.
+**Shown by** the block `regclass-prints-as-a-number`: `format('%s', 't'::regclass)` was `20052`. And `regclass-from-a-subquery-prints-as-a-number`: so was one that had
+passed through a subquery, a view, `CASE` or an array. One that was made from an OID sorted by its name, and was NULL for an index or an unknown OID.
 
-**Cause** There is no such type: one that is made from a name is an OID, and only a direct cast to text looked its name up.
+**Cause** There was no such type: one that was made from a name was an OID, and one that was made from an OID a text. A first fix had the parser look the name up where it could see both ends.
 
-**Fix** `NodeFactory` also looks it up for the functions that print their arguments, and for a client's outermost `SELECT`. Names are quoted and qualified as in PostgreSQL, and computed ones are found in those spellings. Still open, as `regclass-from-a-subquery-prints-as-a-number`: the parser cannot follow one through a subquery. That needs a type of its own, which would change the columns of stored views.
+**Fix** `regclass`, `regtype` and `regnamespace` are types. A value carries its OID and its name (`NamedOid`), so it prints on any node, and is compared as an `oid`. A table keeps only the name,
+as text. A view of an earlier build keeps the types that it was made with.
 
-**Test** `CatalogForToolsTest.aRegclassPrintsAsAName`.
+**Test** `OidAliasesTest`, and `CatalogForToolsTest.aRegclassPrintsAsAName`.
 
-**Cost** Such a result column is now `text`, and was `oid`. Speed: not measured.
+**Cost** Such a result column has PostgreSQL's type, and was `oid` or `text`. A new view can have such a column, which an earlier build cannot read. `oid::regclass = 'name'`, which PostgreSQL
+rejects, is now rejected too, also in an old view. Speed: not measured.

@@ -1,6 +1,7 @@
 package org.geoquilt.expression;
 
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.function.RaiseError;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.SessionCallback;
@@ -51,6 +52,7 @@ public final class BuiltinFunctions {
     ComparisonOperators.defineIn(registry);
     RaiseError.defineIn(registry);
     SessionCallback.defineIn(registry);
+    OidNames.defineIn(registry);
     RecordFields.defineIn(registry);
 
     ArithmeticOperators.defineIn(registry);

@@ -7,6 +7,8 @@ import org.geoquilt.data.vector.Batch;
 
 /** Rows that are part of the plan itself. */
 public record Values(List<Type> types, Batch rows) implements Plan {
+  public static final Values ONE_EMPTY_ROW = new Values(List.of(), new Batch(1, List.of()));
+
   @Override
   public List<Plan> inputs() {
     return List.of();

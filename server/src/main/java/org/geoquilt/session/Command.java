@@ -35,7 +35,8 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
         StatementParser.parse(
             sql,
             (statement, tokens) ->
-                new Command(statement, "", Wording.of(statement, tokens), inPublic(tokens)));
+                new Command(
+                    statement, "", Wording.of(statement, tokens), inPublic(statement, tokens)));
     // What it discards could not be brought back if a later statement failed.
     if (commands.reversed().stream()
         .skip(1)
@@ -54,7 +55,16 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
             .toList();
   }
 
-  private static Set<String> inPublic(List<Token> tokens) {
+  private static Set<String> inPublic(Statement statement, List<Token> tokens) {
+    // AddGeometryColumn and its like take the schema as a string.
+    if (statement instanceof Statement.AlterTable alter
+        && alter.answer() != null
+        && tokens.stream()
+            .anyMatch(
+                token ->
+                    token.text().equals(TableName.PUBLIC) && token.kind() == Token.Kind.STRING)) {
+      return Set.of(alter.table());
+    }
     return IntStream.range(2, tokens.size())
         .filter(i -> tokens.get(i - 1).is(".") && tokens.get(i - 2).names(TableName.PUBLIC))
         .mapToObj(i -> tokens.get(i).text())

@@ -23,7 +23,7 @@ import org.locationtech.jts.geom.Geometry;
 record ValueTarget(List<Type> types, boolean binary) implements Target {
   static final List<Type> OTHER_TYPES =
       Arrays.stream(Type.values())
-          .filter(type -> !type.isSpatial() && type != Type.UNKNOWN)
+          .filter(type -> !type.isSpatial() && type != Type.UNKNOWN && type.lasting() == type)
           .toList();
 
   private static final List<String> SAMPLES =

@@ -7,7 +7,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -120,7 +119,6 @@ class CatalogForToolsTest {
   }
 
   @Test
-  @KnownBug(name = "regclass-from-a-subquery-prints-as-a-number", failsWith = "to contain exactly")
   void aRegclassFromASubqueryPrintsAsAName() throws SQLException {
     client.run("CREATE TABLE t (n int)");
     assertThat(client.run("SELECT r::text FROM (SELECT 't'::regclass AS r) s"))

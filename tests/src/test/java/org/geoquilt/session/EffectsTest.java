@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EffectsTest {
   private static final TestCluster CLUSTER = new TestCluster(1, 1);
   private static final String SET = "set_config('app.tenant', 'new', false)";
+  private static final String GET = "current_setting('app.tenant')";
   private SqlClient client;
+
+  @BeforeAll
+  static void load() throws SQLException {
+    try (SqlClient loader = new SqlClient(CLUSTER.connect(1))) {
+      loader.run("CREATE TABLE two (tenant) AS VALUES ('old'), ('new')");
+    }
+  }
 
   @BeforeEach
   void connect() throws SQLException {
@@ -52,6 +61,15 @@ class EffectsTest {
   @ValueSource(
       strings = {
         "EXPLAIN SELECT " + SET,
+        "EXPLAIN SELECT (SELECT " + SET + ") FROM two",
+        "SELECT " + SET + " LIMIT 0",
+        "SELECT " + SET + " FROM two WHERE tenant = 'none'",
+        "SELECT (SELECT " + SET + ") WHERE false",
+        "SELECT (SELECT " + SET + ") FROM two WHERE tenant = 'none'",
+        "SELECT CASE WHEN false THEN (SELECT " + SET + ") END",
+        "SELECT FROM (SELECT " + SET + ") s WHERE false",
+        "SELECT FROM two WHERE tenant = 'none' AND " + SET + " = 'new'",
+        "SELECT WHERE EXISTS (SELECT " + SET + ")",
         "SELECT " + SET + " WHERE false",
         "SELECT " + SET + " FROM pg_settings WHERE name = 'none'",
         "SELECT CASE WHEN n = 3 THEN " + SET + " END FROM generate_series(1, 2) n",
@@ -69,6 +87,19 @@ class EffectsTest {
       strings = {
         "SELECT " + SET + " LIMIT 1",
         "SELECT " + SET + " LIMIT 200",
+        "SELECT " + SET + " FROM generate_series(1, 2) LIMIT 1",
+        "SELECT " + SET + " FROM two",
+        "SELECT (SELECT " + SET + ")",
+        "SELECT (SELECT set_config('app.tenant', min(tenant), false) FROM two)",
+        "SELECT " + GET + " FROM (SELECT " + SET + ") t",
+        "SELECT tenant FROM two WHERE tenant = (SELECT " + SET + ")",
+        "SELECT tenant FROM two WHERE " + SET + " IS NOT NULL AND tenant = " + GET,
+        "WITH s AS (SELECT " + SET + ") SELECT tenant FROM s, two WHERE tenant = " + GET,
+        "WITH s AS (SELECT "
+            + SET
+            + ") SELECT * FROM two WHERE tenant = "
+            + GET
+            + " AND EXISTS (TABLE s)",
         "SELECT set_config('app.tenant', 'first', false) UNION ALL SELECT " + SET
       })
   void aCallThatIsSureToBeReachedIsMade(String sql) throws SQLException {
@@ -79,14 +110,31 @@ class EffectsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT a FROM (SELECT set_config('app.other', 'x', false) AS a, " + SET + " AS b) t",
-        "SELECT current_setting('app.tenant') FROM (SELECT " + SET + ") t",
-        "SELECT " + SET + " LIMIT 0",
-        "SELECT " + SET + " FROM generate_series(1, 2) LIMIT 1"
+        "SELECT set_config('app.tenant', n::text, false) FROM generate_series(1, 2) n LIMIT 1",
+        "SELECT set_config('app.tenant', current_setting('app.tenant') || 'x', false) FROM two",
+        "SELECT CASE WHEN n = 3 THEN (SELECT " + SET + ") END FROM generate_series(1, 2) n",
+        "SELECT CASE WHEN random() > 2 THEN (SELECT " + SET + ") END",
+        "SELECT 'a' UNION ALL SELECT " + SET + " LIMIT 1",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT (SELECT " + SET + ")"
       })
   void aCallThatWouldBeLeftOutOrMadeTooOftenIsRefused(String sql) throws SQLException {
     assertThat(client.failure(sql)).startsWith("0A000");
     assertThat(client.run("SHOW app.tenant")).containsExactly("old");
+  }
+
+  @Test
+  void aCallThatNothingReadsIsMade() throws SQLException {
+    client.run("SELECT a FROM (SELECT set_config('app.other', 'x', false) AS a, " + SET + ") t");
+    assertThat(client.run("SHOW app.tenant")).containsExactly("new");
+  }
+
+  @Test
+  void eachRowReadsWhatTheOneBeforeSet() throws SQLException {
+    assertThat(
+            client.run(
+                "SELECT set_config('app.tenant', %1$s || n, false), %1$s FROM generate_series(1, 2) n"
+                    .formatted(GET)))
+        .containsExactly("old1|old1", "old12|old12");
   }
 
   @Test
@@ -99,8 +147,7 @@ class EffectsTest {
 
   @Test
   void aCallThatIsMadeSetsItForWhatFollows() throws SQLException {
-    String get = "current_setting('app.tenant')";
-    assertThat(client.run("SELECT %s, %s, %s".formatted(get, SET, get)))
+    assertThat(client.run("SELECT %s, %s, %s".formatted(GET, SET, GET)))
         .containsExactly("old|new|new");
     client.run("SELECT set_config('app.tenant', name, false) FROM pg_settings WHERE name = 'role'");
     assertThat(client.run("SHOW app.tenant")).containsExactly("role");

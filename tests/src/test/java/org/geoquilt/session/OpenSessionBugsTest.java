@@ -31,22 +31,6 @@ class OpenSessionBugsTest {
   }
 
   @Test
-  @KnownBug(name = "set-config-in-a-subquery", failsWith = "in this part of a query")
-  void aScalarSubquerySetsAParameter() throws SQLException {
-    client.run("SELECT (SELECT set_config('app.tenant', 'a', false))");
-    assertThat(client.run("SHOW app.tenant")).containsExactly("a");
-  }
-
-  @Test
-  @KnownBug(name = "public-in-a-string-finds-a-temporary-table", failsWith = "not in public")
-  void aTemporaryTableIsNotFoundInPublic() throws SQLException {
-    client.run("CREATE TEMP TABLE scratch (n integer)");
-    assertThat(client.run("SELECT to_regclass('public.scratch') IS NULL"))
-        .as("it is not in public")
-        .containsExactly("t");
-  }
-
-  @Test
   @KnownBug(name = "rolled-back-value-moves-the-serial", failsWith = "never stored")
   void aGivenValueThatIsRolledBackMovesNoCounter() throws SQLException {
     client.run("CREATE TABLE numbered (id serial)");

@@ -137,6 +137,7 @@ public record Export(String sql, ExportFormat format) {
           Arrays.stream(Type.values())
               .filter(each -> each.oid() == oid && each != Type.RECORD && each != Type.RECORD_ARRAY)
               .findFirst()
+              .map(Type::lasting)
               .orElse(Type.TEXT);
       columns.add(new Column(result.getMetaData().getColumnLabel(at), type));
     }

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
@@ -61,7 +62,8 @@ public final class BinaryFormat {
       case BIGINT -> in.getLong();
       case TIME -> Math.floorMod(in.getLong(), Times.MICROS_PER_DAY + 1);
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
-      case RECORD -> throw SqlException.unsupported("a record as input");
+      case RECORD, REGCLASS, REGTYPE, REGNAMESPACE ->
+          throw SqlException.unsupported("a " + type.sqlName() + " as input");
       case REAL -> (double) in.getFloat();
       case DOUBLE -> in.getDouble();
       case NUMERIC -> readNumeric(in);
@@ -85,6 +87,7 @@ public final class BinaryFormat {
       case BOOLEAN -> bigEndian((Long) value, 1);
       case SMALLINT -> bigEndian((Long) value, Short.BYTES);
       case INTEGER, OID -> bigEndian((Long) value, Integer.BYTES);
+      case REGCLASS, REGTYPE, REGNAMESPACE -> bigEndian(NamedOid.oid(value), Integer.BYTES);
       case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
       case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
       case RECORD -> throw SqlException.unsupported("a record in the binary format");

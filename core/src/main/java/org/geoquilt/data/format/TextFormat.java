@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -53,6 +54,9 @@ public final class TextFormat {
       case JSONB -> Json.normalised(decode(text, from, to));
       case UUID -> parseUuid(text, from, to);
       case RECORD -> throw SqlException.unsupported("a record as input");
+      case REGCLASS, REGTYPE, REGNAMESPACE ->
+          throw SqlException.unsupported(
+              "a " + type.sqlName() + " in this form", "Cast each name to " + type.sqlName() + ".");
       case INTERVAL -> IntervalText.parse(text, from, to);
       case BYTEA -> parseBytes(text, from, to);
       case GEOMETRY -> WktReader.read(text, from, to);
@@ -94,6 +98,7 @@ public final class TextFormat {
           UUID,
           UNKNOWN ->
           value.toString();
+      case REGCLASS, REGTYPE, REGNAMESPACE -> NamedOid.name(value);
       case TIME -> TimeText.printTime((Long) value);
       case RECORD -> RecordText.print(RowValue.of(value));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);

@@ -52,6 +52,10 @@ public enum Type {
   NAME("name", Storage.OBJECT),
   /** A String of at most one character. */
   CHAR("\"char\"", Storage.OBJECT),
+  /** A String, as {@link NamedOid} describes. So are the next two. */
+  REGCLASS("regclass", Storage.OBJECT),
+  REGTYPE("regtype", Storage.OBJECT),
+  REGNAMESPACE("regnamespace", Storage.OBJECT),
   /** A List of boxed elements, which may be null. Arrays have one dimension and start at 1. */
   SMALLINT_ARRAY(SMALLINT),
   INTEGER_ARRAY(INTEGER),
@@ -75,6 +79,9 @@ public enum Type {
   GEOGRAPHY_ARRAY(GEOGRAPHY),
   VARCHAR_ARRAY(VARCHAR),
   BPCHAR_ARRAY(BPCHAR),
+  REGCLASS_ARRAY(REGCLASS),
+  REGTYPE_ARRAY(REGTYPE),
+  REGNAMESPACE_ARRAY(REGNAMESPACE),
 
   /** A String or NULL literal whose type its context has yet to decide. */
   UNKNOWN("unknown", Storage.OBJECT);
@@ -184,6 +191,12 @@ public enum Type {
       case UUID_ARRAY -> 2951;
       case RECORD_ARRAY -> 2287;
       case GEOGRAPHY_ARRAY -> 16404;
+      case REGCLASS -> 2205;
+      case REGTYPE -> 2206;
+      case REGNAMESPACE -> 4089;
+      case REGCLASS_ARRAY -> 2210;
+      case REGTYPE_ARRAY -> 2211;
+      case REGNAMESPACE_ARRAY -> 4090;
     };
   }
 
@@ -193,6 +206,17 @@ public enum Type {
 
   public boolean isString() {
     return this == TEXT || this == VARCHAR || this == BPCHAR || this == NAME || this == CHAR;
+  }
+
+  public boolean isNamedOid() {
+    return this == REGCLASS || this == REGTYPE || this == REGNAMESPACE;
+  }
+
+  /**
+   * The type in which a table or a file keeps such a value: of a named OID, only the name lasts.
+   */
+  public Type lasting() {
+    return isNamedOid() ? TEXT : element != null && element.isNamedOid() ? TEXT_ARRAY : this;
   }
 
   public boolean isSpatial() {

@@ -53,6 +53,24 @@ public interface BatchSource extends AutoCloseable {
         });
   }
 
+  /** Each row in a batch of its own. Closing the result closes this. */
+  default BatchSource rowByRow() {
+    BatchSource[] rest = {() -> null};
+    return through(
+        () -> {
+          Batch row = rest[0].next();
+          if (row != null) {
+            return row;
+          }
+          Batch batch = next();
+          if (batch == null || batch.size() <= 1) {
+            return batch;
+          }
+          rest[0] = inSlices(batch.size(), 1, batch::slice);
+          return rest[0].next();
+        });
+  }
+
   /** The batches of this source, then another's. Closing the result closes both. */
   default BatchSource followedBy(BatchSource second) {
     BatchSource first = this;

@@ -42,6 +42,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
@@ -88,14 +89,14 @@ public final class Casts {
       return needed(from.element(), to.element());
     }
     if ((from.isString() && to.isString() && to != CHAR)
-        || (from.isInteger() && to == OID)
+        || ((from.isInteger() || from.isNamedOid()) && to == OID)
         || (from == TIME && to == INTERVAL)
         || (to == GEOMETRY && (from == TEXT || from == VARCHAR || from == BYTEA || from == BOX2D))
         || (from == GEOMETRY && (to == GEOGRAPHY || to == BOX2D || to == BYTEA))) {
       return Context.IMPLICIT;
     }
     if (to.isString()
-        || (from == OID && to.isInteger())
+        || ((from == OID || from.isNamedOid()) && to.isInteger())
         || (to == TIME && (from == TIMESTAMP || from == TIMESTAMPTZ || from == INTERVAL))
         || EnumSet.of(from, to).equals(EnumSet.of(JSON, JSONB))) {
       return Context.ASSIGNMENT;
@@ -148,6 +149,7 @@ public final class Casts {
       return from == BOOLEAN ? String.valueOf((Long) value != 0) : TextFormat.print(from, value);
     }
     return switch (value) {
+      case String _ when from.isNamedOid() -> fromLong(NamedOid.oid(value), to);
       case String text -> TextFormat.parse(to, text);
       case Long number -> fromLong(number, to);
       case Double number -> fromDouble(number, from, to);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
 
 /**
  * A function with an effect, such as {@code pg_terminate_backend}, which a session lends to its own
@@ -24,8 +25,22 @@ public final class SessionCallback {
         .define(NAME, Type.TEXT, Type.TEXT, Type.INTEGER, Type.BIGINT)
         .returnsAnew(Type.BOOLEAN, SessionCallback::call);
     registry
-        .define(NAME, Type.TEXT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BOOLEAN)
+        .define(NAME, Type.TEXT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BOOLEAN, Type.BIGINT)
         .returnsAnewGivenNulls(Type.TEXT, SessionCallback::call);
+  }
+
+  /** Whether an expression stands for a call of the function that the user named so. */
+  public static boolean isCallOf(String function, Expr expression) {
+    return expression instanceof Expr.Call call
+        && call.function().equals(NAME)
+        && call.arguments().get(1).equals(new Expr.Constant(function, Type.TEXT));
+  }
+
+  /** Whether any part of the expression is a call of {@code set_config}. */
+  public static boolean setsParameter(Expr expression) {
+    return isCallOf("set_config", expression)
+        || (expression instanceof Expr.Call call
+            && call.arguments().stream().anyMatch(SessionCallback::setsParameter));
   }
 
   private static Object call(Arguments row) {

@@ -139,12 +139,17 @@ final class PackedValues {
     }
   }
 
+  /** Whether the binary format lacks such values, or would drop their names. */
+  private static boolean isPackedWhole(Type type) {
+    return type == Type.RECORD || type.lasting() != type;
+  }
+
   private static byte[] write(Type type, Object value) {
-    return type == Type.RECORD ? ValueCodec.pack(value) : BinaryFormat.write(type, value);
+    return isPackedWhole(type) ? ValueCodec.pack(value) : BinaryFormat.write(type, value);
   }
 
   private static Object read(Type type, byte[] bytes, int from, int to) {
-    return type == Type.RECORD
+    return isPackedWhole(type)
         ? ValueCodec.unpack(Arrays.copyOfRange(bytes, from, to))
         : StoredValues.decode(type, bytes, from, to);
   }

@@ -9,6 +9,7 @@ import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.operator.GenerateOperator;
 import org.geoquilt.operator.PacedOperator;
 import org.geoquilt.operator.Projection;
@@ -140,6 +141,10 @@ public final class OperatorFactory {
 
   private BatchSource project(Project project) {
     Projection step = new Projection(project.expressions());
+    // What one row sets, that row and the next must read.
+    if (project.expressions().stream().anyMatch(SessionCallback::setsParameter)) {
+      return open(project.input()).rowByRow().map(step);
+    }
     return project.expressions().stream().anyMatch(AdaptiveBatchSize::isNeededFor)
         ? new PacedOperator(open(project.input()), step, context)
         : open(project.input()).map(step);

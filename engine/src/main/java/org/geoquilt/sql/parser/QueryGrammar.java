@@ -36,7 +36,6 @@ public final class QueryGrammar {
   private final FromGrammar relations;
   private WindowGrammar windows;
   private int queries;
-  private int depth;
 
   public QueryGrammar(Tokens tokens, NodeFactory nodes) {
     this.tokens = tokens;
@@ -73,7 +72,6 @@ public final class QueryGrammar {
         () -> {
           WindowGrammar enclosing = windows;
           boolean outermost = queries++ == 0;
-          depth++;
           List<SqlNode> named = tokens.accept("with") ? withItems(outermost) : List.of();
           SqlNode body = arranged(union());
           nodes
@@ -81,14 +79,8 @@ public final class QueryGrammar {
               .subList(nodes.withNames().size() - named.size(), nodes.withNames().size())
               .clear();
           windows = enclosing;
-          depth--;
           return named.isEmpty() ? body : new SqlWith(NOWHERE, NodeFactory.list(named), body);
         });
-  }
-
-  /** Whether the query that is being read is inside no other. */
-  boolean atTop() {
-    return depth == 1;
   }
 
   private List<SqlNode> withItems(boolean outermost) {

@@ -103,7 +103,7 @@ final class SelectGrammar {
             || next.kind() == Kind.QUOTED_NAME
             || (next.kind() == Kind.WORD && Keywords.mayLabelWithoutAs(next.text()));
     String heading = labelled ? tokens.label() : nodes.headingOf(value);
-    return List.of(NodeFactory.as(queries.atTop() ? nodes.outermost(value) : value, heading));
+    return List.of(NodeFactory.as(value, heading));
   }
 
   private SqlNode group() {

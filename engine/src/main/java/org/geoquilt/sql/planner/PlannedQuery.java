@@ -2,7 +2,26 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 
 /** A logical plan, and the names and types of its columns. */
-public record PlannedQuery(Plan plan, List<Column> columns) {}
+public record PlannedQuery(Plan plan, List<Column> columns) {
+  /** With each value in the {@linkplain Type#lasting type} in which a table keeps it. */
+  public PlannedQuery lasting() {
+    List<Expr> values =
+        PlanBuilder.columns(plan).stream()
+            .map(value -> Expressions.cast(value, value.type().lasting()))
+            .toList();
+    return new PlannedQuery(PlanBuilder.project(plan, values), lasting(columns));
+  }
+
+  public static List<Column> lasting(List<Column> columns) {
+    return columns.stream()
+        .map(c -> c.type() == c.type().lasting() ? c : new Column(c.name(), c.type().lasting()))
+        .toList();
+  }
+}

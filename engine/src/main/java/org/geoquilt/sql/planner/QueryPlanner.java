@@ -36,9 +36,7 @@ import org.geoquilt.sql.tree.TableName;
 record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   /** The rows that a client gets for a statement's query: no hidden column is among them. */
   PlannedQuery shown(Statement.Plannable statement) {
-    NodeFactory nodes = new NodeFactory();
-    nodes.noteForClient();
-    PlannedQuery all = select(algebra(statement.query(), nodes));
+    PlannedQuery all = select(statement.query());
     return keep(
         all,
         PlanBuilder.positions(0, all.columns().size()).stream()
@@ -56,10 +54,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   RelationalAlgebra algebra(Statement.Query query) {
-    return algebra(query, new NodeFactory());
-  }
-
-  private RelationalAlgebra algebra(Statement.Query query, NodeFactory nodes) {
+    NodeFactory nodes = new NodeFactory();
     SqlNode tree =
         new QueryGrammar(new Tokens(RecursiveQuery.resolve(query, this).tokens()), nodes).query();
     Map<TableName, SourceTable> tables = new HashMap<>();

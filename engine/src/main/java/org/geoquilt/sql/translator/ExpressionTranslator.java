@@ -24,12 +24,15 @@ import org.geoquilt.sql.tree.TypeName;
  * Type checking and translation of expressions over one row.
  *
  * @param guard true for the rows whose value is wanted; a subquery must not fail for the others
+ * @param guardIsWhole false if it lacks a condition that could not be asked twice
  */
-record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr guard) {
+record ExpressionTranslator(
+    RelationTranslator relations, RowScope row, Expr guard, boolean guardIsWhole) {
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
+  private static final Set<String> LISTS = Set.of("in", "array", "greatest", "least");
 
   ExpressionTranslator(RelationTranslator relations, RowScope row) {
-    this(relations, row, Expr.TRUE);
+    this(relations, row, Expr.TRUE, true);
   }
 
   private Bindings bindings() {
@@ -38,8 +41,9 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
 
   private ExpressionTranslator given(Expr condition) {
     return Determinism.canMove(condition)
-        ? new ExpressionTranslator(relations, row, Expr.and(List.of(guard, condition)))
-        : this;
+        ? new ExpressionTranslator(
+            relations, row, Expr.and(List.of(guard, condition)), guardIsWhole)
+        : new ExpressionTranslator(relations, row, guard, false);
   }
 
   /** The condition of a FILTER, which both selects rows and guards their values. */
@@ -83,7 +87,7 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
       case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number());
       case CallMeaning.Captured captured -> row.captured(captured.index());
       case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
-          Expressions.call(name, branches(node));
+          Expressions.call(name, withNamesLookedUp(branches(node)));
       case CallMeaning.Function function -> function(function.name(), operands);
       case CallMeaning.Cast cast -> cast(operands.getFirst(), cast);
       case CallMeaning.Between between ->
@@ -222,13 +226,29 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
       }
       return ComparisonTranslator.ofRows(name, operands.stream().map(this::fields).toList());
     }
-    List<Expr> arguments = translate(operands);
+    List<Expr> arguments =
+        LISTS.contains(name) ? withNamesLookedUp(translate(operands)) : translate(operands);
     if (SetFunctionTranslator.isOne(new CallMeaning.Function(name))) {
       throw SqlException.unsupported("a set-returning function in this place");
     }
     return bindings()
         .call(name, arguments)
         .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
+  }
+
+  /** A literal that takes the type of a {@code regclass} or its like is the session's to read. */
+  private List<Expr> withNamesLookedUp(List<Expr> values) {
+    Type named = values.stream().map(Expr::type).filter(Type::isNamedOid).findAny().orElse(null);
+    if (named == null || values.stream().anyMatch(value -> value.type() == Type.OID)) {
+      return values;
+    }
+    return values.stream()
+        .map(
+            value ->
+                value.type() == Type.UNKNOWN || value.type().isInteger()
+                    ? bindings().call(named.sqlName(), List.of(value)).orElse(value)
+                    : value)
+        .toList();
   }
 
   /**
@@ -264,7 +284,11 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
     }
     List<Expr> elements =
         translate(OpaqueCalls.operands(operand)).stream()
-            .map(e -> Expressions.cast(e, element))
+            .map(
+                e ->
+                    element.isNamedOid()
+                        ? bindings().call(element.sqlName(), List.of(e)).orElseThrow()
+                        : Expressions.cast(e, element))
             .toList();
     return elements.isEmpty()
         ? new Expr.Constant(List.of(), cast.type())

@@ -23,6 +23,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.GroupingSets;
 import org.geoquilt.sql.decorrelation.Correlation;
 import org.geoquilt.sql.decorrelation.UnrepeatableOuterException;
@@ -124,7 +125,7 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
   private OrderedPlan operator(RelNode node, boolean ordered) {
     return switch (node) {
       case TableScan scan -> table(nameOf(scan), ordered);
-      case LogicalValues _ -> OrderedPlan.unordered(ValuesTranslator.ONE_EMPTY_ROW);
+      case LogicalValues _ -> OrderedPlan.unordered(Values.ONE_EMPTY_ROW);
       case LogicalProject project when ValuesTranslator.isOne(project) ->
           values(project).withCommonTypes(ordered);
       case LogicalProject project -> SelectList.over(this, project, ordered).translate();

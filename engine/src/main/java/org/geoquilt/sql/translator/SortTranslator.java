@@ -24,6 +24,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.Values;
 import org.geoquilt.sql.tree.CallMeaning;
 
 /** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
@@ -143,7 +144,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     }
     Expr given =
         new ExpressionTranslator(
-                relations, RowScope.over(ValuesTranslator.ONE_EMPTY_ROW, relations.captured()))
+                relations, RowScope.over(Values.ONE_EMPTY_ROW, relations.captured()))
             .translate(written);
     Expr typed = Expressions.assign(given, new Column(clause, Type.BIGINT));
     Long amount = (Long) relations.bindings().valueOf(typed, clause);

@@ -1,11 +1,18 @@
 package org.geoquilt.sql.translator;
 
 import java.util.List;
+import java.util.function.Predicate;
+import org.apache.calcite.plan.RelOptUtil.InputFinder;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
@@ -37,13 +44,19 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
   void filter(List<RexNode> terms, String clause) {
     RowScope row = expressions.row();
 
+    // As in PostgreSQL, a subquery that reads no row is run first. It may set what the others read.
+    boolean readsSetting = terms.stream().anyMatch(term -> calls(term, "current_setting"));
+    Predicate<RexNode> first =
+        term -> readsSetting && OpaqueCalls.hasSubquery(term) && InputFinder.bits(term).isEmpty();
+    terms.stream().filter(first).forEach(term -> row.advance(filtered(term, false, clause)));
     List<Expr> plain =
         terms.stream()
             .filter(term -> !OpaqueCalls.hasSubquery(term))
             .map(term -> expressions.condition(term, clause))
             .toList();
     row.advance(PlanBuilder.filter(row.plan(), Expr.and(plain)));
-    for (RexNode term : terms.stream().filter(OpaqueCalls::hasSubquery).toList()) {
+    for (RexNode term :
+        terms.stream().filter(first.negate()).filter(OpaqueCalls::hasSubquery).toList()) {
       row.advance(filtered(term, false, clause));
     }
   }
@@ -101,18 +114,17 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     List<Expr> read = expressions.translate(OpaqueCalls.operands(closure));
     Correlation correlation =
         expressions.relations().correlation(PlanBuilder.concat(read, compared));
+    RelNode query = ((CallMeaning.Closure) OpaqueCalls.meaning(closure)).query();
     OrderedPlan rows =
         expressions
             .relations()
             .capturing(correlation.references().subList(0, read.size()))
             .repeatableIf(runsTwice && read.isEmpty())
-            .typed(
-                ((CallMeaning.Closure) OpaqueCalls.meaning(closure)).query(),
-                how.use() == Use.ARRAY);
+            .typed(query, how.use() == Use.ARRAY);
     if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && rows.width() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
-    Plan inner = PlanLimits.checked(rows.plan());
+    Plan inner = keepingEffects(PlanLimits.checked(rows.plan()), how.use(), query);
     SubqueryDecorrelator subquery =
         new SubqueryDecorrelator(
             PlanLimits.checked(row.plan()),
@@ -133,6 +145,29 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
             .toList();
     return new Prepared(
         Use.ANY, how.use() == Use.ALL, subquery, comparison(how, sought, inner), List.of());
+  }
+
+  /** A subquery is joined to all rows, so no guard could keep it from setting a parameter. */
+  private Plan keepingEffects(Plan subquery, Use use, RelNode query) {
+    if (ExpressionExtractor.expressions(subquery).noneMatch(SessionCallback::setsParameter)) {
+      return subquery;
+    }
+    Expr guard = expressions.guard();
+    if (guard.conjuncts().stream().anyMatch(Expr.Constant.class::isInstance)) {
+      return new Limit(subquery, 0, 0);
+    }
+    if (!guard.equals(Expr.TRUE) || !expressions.guardIsWhole()) {
+      throw SqlException.unsupported("set_config in a subquery that only some rows need");
+    }
+    // EXISTS leaves out its own select list in PostgreSQL too, but not those below it.
+    boolean inOwnList =
+        query instanceof LogicalProject list
+            && list.getProjects().stream().anyMatch(item -> calls(item, "set_config"));
+    return use == Use.EXISTS && !inOwnList ? new Fence(subquery) : subquery;
+  }
+
+  private static boolean calls(RexNode node, String function) {
+    return OpaqueCalls.count(node, new CallMeaning.Function(function)::equals) > 0;
   }
 
   private static Expr comparison(CallMeaning.Subquery how, List<Expr> sought, Plan inner) {

@@ -19,7 +19,6 @@ import org.geoquilt.sql.tree.CallMeaning;
 
 /** VALUES, with each row translated but no column's type decided yet. */
 record ValuesTranslator(List<Project> rows) {
-  static final Plan ONE_EMPTY_ROW = new Values(List.of(), new Batch(1, List.of()));
 
   static boolean isOne(RelNode node) {
     return node instanceof org.apache.calcite.rel.core.Project project
@@ -30,7 +29,7 @@ record ValuesTranslator(List<Project> rows) {
   static ValuesTranslator of(List<RexNode> columns, RelationTranslator relations) {
     List<Project> rows = new ArrayList<>();
     for (int index : PlanBuilder.positions(0, OpaqueCalls.operands(columns.getFirst()).size())) {
-      RowScope row = RowScope.over(ONE_EMPTY_ROW, relations.captured());
+      RowScope row = RowScope.over(Values.ONE_EMPTY_ROW, relations.captured());
       List<RexNode> nodes = columns.stream().map(c -> OpaqueCalls.operands(c).get(index)).toList();
       List<Expr> values = new ExpressionTranslator(relations, row).translate(nodes);
       rows.add(new Project(row.plan(), values));

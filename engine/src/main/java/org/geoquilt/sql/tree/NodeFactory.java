@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -30,11 +29,6 @@ public final class NodeFactory {
   /** Our errors do not say where in the text they are, so no node has a position. */
   public static final SqlParserPos NOWHERE = SqlParserPos.ZERO;
 
-  /** The functions that take a value of any type by its text. */
-  private static final Pattern PRINTING =
-      Pattern.compile(
-          "format|concat(_ws)?|\\|\\||quote_(literal|nullable)|to_jsonb?|jsonb?_build_(array|object)");
-
   private final Map<CallMeaning, SqlOperator> operators = new HashMap<>();
   private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
@@ -46,7 +40,6 @@ public final class NodeFactory {
   private final Collations collations = new Collations();
   private int aliases;
   private boolean takesAllColumns;
-  private boolean forClient;
 
   /** What a column is called for want of an alias. A weak one gives way to an enclosing cast. */
   private record ColumnLabel(String text, boolean strong) {}
@@ -69,50 +62,18 @@ public final class NodeFactory {
 
   public SqlNode function(String name, List<SqlNode> operands) {
     collations.noteCall(name, operands);
+    CallMeaning function = new CallMeaning.Function(name);
+    // It gives text here.
     if (name.equals("pg_typeof")
         && operands.size() == 1
-        && aliasType(operands.getFirst()) != null) {
-      return literal(new Expr.Constant(aliasType(operands.getFirst()), Type.TEXT));
+        && function.equals(OpaqueOperator.meaningOf(operands.getFirst()))) {
+      return literal(new Expr.Constant("regtype", Type.TEXT));
     }
-    return call(
-        new CallMeaning.Function(name),
-        PRINTING.matcher(name).matches()
-            ? operands.stream().map(this::printed).toList()
-            : operands);
+    return call(function, operands);
   }
 
   public Collations collations() {
     return collations;
-  }
-
-  /** The OID alias type that a call gives, of those that are printed by name; or null. */
-  private static String aliasType(SqlNode node) {
-    if (!(OpaqueOperator.meaningOf(node) instanceof CallMeaning.Function(String name))) {
-      return null;
-    }
-    return switch (name) {
-      case "regtype", "pg_typeof" -> "regtype";
-      case "regclass", "to_regclass" -> "regclass";
-      default -> null;
-    };
-  }
-
-  /** A {@code regtype} or a {@code regclass} as its name. Any other value stays as it is. */
-  public SqlNode printed(SqlNode value) {
-    return aliasType(value) == null
-            || new CallMeaning.Function("pg_typeof").equals(OpaqueOperator.meaningOf(value))
-        ? value
-        : function(aliasType(value) + "out", value);
-  }
-
-  /** Says that the query's rows go to a client, and not into a table, a view or a rule. */
-  public void noteForClient() {
-    forClient = true;
-  }
-
-  /** An item of the outermost SELECT. A {@code regclass} that is kept stays an OID. */
-  public SqlNode outermost(SqlNode value) {
-    return forClient || "regtype".equals(aliasType(value)) ? printed(value) : value;
   }
 
   SqlNode literal(Expr.Constant value) {
@@ -155,9 +116,7 @@ public final class NodeFactory {
     SqlNode cast =
         type.namesCatalogObject() || type.isBox3d()
             ? function(type.isBox3d() ? "box_without_z" : type.name(), value)
-            : call(
-                new CallMeaning.Cast(type.resolve(), type.modifiers(), false),
-                List.of(type.resolve().isString() ? printed(value) : value));
+            : call(new CallMeaning.Cast(type.resolve(), type.modifiers(), false), List.of(value));
     return headedLike(value, type.name(), cast);
   }
 

@@ -63,6 +63,9 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("time", Type.TIME),
           entry("bpchar", Type.BPCHAR),
           entry("oid", Type.OID),
+          entry("regclass", Type.REGCLASS),
+          entry("regtype", Type.REGTYPE),
+          entry("regnamespace", Type.REGNAMESPACE),
           entry("name", Type.NAME),
           entry("char", Type.CHAR));
 
@@ -144,6 +147,9 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
   public Type resolveStored() {
     if (name.equals("box3d")) {
       throw SqlException.unsupported("a column of type box3d", "Use box2d, which has no Z.");
+    }
+    if (resolve().lasting() != resolve()) {
+      throw SqlException.unsupported("a column of type " + resolve().sqlName());
     }
     return resolve();
   }

@@ -50,15 +50,21 @@ public final class Callbacks implements AutoCloseable {
    * values ahead of a LIMIT or a neighbouring condition, and none that nothing reads.
    */
   public void requireExact(Plan plan) {
-    if (handle != null && sites(plan, true) != sites(ColumnPruning.apply(plan), true)) {
+    if (handle != null && !isExact(plan)) {
       throw misplaced();
     }
   }
 
+  static boolean isExact(Plan plan) {
+    long written = sites(plan, true);
+    return written == 0 || (written > 0 && written == sites(ColumnPruning.apply(plan), true));
+  }
+
+  /** Negative if one of them is misplaced. */
   private static long sites(Plan plan, boolean allowed) {
     long here = Determinism.expressions(plan).stream().mapToLong(Callbacks::sites).sum();
     if (here > 0 && !(allowed && plan instanceof Project)) {
-      throw misplaced();
+      return Integer.MIN_VALUE;
     }
     boolean readsAll =
         switch (plan) {
@@ -85,7 +91,7 @@ public final class Callbacks implements AutoCloseable {
     };
   }
 
-  private static SqlException misplaced() {
+  static SqlException misplaced() {
     return SqlException.unsupported(
         "set_config, or signalling a session, in this part of a query",
         "Choose the rows in a subquery, with any LIMIT, and make the call in the outermost select list.");

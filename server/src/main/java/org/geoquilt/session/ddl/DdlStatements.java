@@ -147,7 +147,11 @@ public final class DdlStatements {
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
     }
-    return load.create(storedName(name), columns, rules);
+    boolean storesRows =
+        rules.stream()
+            .noneMatch(rule -> rule instanceof TableRule.View view && !view.materialised());
+    return load.create(
+        storedName(name), storesRows ? PlannedQuery.lasting(columns) : columns, rules);
   }
 
   private String storedName(String name) {
@@ -182,7 +186,7 @@ public final class DdlStatements {
       create(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
       return new StatementResult.Done(tag);
     }
-    PlannedQuery query = context.plan(create);
+    PlannedQuery query = context.plan(create).lasting();
     Table table = create(load, create.table(), query.columns(), rules);
     return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query));
   }

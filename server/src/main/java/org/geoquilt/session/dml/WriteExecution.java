@@ -177,7 +177,7 @@ final class WriteExecution {
   }
 
   private Optional<Route> bySorting() {
-    return byRanges(Optimizer.plan(inOrder(changes.plan()), request.snapshot()));
+    return byRanges(Optimizer.plan(inOrder(request.plan()), request.snapshot()));
   }
 
   /** There is a range for each worker, and room for as many more workers. */

@@ -37,6 +37,15 @@ public final class TemporaryTables {
     return prefix + name;
   }
 
+  public boolean wereMade() {
+    return !names.isEmpty();
+  }
+
+  /** Whether a table that {@link #named} gave is one of these. */
+  public boolean has(Table table) {
+    return ids.contains(table.id());
+  }
+
   /** The tables as the session names them. Names have no schema here, so none may mean two. */
   public Snapshot named(Snapshot stored) {
     if (names.isEmpty()) {
@@ -61,7 +70,7 @@ public final class TemporaryTables {
    */
   public void requireLasting(Set<String> inPublic, Supplier<Snapshot> visible) {
     for (String name : Sets.intersection(inPublic, names)) {
-      if (visible.get().table(name).filter(table -> ids.contains(table.id())).isPresent()) {
+      if (visible.get().table(name).filter(this::has).isPresent()) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "public."

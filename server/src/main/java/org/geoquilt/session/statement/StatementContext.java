@@ -26,6 +26,7 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.session.activity.ConfigHoisting;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
@@ -78,6 +79,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether it only shows a plan, so that planning must run no query. */
   private final boolean explaining;
 
+  private final boolean declaring;
+
   /** Whether it stores what it reads. */
   private final boolean copying;
 
@@ -107,7 +110,14 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.transaction = transaction;
     this.temporaryTables = temporaryTables;
     this.signals = signals;
-    this.config = new ConfigFunctions(settings, signals.callbacks());
+    this.config =
+        new ConfigFunctions(
+            settings,
+            signals.callbacks(),
+            statement instanceof Statement.Plannable plannable
+                ? plannable.query().tokens()
+                : List.of());
+    this.declaring = statement instanceof Statement.Declare;
     this.explaining = statement instanceof Statement.Explain explain && !explain.analyze();
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
@@ -208,6 +218,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               transaction.access().name(),
               services.catalog().users().known(),
               this::allTables,
+              temporaryTables,
               own);
     }
     return database;
@@ -274,7 +285,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return Planner.planView(view, this);
   }
 
-  public QueryRequest request(Plan plan) {
+  public QueryRequest request(Plan given) {
+    Plan plan =
+        config.wereCalled() ? new ConfigHoisting(this::run, !declaring).apply(given) : given;
     Snapshot snapshot = NO_TABLES;
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();

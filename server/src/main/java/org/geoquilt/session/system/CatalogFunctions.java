@@ -18,9 +18,6 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
-import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.tree.TypeName;
 
 /**
  * Constant folding of catalog functions: one call of a function that reads the catalog. The catalog
@@ -73,23 +70,13 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "pg_get_userbyid" -> new Constant(database.user(), Type.NAME);
       case "pg_encoding_to_char" -> new Constant("UTF8", Type.NAME);
       case "pg_table_is_visible" ->
-          lookUp(Type.BOOLEAN, 1, relations(each -> row(each.oid(), each.isVisible())));
-      case "format_type" -> formatType();
-      case "regclass" -> regclass(true);
-      case "to_regclass" -> regclass(false);
-      case "regtype" -> regtype();
-      case "regclassout" -> isName() ? argument(0) : regclass(true);
-      case "regtypeout" -> isName() ? argument(0) : regtype();
-      case "regnamespace" ->
           lookUp(
-              isName() ? Type.OID : Type.TEXT,
-              1,
-              SystemCatalog.SCHEMAS.entrySet().stream()
-                  .map(
-                      e ->
-                          isName()
-                              ? row(e.getKey(), e.getValue())
-                              : row(e.getValue(), e.getKey())));
+              Type.BOOLEAN, 1, database.classes().map(each -> row(each.oid(), each.isVisible())));
+      case "format_type" -> formatType();
+      case "regclass" -> new OidAliases(database).regclass(argument(0));
+      case "to_regclass" -> new OidAliases(database).toRegclass(argument(0));
+      case "regtype" -> new OidAliases(database).regtype(argument(0));
+      case "regnamespace" -> new OidAliases(database).regnamespace(argument(0));
       case "regproc" -> text(identifiers().getLast());
       default -> postgis(function);
     };
@@ -116,8 +103,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
     Expr held = privileges().hasPrivilege(objectArguments);
     List<Expr> object =
         arguments.subList(arguments.size() - objectArguments - 1, arguments.size() - 1);
-    CatalogFunctions table = new CatalogFunctions(database, object);
-    if (!((table.isName() ? table.regclass(true) : object.getFirst())
+    if (!(Expressions.cast(new OidAliases(database).regclass(object.getFirst()), Type.OID)
         instanceof Constant(Long oid, Type _))) {
       return held;
     }
@@ -162,9 +148,10 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       for (TableRule.Key key : table.primaryKey().stream().toList()) {
         List<String> names = key.columns().stream().map(Quoting::nameIfNeeded).toList();
         String whole =
-            "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)"
+            "CREATE UNIQUE INDEX %s ON %s.%s USING btree (%s)"
                 .formatted(
                     Quoting.nameIfNeeded(key.name()),
+                    table.isTemporary() ? "pg_temp" : table.schema(),
                     Quoting.nameIfNeeded(table.name()),
                     String.join(", ", names));
         for (int number = 0; number <= names.size(); number++) {
@@ -205,67 +192,6 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())))));
   }
 
-  /** A name becomes an OID and an OID a name, which is all that a regclass is ever used for. */
-  private Expr regclass(boolean mustExist) {
-    if (!isName()) {
-      return lookUp(Type.TEXT, 1, relations(each -> row(each.oid(), each.sqlName())));
-    }
-    if (!(argument(0) instanceof Constant(String text, Type _))) {
-      Expr oid = regclassOfComputedName();
-      return mustExist ? Expressions.call("coalesce", oid, refusalOfName()) : oid;
-    }
-    List<String> path = identifiers();
-    for (PgRelation relation : database.relations()) {
-      boolean inSchema =
-          path.size() == 1 ? relation.isVisible() : path.getFirst().equals(relation.schema());
-      if (inSchema && path.getLast().equals(relation.name())) {
-        return new Constant(relation.oid(), Type.OID);
-      }
-    }
-    if (mustExist) {
-      throw SqlException.noSuchTable(text);
-    }
-    return new Constant(null, Type.OID);
-  }
-
-  /** NULL if there is none. An array, since a CASE over every spelling would be a large plan. */
-  private Expr regclassOfComputedName() {
-    List<String> names = new ArrayList<>();
-    List<Long> oids = new ArrayList<>();
-    for (PgRelation relation : database.relations()) {
-      for (String name : relation.spellings().toList()) {
-        names.add(name);
-        oids.add(relation.oid());
-      }
-    }
-    Expr position =
-        Expressions.call(
-            "array_position",
-            new Constant(names, Type.TEXT_ARRAY),
-            Expressions.cast(argument(0), Type.TEXT));
-    return Expressions.call("subscript", new Constant(oids, Type.OID_ARRAY), position);
-  }
-
-  /** It may be no relation's, or be written in some other way. */
-  private Expr refusalOfName() {
-    Expr what =
-        Expressions.call(
-            "||",
-            text("a regclass of the unknown name "),
-            Expressions.cast(argument(0), Type.TEXT));
-    return Expressions.cast(Expressions.call("unsupported", what), Type.OID);
-  }
-
-  private Expr regtype() {
-    if (argument(0) instanceof Constant(String name, Type _)) {
-      return new Constant(
-          (long) TypeName.parse(new Tokens(Lexer.tokens(name))).resolve().oid(), Type.OID);
-    }
-    return isName()
-        ? lookUp(Type.OID, 1, types(type -> row(type.sqlName(), type.oid())))
-        : lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())));
-  }
-
   private Expr findSrid() {
     return lookUp(
         Type.INTEGER,
@@ -273,7 +199,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
         spatialAttributes()
             .flatMap(
                 each ->
-                    Stream.of("public", "")
+                    Stream.of(each.relation().schema(), "")
                         .map(
                             schema ->
                                 row(
@@ -312,22 +238,17 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
     return database.storedAttributes().filter(each -> each.column().type().isSpatial());
   }
 
-  private Stream<Object[]> relations(Function<PgRelation, Object[]> row) {
-    return database.relations().stream().map(row);
-  }
-
   private static Stream<Object[]> types(Function<Type, Object[]> row) {
     return CatalogType.ALL.stream().map(row);
   }
 
-  private boolean isName() {
-    return argument(0).type().isString() || argument(0).type() == Type.UNKNOWN;
+  private List<String> identifiers() {
+    return identifiers(argument(0) instanceof Constant(String name, Type _) ? name : "");
   }
 
-  /** The parts of the dotted name that is the first argument. */
-  private List<String> identifiers() {
-    if (!(argument(0) instanceof Constant(String name, Type _))
-        || !IDENTIFIER.matcher(name).find()) {
+  /** The parts of a dotted name. */
+  static List<String> identifiers(String name) {
+    if (!IDENTIFIER.matcher(name).find()) {
       throw SqlException.unsupported("looking up anything but a constant name");
     }
     return IDENTIFIER

@@ -2,6 +2,7 @@ package org.geoquilt.session.system;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -12,10 +13,12 @@ import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.session.activity.Callbacks;
 import org.geoquilt.session.state.Settings;
+import org.geoquilt.sql.lexer.Token;
 
 /**
  * One statement's {@code set_config}, which acts each time that it is computed. A {@code
- * current_setting} that follows it cannot be folded, and is computed likewise.
+ * current_setting} that may see its effect cannot be folded, and is computed likewise. The last
+ * argument of each call numbers it, for {@code ConfigHoisting}.
  */
 public final class ConfigFunctions {
   private static final int NAME = 2;
@@ -24,23 +27,45 @@ public final class ConfigFunctions {
 
   private final Settings settings;
   private final Callbacks callbacks;
+  private final List<Token> query;
   private boolean sets;
+  private long calls;
 
-  public ConfigFunctions(Settings settings, Callbacks callbacks) {
+  public ConfigFunctions(Settings settings, Callbacks callbacks, List<Token> query) {
     this.settings = settings;
     this.callbacks = callbacks;
+    this.query = query;
+  }
+
+  /** Whether the statement has any such call. */
+  public boolean wereCalled() {
+    return calls > 0;
   }
 
   public Optional<Expr> call(String function, List<Expr> given) {
     if (function.equals("set_config") && given.size() == 3) {
       sets = true;
       return Optional.of(callback(function, this::set, given.get(0), given.get(1), given.get(2)));
-    } else if (sets && function.equals("current_setting") && List.of(1, 2).contains(given.size())) {
+    } else if (function.equals("current_setting")
+        && List.of(1, 2).contains(given.size())
+        && (sets || maySetLater(given.getFirst()))) {
       Expr mayLack = given.size() == 2 ? given.get(1) : new Expr.Constant(0L, Type.BOOLEAN);
       Expr noValue = new Expr.Constant(null, Type.TEXT);
       return Optional.of(callback(function, this::get, given.get(0), noValue, mayLack));
     }
     return Optional.empty();
+  }
+
+  /** What is set for one row is read for the next, even by a call that is written earlier. */
+  private boolean maySetLater(Expr name) {
+    return IntStream.range(2, query.size())
+        .filter(i -> query.get(i - 2).names("set_config") && query.get(i - 1).is("("))
+        .mapToObj(query::get)
+        .anyMatch(
+            set ->
+                set.kind() != Token.Kind.STRING
+                    || !(name instanceof Expr.Constant(String read, Type _))
+                    || set.text().equalsIgnoreCase(read));
   }
 
   /** The settings belong to the session's thread, which is the one that plans. */
@@ -56,7 +81,8 @@ public final class ConfigFunctions {
         },
         Expressions.coerce(name, Type.TEXT),
         Expressions.coerce(value, Type.TEXT),
-        Expressions.coerce(option, Type.BOOLEAN));
+        Expressions.coerce(option, Type.BOOLEAN),
+        new Expr.Constant(calls++, Type.BIGINT));
   }
 
   private String set(Arguments arguments) {

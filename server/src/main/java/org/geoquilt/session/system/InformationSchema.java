@@ -19,7 +19,7 @@ record InformationSchema(SystemCatalog database) {
             SCHEMA,
             "schemata",
             "catalog_name name, schema_name name",
-            () -> SystemCatalog.SCHEMAS.keySet().stream().map(name -> row(database.name(), name))),
+            () -> database.schemas().keySet().stream().map(name -> row(database.name(), name))),
         new SystemView(
             SCHEMA,
             "tables",
@@ -37,8 +37,9 @@ record InformationSchema(SystemCatalog database) {
   }
 
   private Object[] table(PgRelation table) {
-    return row(
-        database.name(), table.schema(), table.name(), table.isTable() ? "BASE TABLE" : "VIEW");
+    String type =
+        !table.isTable() ? "VIEW" : table.isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE";
+    return row(database.name(), table.schema(), table.name(), type);
   }
 
   private Object[] column(Attribute attribute) {

@@ -20,14 +20,13 @@ record PgCatalog(SystemCatalog database) {
         view(
             "pg_namespace",
             "oid oid, nspname name, nspowner oid=10, nspacl _text=null",
-            () ->
-                SystemCatalog.SCHEMAS.entrySet().stream().map(e -> row(e.getValue(), e.getKey()))),
+            () -> database.schemas().entrySet().stream().map(e -> row(e.getValue(), e.getKey()))),
         view(
             "pg_class",
             """
             oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0,
             relowner oid=10, relam oid, reltablespace oid=0, relpages int4=0, reltuples float4,
-            reltoastrelid oid=0, relhasindex bool, relisshared bool=f, relpersistence char=p,
+            reltoastrelid oid=0, relhasindex bool, relisshared bool=f, relpersistence char,
             relkind char, relnatts int2, relchecks int2, relhasrules bool=f,
             relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
             relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d,
@@ -83,11 +82,11 @@ record PgCatalog(SystemCatalog database) {
             () -> Stream.<Object[]>of(row(database.name()))),
         view(
             "pg_tables",
-            "schemaname name=public, tablename name, tableowner name",
+            "schemaname name, tablename name, tableowner name",
             () ->
                 database.tables().stream()
                     .filter(PgRelation::isTable)
-                    .map(table -> row(table.name(), database.user()))),
+                    .map(table -> row(table.schema(), table.name(), database.user()))),
         // Tools look for these two to learn whether PostGIS is there, and in which schema.
         view(
             "pg_proc",
@@ -125,10 +124,11 @@ record PgCatalog(SystemCatalog database) {
     return row(
         relation.oid(),
         relation.name(),
-        SystemCatalog.SCHEMAS.get(relation.schema()),
+        SystemCatalog.oidOfSchema(relation.schema()),
         0,
         (double) (float) relation.rows(),
         relation.primaryKey().isPresent(),
+        relation.isTemporary() ? "t" : "p",
         relation.kind(),
         relation.columns().size(),
         relation.rules().stream().filter(TableRule.Check.class::isInstance).count());
@@ -141,10 +141,11 @@ record PgCatalog(SystemCatalog database) {
                 row(
                     table.indexOid(),
                     key.name(),
-                    SystemCatalog.SCHEMAS.get(table.schema()),
+                    SystemCatalog.oidOfSchema(table.schema()),
                     BTREE_OID,
                     (double) (float) table.rows(),
                     false,
+                    table.isTemporary() ? "t" : "p",
                     "i",
                     key.columns().size(),
                     0));
@@ -183,7 +184,7 @@ record PgCatalog(SystemCatalog database) {
     return row(
         type.oid(),
         CatalogType.name(type),
-        SystemCatalog.SCHEMAS.get(
+        SystemCatalog.oidOfSchema(
             scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
         CatalogType.length(type),
         category(type),
@@ -197,6 +198,7 @@ record PgCatalog(SystemCatalog database) {
     return switch (type) {
       case BOOLEAN -> "B";
       case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
+      case REGCLASS, REGTYPE, REGNAMESPACE -> "N";
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
       default -> type.isString() ? "S" : type.element() != null ? "A" : "U";

@@ -37,7 +37,7 @@ record PgConstraints(SystemCatalog database) {
             "pg_catalog",
             "pg_constraint",
             """
-            oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f,
+            oid oid, conname name, connamespace oid, contype char, condeferrable bool=f,
             condeferred bool=f, convalidated bool=t, conrelid oid, contypid oid=0, conindid oid,
             conparentid oid=0, confrelid oid=0, confupdtype char=null, confdeltype char=null,
             conkey _int2, confkey _int2=null, conbin text
@@ -88,6 +88,7 @@ record PgConstraints(SystemCatalog database) {
     return row(
         listed.oid(),
         listed.name(),
+        SystemCatalog.oidOfSchema(listed.table().schema()),
         listed.kind(),
         listed.table().oid(),
         listed.kind().equals("p") ? listed.table().indexOid() : 0,

@@ -20,6 +20,9 @@ record PgRelation(
     List<Column> columns,
     long rows,
     List<TableRule> rules) {
+  /** The schema of the session's own temporary tables, which {@code pg_temp} also names. */
+  static final String TEMPORARY_SCHEMA = "pg_temp_1";
+
   /** Above the OIDs of types and views. */
   private static final long FIRST_TABLE_OID = 20_000;
 
@@ -28,10 +31,10 @@ record PgRelation(
   /** One of a relation's columns, numbered from 1. */
   record Attribute(PgRelation relation, int number, Column column) {}
 
-  static PgRelation of(Table table) {
+  static PgRelation of(Table table, boolean temporary) {
     return new PgRelation(
         FIRST_TABLE_OID + table.id(),
-        "public",
+        temporary ? TEMPORARY_SCHEMA : "public",
         table.name(),
         table.view().map(view -> view.materialised() ? "m" : "v").orElse("r"),
         table.columns(),
@@ -53,16 +56,33 @@ record PgRelation(
   Stream<String> spellings() {
     String plain = Quoting.nameIfNeeded(name);
     String quoted = Quoting.name(name);
-    return Stream.concat(
-            isVisible() ? Stream.of(plain, quoted) : Stream.empty(),
-            Stream.of(
-                schema + "." + plain, schema + "." + quoted, Quoting.name(schema) + "." + quoted))
-        .distinct();
+    Stream<String> prefixes =
+        Stream.of(
+            schema + ".",
+            Quoting.name(schema) + ".",
+            isVisible() ? "" : schema + ".",
+            isTemporary() ? "pg_temp." : schema + ".");
+    return prefixes.flatMap(prefix -> Stream.of(prefix + plain, prefix + quoted)).distinct();
   }
 
   /** Whether its name finds it without a schema. */
   boolean isVisible() {
-    return schema.equals("public") || schema.equals("pg_catalog");
+    return schema.equals("public") || schema.equals("pg_catalog") || isTemporary();
+  }
+
+  boolean isTemporary() {
+    return schema.equals(TEMPORARY_SCHEMA);
+  }
+
+  boolean isIn(String written) {
+    return written.equals(schema) || (written.equals("pg_temp") && isTemporary());
+  }
+
+  /** The one that PostgreSQL would have for the primary key. */
+  Optional<PgRelation> index() {
+    return primaryKey()
+        .map(
+            key -> new PgRelation(indexOid(), schema, key.name(), "i", List.of(), rows, List.of()));
   }
 
   /** Tools take its values for feature ids, and neither load nor export them as a field. */

@@ -36,7 +36,7 @@ record PostgisViews(SystemCatalog database) {
         "public",
         type.sqlName() + "_columns",
         """
-        f_table_catalog varchar, f_table_schema name=public, f_table_name name, f_%s_column name,
+        f_table_catalog varchar, f_table_schema name, f_table_name name, f_%s_column name,
         coord_dimension int4, srid int4, type %s
         """
             .formatted(type.sqlName(), type == Type.GEOMETRY ? "varchar" : "text"),
@@ -53,6 +53,7 @@ record PostgisViews(SystemCatalog database) {
     }
     return row(
         database.name(),
+        attribute.relation().schema(),
         attribute.relation().name(),
         attribute.column().name(),
         shape.dimensions().count(),

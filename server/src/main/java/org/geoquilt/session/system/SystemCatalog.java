@@ -1,6 +1,7 @@
 package org.geoquilt.session.system;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.sql.planner.VirtualTable;
 
 /**
@@ -16,15 +18,17 @@ import org.geoquilt.sql.planner.VirtualTable;
  * for only when rows need it.
  */
 public final class SystemCatalog {
-  static final Map<String, Integer> SCHEMAS =
+  private static final Map<String, Integer> SCHEMAS =
       Map.of("pg_catalog", 11, "public", 2200, "information_schema", 13_000, "system", 13_001);
 
+  private static final int TEMPORARY_SCHEMA_OID = 16_398;
   private static final long FIRST_VIEW_OID = 17_000;
 
   private final String name;
   private final String user;
   private final Accounts accounts;
   private final Supplier<Snapshot> snapshot;
+  private final TemporaryTables temporary;
   private final List<SystemView> views = new ArrayList<>();
 
   /** The session adds the views that only it can fill. */
@@ -33,11 +37,13 @@ public final class SystemCatalog {
       String user,
       Accounts accounts,
       Supplier<Snapshot> snapshot,
+      TemporaryTables temporary,
       List<SystemView> ownViews) {
     this.name = name;
     this.user = user;
     this.accounts = accounts;
     this.snapshot = snapshot;
+    this.temporary = temporary;
     views.addAll(ownViews);
     views.addAll(new PgCatalog(this).views());
     views.addAll(new PgConstraints(this).views());
@@ -71,6 +77,19 @@ public final class SystemCatalog {
     return accounts;
   }
 
+  /** As in PostgreSQL, that of temporary tables appears with the first of them. */
+  Map<String, Integer> schemas() {
+    Map<String, Integer> schemas = new HashMap<>(SCHEMAS);
+    if (temporary.wereMade()) {
+      schemas.put(PgRelation.TEMPORARY_SCHEMA, TEMPORARY_SCHEMA_OID);
+    }
+    return schemas;
+  }
+
+  static int oidOfSchema(String schema) {
+    return SCHEMAS.getOrDefault(schema, TEMPORARY_SCHEMA_OID);
+  }
+
   List<PgRelation> relations() {
     List<PgRelation> relations = new ArrayList<>();
     for (SystemView view : views) {
@@ -82,6 +101,12 @@ public final class SystemCatalog {
     return relations;
   }
 
+  /** The relations and their indexes. */
+  Stream<PgRelation> classes() {
+    return relations().stream()
+        .flatMap(each -> Stream.concat(Stream.of(each), each.index().stream()));
+  }
+
   /** That of {@code pg_class} itself. */
   long classesOid() {
     return FIRST_VIEW_OID
@@ -89,7 +114,9 @@ public final class SystemCatalog {
   }
 
   List<PgRelation> tables() {
-    return snapshot.get().tables().stream().map(PgRelation::of).toList();
+    return snapshot.get().tables().stream()
+        .map(table -> PgRelation.of(table, temporary.has(table)))
+        .toList();
   }
 
   /** The columns of the stored tables. */

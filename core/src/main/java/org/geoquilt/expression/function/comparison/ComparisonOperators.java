@@ -80,6 +80,7 @@ public final class ComparisonOperators extends Evaluator {
         ? left != UNKNOWN
             && left != JSON
             && left != VARCHAR
+            && !left.isNamedOid()
             && left != Type.BPCHAR
             && left != Type.JSON_ARRAY
             && left != BOX2D

@@ -2,10 +2,12 @@ package org.geoquilt.expression.function.text;
 
 import static org.geoquilt.data.type.Type.TEXT;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.function.Arguments;
@@ -20,6 +22,9 @@ public final class FormatFunctions {
   public static void defineIn(FunctionRegistry registry) {
     registry.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
     registry.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
+    for (Type type : List.of(Type.REGCLASS, Type.REGTYPE, Type.REGNAMESPACE)) {
+      registry.define("quote_literal", type).returns(TEXT, row -> quoteLiteral(row.printed(0)));
+    }
     registry.define("quote_ident", TEXT).returns(TEXT, row -> Quoting.nameIfNeeded(row.text(0)));
   }
 

@@ -1,0 +1,13 @@
+# set_config was refused in a subquery
+
+**Shown by** `set-config-in-a-subquery`: `WITH s AS (SELECT set_config(...)) SELECT ... FROM s, t` and `SELECT (SELECT set_config(...))` got 0A000, though they worked on 2ac506ec. Found beside it: with several
+rows, `current_setting` saw the value of another row, so a counter in a parameter gave 6, 6, 6 for 6, 7, 8; and a call in a CTE under `EXISTS` was left out.
+
+**Cause** [An earlier fix](console-plan-acts-as-its-viewer.md) made the call act when it is computed, and refused every place where the engine might compute it too often, too seldom or on a worker. Projections compute a column at a time.
+
+**Fix** To set one value many times is to set it once. So `ConfigHoisting` makes such a call just before the query starts, if a row would reach it, and puts its result, and that of each `current_setting`, into the plan.
+Planning, `EXPLAIN` and Describe still have no effect. A projection that sets a parameter takes one row at a time.
+
+**Test** `EffectsTest`. Four statements that it expected to be refused now must act as in PostgreSQL.
+
+**Cost** To learn whether a row reaches the call, a query for one row may run first. Not measured.

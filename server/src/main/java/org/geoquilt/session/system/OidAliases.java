@@ -1,0 +1,142 @@
+package org.geoquilt.session.system;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.geoquilt.data.type.NamedOid;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.OidNames;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.expression.ir.Expr.Constant;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.TypeName;
+
+/**
+ * The casts of a name or a number to {@code regclass}, {@code regtype} and {@code regnamespace}.
+ */
+record OidAliases(SystemCatalog database) {
+  /** An object, the name that it prints, and the usual ways to write that. */
+  private record Known(long oid, String name, List<String> spellings) {}
+
+  Expr regclass(Expr given) {
+    return cast(given, Type.REGCLASS, relations(), this::requireRelation);
+  }
+
+  /** NULL for a name that is no relation's. */
+  Expr toRegclass(Expr given) {
+    Expr name = Expressions.coerce(given, Type.TEXT);
+    Expr oid =
+        name instanceof Constant(String text, Type _)
+            ? new Constant(relation(text), Type.OID)
+            : spelled(name, relations());
+    return named(oid, Type.REGCLASS, relations());
+  }
+
+  Expr regtype(Expr given) {
+    return cast(
+        given,
+        Type.REGTYPE,
+        CatalogType.ALL.stream()
+            .map(
+                type ->
+                    new Known(
+                        type.oid(),
+                        type.sqlName(),
+                        List.of(type.sqlName(), CatalogType.name(type))))
+            .toList(),
+        name -> TypeName.parse(new Tokens(Lexer.tokens(name))).resolve().oid());
+  }
+
+  Expr regnamespace(Expr given) {
+    return cast(
+        given,
+        Type.REGNAMESPACE,
+        database.schemas().entrySet().stream()
+            .map(each -> new Known(each.getValue(), each.getKey(), List.of(each.getKey())))
+            .toList(),
+        this::requireSchema);
+  }
+
+  private static Expr cast(Expr given, Type type, List<Known> all, ToLongFunction<String> lookUp) {
+    if (given instanceof Constant(String name, Type from) && !from.isNamedOid()) {
+      return named(
+          name.matches("\\d+|-")
+              ? Expressions.cast(new Constant(name.replace('-', '0'), Type.UNKNOWN), Type.OID)
+              : new Constant(lookUp.applyAsLong(name), Type.OID),
+          type,
+          all);
+    }
+    if (!given.type().isString() && given.type() != Type.UNKNOWN) {
+      return named(Expressions.cast(given, Type.OID), type, all);
+    }
+    Expr oid =
+        Expressions.let(
+            Expressions.cast(given, Type.TEXT),
+            name -> Expressions.call("coalesce", spelled(name, all), refusal(name, type)));
+    return named(oid, type, all);
+  }
+
+  private static Expr named(Expr oid, Type type, List<Known> all) {
+    List<String> names =
+        all.stream().map(each -> NamedOid.of(each.oid, each.name)).sorted().toList();
+    return Expressions.call(OidNames.NAME, oid, new Constant(names, type.array()));
+  }
+
+  /** NULL if there is none. An array, since a CASE over every spelling would be a large plan. */
+  private static Expr spelled(Expr name, List<Known> all) {
+    Map<String, Long> oids = new LinkedHashMap<>();
+    all.forEach(each -> each.spellings.forEach(text -> oids.putIfAbsent(text, each.oid)));
+    return Expressions.call(
+        "subscript",
+        new Constant(List.copyOf(oids.values()), Type.OID_ARRAY),
+        Expressions.call(
+            "array_position", new Constant(List.copyOf(oids.keySet()), Type.TEXT_ARRAY), name));
+  }
+
+  /** A computed name may be that of nothing, or be written in some other way. */
+  private static Expr refusal(Expr name, Type type) {
+    Expr what = new Constant("a " + type.sqlName() + " of the unknown name ", Type.TEXT);
+    return Expressions.cast(
+        Expressions.call("unsupported", Expressions.call("||", what, name)), Type.OID);
+  }
+
+  private List<Known> relations() {
+    return database
+        .classes()
+        .map(each -> new Known(each.oid(), each.sqlName(), each.spellings().toList()))
+        .toList();
+  }
+
+  /** Null if there is none. */
+  private Long relation(String name) {
+    List<String> path = CatalogFunctions.identifiers(name);
+    return database
+        .classes()
+        .filter(each -> each.name().equals(path.getLast()))
+        .filter(each -> path.size() == 1 ? each.isVisible() : each.isIn(path.get(path.size() - 2)))
+        .map(PgRelation::oid)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private long requireRelation(String name) {
+    Long oid = relation(name);
+    if (oid == null) {
+      throw SqlException.noSuchTable(name);
+    }
+    return oid;
+  }
+
+  private long requireSchema(String name) {
+    Integer oid = database.schemas().get(String.join(".", CatalogFunctions.identifiers(name)));
+    if (oid == null) {
+      throw new SqlException(SqlState.UNDEFINED_SCHEMA, "schema \"" + name + "\" does not exist");
+    }
+    return oid;
+  }
+}
