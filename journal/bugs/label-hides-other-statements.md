@@ -10,4 +10,4 @@
 
 **Cost** A new optional field in a load's record. A client that sends other statements when it retries, as one does that drops the table only if it finds it, now gets 42710.
 
-**Attacked.** An added index, comment or geometry column was refused. Under a label without a script, a retyping to another type than the first one left is now refused too (`RetryCheckTest`). Another `USING` is not, and stays open as `earlier-label-hides-a-definition`: its words were never stored, and the only other answer would refuse the true retry as well.
+**Attacked.** An added index, comment or geometry column was refused. Under a label without a script, a retyping to another type than the first one left is now refused too (`RetryCheckTest`). Another `USING` was not: see [earlier-label-hides-a-definition](earlier-label-hides-a-definition.md).

@@ -10,4 +10,4 @@
 
 **Cost** Each file is read once more; not measured. An earlier release's command cannot resume what this one began.
 
-**Attacked.** What remains for earlier shares has a test in `ManyWritersTest` that is marked as the known bug `earlier-shares-hide-other-files`.
+**Attacked.** Earlier shares still hid other files: see [earlier-shares-hide-other-files](earlier-shares-hide-other-files.md).

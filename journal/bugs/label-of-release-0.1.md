@@ -4,10 +4,12 @@
 
 **Cause** That release recorded only the count.
 
-**Fix** `RetryCheck` refuses where the catalog shows that it is another load: the table or the user was made after the upgrade, or the part that has the label's id is in a table which this load does not name, or it drops or truncates what the first did not. No fix can be complete: as many other rows for the same table, or for another old one once that part is merged, are still taken for a retry, with a warning.
+**Fix** `RetryCheck` refuses where the catalog shows that it is another load: the table or the user was made after the upgrade, or the part that has the label's id is in a table which this load does not name, or it drops or truncates what the first did not. `StoredEffects` then asks the rows, whose ids begin with their load's: those that are left must be among the ones sent, a table that never lost a row must have all that were sent, no other table may have any, and no older row may be removed. A difference is 55000, "already committed", since a retry may compute other values.
+
+No fix can be complete. Once all of the first load's rows are deleted or rewritten, the cluster is in the same state whatever they were, so a late retry and as many other rows cannot be told apart. Refusing both would fail the retries that P6 promises and `faults/check --upgrade-from` sends, so both pass, with a warning.
 
 **Test** `EarlierLabelsTest`.
 
-**Cost** A new optional field in a user's entry.
+**Cost** A new optional field in a user's entry. A retry under such a label stores its rows for a moment and runs queries, at worst over the ids of every table; not measured. A true retry that computes other values, as `SET n = n + 1` does, now gets 55000.
 
 **Attacked.** What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.

@@ -11,3 +11,4 @@
 **Cost** Two new optional fields in a table's entry. Tables of earlier releases have an incomplete ancestry, and their labels keep the old guess.
 
 **Attacked.** A labelled load into a temporary table was taken for a retry in another session, whose own table stayed empty. A load of only temporary tables now records them, and gets 42710 there (`LabelRetriesTest.aLoadOfOnlyTemporaryTablesIsNoRetryInAnotherSession`).
+A labelled replacement that left the table empty made the retry succeed, where 2ac506ec refused it (P8). Only a table that gets rows succeeds its namesake now (`aTableThatWasMadeAnewIsAnother`).

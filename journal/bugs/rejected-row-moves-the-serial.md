@@ -13,4 +13,4 @@ follow that value at once, and so move the counter as any number does; but if th
 PostgreSQL; a key then fails the second to commit.
 
 **Attacked.** Two transactions that were given and drew the same number, in both orders and at two isolation levels, never both committed; a rename, `UPDATE` or `TRUNCATE` in the load kept the counter ahead.
-A number that is drawn after a given value is used up by a rollback like any other, and the counter stays beyond it.
+A number that was drawn after a given value still moved the counter: see [rolled-back-value-moves-the-serial](rolled-back-value-moves-the-serial.md).

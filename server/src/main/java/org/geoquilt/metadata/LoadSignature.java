@@ -86,13 +86,18 @@ public record LoadSignature(
                     user,
                     tables.stream().limit(STORED_TABLES).collect(Collectors.toSet()),
                     digest,
-                    Optional.of(new LoadScript(own.creations(), own.statements(), Set.of()))))
+                    Optional.of(new LoadScript(own.creations(), own.statements(), Set.of(), own.failures()))))
         .orElse(this);
   }
 
   /** Whether its statements are known to be all those of an earlier load. */
   public boolean hasScriptOf(LoadSignature earlier) {
     return script.flatMap(own -> earlier.script.filter(own::repeats)).isPresent();
+  }
+
+  /** Whether its user and its statements are known to be those of an earlier load. */
+  public boolean repeats(LoadSignature earlier) {
+    return user.equals(earlier.user) && hasScriptOf(earlier);
   }
 
   /** How an earlier load differs, in words that follow "it was committed". */

@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -19,12 +20,17 @@ public final class Sequences {
 
   /** The first of so many new numbers, all greater than {@code used} and than any taken before. */
   public long take(long table, long count, long used) {
+    return take(table, count, last -> Math.max(last, used));
+  }
+
+  /** The same, after the number that {@code skip} gives for the last one. It may throw. */
+  public long take(long table, long count, LongUnaryOperator skip) {
     String path = CatalogEntries.path(CatalogEntries.SEQUENCES, table);
     return CatalogEntries.retry(
         () -> {
           Optional<CatalogEntries.Read<CatalogProto.Scalar>> read =
               entries.read(path, CatalogProto.Scalar.parser());
-          long last = Math.max(used, read.map(counter -> counter.value().getValue()).orElse(0L));
+          long last = skip.applyAsLong(read.map(counter -> counter.value().getValue()).orElse(0L));
           byte[] next = CatalogEntries.encode(CatalogEntries.scalar(Math.addExact(last, count)));
           StoreOperation operation =
               read.isPresent()

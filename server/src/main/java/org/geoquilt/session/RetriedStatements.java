@@ -24,21 +24,29 @@ record RetriedStatements(Transaction transaction, Command command) {
     Statement statement = command.statement();
     transaction.noteSources(command.possibleSources());
     if (command.wording() != null) {
-      transaction.sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
+      transaction.label().sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
     }
+    if (statement instanceof Statement.DropTable) {
+      transaction.label().noteDrop();
+    }
+    Optional<StatementResult> idle =
+        statement instanceof Statement.CopyFrom copy
+            ? Optional.of(writes.skip(copy))
+            : withoutEffect(statement);
+    StatementResult result;
     try {
-      return work.get();
+      result = work.get();
     } catch (SqlException failure) {
-      Optional<StatementResult> idle =
-          statement instanceof Statement.CopyFrom copy
-              ? Optional.of(writes.skip(copy))
-              : withoutEffect(statement);
       if (idle.isEmpty()) {
         throw explained(failure);
       }
-      transaction.excuse(failure);
+      transaction.excuse(failure, statement);
       return idle.get();
     }
+    if (idle.isPresent()) {
+      transaction.label().noteSuccess(statement);
+    }
+    return result;
   }
 
   /** A write needs no tables to be described, if the client has given its parameters' types. */

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -21,8 +20,8 @@ import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.dml.DmlStatements;
-import org.geoquilt.session.dml.DuplicateKeys;
 import org.geoquilt.session.dml.Returning;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.query.QueryStatements;
@@ -85,7 +84,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.pendingLabel = new PendingLabel(settings);
     this.control =
         new TransactionControl(
-            services, settings, cancellation, cursors, pendingLabel, client, this::keySearch);
+            services, settings, cancellation, cursors, pendingLabel, client, this::commitQueries);
     this.procedures = new Procedures(services, settings, cancellation::check);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
@@ -441,10 +440,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     control.fail(error);
   }
 
-  private Load.KeySearch keySearch() {
+  private CommitQueries commitQueries() {
     String application = settings.get(Setting.APPLICATION_NAME);
     var asking = new QueryRequest.Client(access.principal(), pid(), application);
-    return new DuplicateKeys(services.driver(), cancellation, asking);
+    return new CommitQueries(services.driver(), cancellation, asking);
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
@@ -23,13 +24,16 @@ import org.geoquilt.sql.statement.Statement;
  * A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions.
  */
 final class TransactionControl {
+  private static final Notice REPEATED_DROP =
+      Notice.of("this drop is already committed under its label, and was not repeated");
+
   private final GatewayServices services;
   private final Settings settings;
   private final Cancellation cancellation;
   private final Cursors cursors;
   private final PendingLabel pendingLabel;
   private final SessionListener client;
-  private final Supplier<Load.KeySearch> keys;
+  private final Supplier<CommitQueries> queries;
   private final Savepoints savepoints = new Savepoints();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
@@ -42,14 +46,14 @@ final class TransactionControl {
       Cursors cursors,
       PendingLabel pendingLabel,
       SessionListener client,
-      Supplier<Load.KeySearch> keys) {
+      Supplier<CommitQueries> queries) {
     this.services = services;
     this.settings = settings;
     this.cancellation = cancellation;
     this.cursors = cursors;
     this.pendingLabel = pendingLabel;
     this.client = client;
-    this.keys = keys;
+    this.queries = queries;
   }
 
   TransactionStatus status() {
@@ -210,10 +214,11 @@ final class TransactionControl {
         if (ending.changesRows()) {
           cancellation.check();
         }
+        CommitQueries own = queries.get();
         ending
-            .commit(label, keys.get())
+            .commit(label, own.keySearch(), own)
             .filter(Load.Outcome::repeated)
-            .ifPresent(_ -> noteRepeat(label));
+            .ifPresent(_ -> client.notice(label == null ? REPEATED_DROP : ofRepeat(label)));
       }
       cursors.endTransaction(true);
       settings.commit();
@@ -236,9 +241,9 @@ final class TransactionControl {
     }
   }
 
-  private void noteRepeat(String label) {
+  private Notice ofRepeat(String label) {
     boolean signed = services.catalog().load(label).flatMap(LoadRecord::signature).isPresent();
-    client.notice(Notice.ofRepeatedLoad(label, signed));
+    return Notice.ofRepeatedLoad(label, signed);
   }
 
   private void warn(SqlState state, String message) {

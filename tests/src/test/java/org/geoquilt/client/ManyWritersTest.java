@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.load.LoadProgress;
@@ -161,7 +160,6 @@ class ManyWritersTest {
   }
 
   @Test
-  @KnownBug(name = "earlier-shares-hide-other-files", failsWith = "to raise a throwable")
   void butOtherFilesOfThoseNamesAndSizesAreNoRetryOfThem() throws Exception {
     Path file = write("part.csv", "5,5,5\n");
     RowSource.Rows rows = source(1, null, List.of(file)).shares().getFirst().rows();
@@ -169,6 +167,24 @@ class ManyWritersTest {
     load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, rows)))).run();
     assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
         .hasMessageContaining("other files");
+  }
+
+  @Test
+  void norOfThoseThatStillWaitToBePublished() throws Exception {
+    Path file = write("part.csv", "5,5,5\n");
+    RowSource.Rows rows = source(1, null, List.of(file)).shares().getFirst().rows();
+    RowSource.Rows thenFails =
+        (connection, into, sent) -> {
+          rows.copy(connection, into, sent);
+          throw new SQLException("stopped", "P0001");
+        };
+    String former = "part.csv\0" + Files.size(file);
+    assertThatThrownBy(load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, thenFails))))::run)
+        .hasMessageContaining("stopped");
+    assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
+        .hasMessageContaining("other files");
+    load(1, 1, source(1, null, List.of(write("part.csv", "5,5,5\n")))).run();
+    assertThat(analyst.run("SELECT id FROM " + table)).containsExactly("5");
   }
 
   @Test

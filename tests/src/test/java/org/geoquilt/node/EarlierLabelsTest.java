@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.util.List;
 import org.geoquilt.KnownBug;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
@@ -18,6 +19,11 @@ class EarlierLabelsTest {
   private static final String LABEL = "SET geoquilt.load_label = 'notes'; ";
   private static final String NOTES =
       "INSERT INTO notes VALUES (1, 'one'), (2, 'two'), (3, 'three')";
+  private static final String WEST =
+      """
+      SET geoquilt.load_label = 'west/1';
+      INSERT INTO spots (geom, kind) SELECT ST_Point(x, y), 'west'
+        FROM generate_series(-10, -1) x, generate_series(-10, 10) y ORDER BY x, y""";
 
   @TempDir private Path directory;
 
@@ -60,17 +66,47 @@ class EarlierLabelsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"release-0.1, 3, 55000", "release-0.2, 1, 42710"})
+  @Tag("slow")
+  void whatTheRecordCannotTellTheRowsDo(String release, int coordinators, String refusal) throws Exception {
+    new StoredRelease(release).unpackInto(directory);
+    try (TestCluster cluster = new TestCluster(directory, coordinators, 4);
+        SqlClient loader = logIn(cluster, "geoquilt")) {
+      for (String other :
+          List.of(
+              "INSERT INTO notes (n) VALUES (7), (8), (9)",
+              NOTES.replace("two", "TWO"),
+              "UPDATE notes SET note = 'none'")) {
+        assertThat(loader.failure(LABEL + other)).as(other).isEqualTo(refusal);
+      }
+      assertThat(loader.failure(LABEL + NOTES + "; ALTER TABLE notes ALTER n SET DEFAULT 0"))
+          .isEqualTo("55000");
+
+      if (release.equals("release-0.1")) {
+        // With serial numbers, into a table of which some rows were deleted and updated since.
+        loader.run(WEST);
+        assertThat(loader.failure(WEST.replace("'west'", "'wild'"))).isEqualTo(refusal);
+      }
+
+      loader.run("INSERT INTO notes VALUES (4, 'four'); DELETE FROM notes WHERE n = 1");
+      loader.run(LABEL + NOTES);
+      assertThat(loader.run("SELECT n FROM notes ORDER BY n")).containsExactly("2", "3", "4");
+    }
+  }
+
   @Test
   @Tag("slow")
   @KnownBug(name = "label-of-release-0.1", failsWith = "as many other rows")
-  void asManyOtherRowsForTheSameTableAreNoRetry() throws Exception {
+  void norAreAsManyOtherRowsARetryOnceTheFirstAreGone() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     try (TestCluster cluster = new TestCluster(directory, 3, 4);
         SqlClient loader = logIn(cluster, "geoquilt")) {
+      loader.run("DELETE FROM notes");
       assertThatThrownBy(
               () -> loader.run(LABEL + "INSERT INTO notes (n) VALUES (7), (8), (9)"),
               "as many other rows")
-          .hasFieldOrPropertyWithValue("SQLState", "42710");
+          .hasFieldOrPropertyWithValue("SQLState", "55000");
     }
   }
 

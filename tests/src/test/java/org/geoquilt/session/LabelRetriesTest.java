@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -142,6 +143,69 @@ class LabelRetriesTest {
     assertThat(ann.run("TABLE u")).containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE u",
+        "DROP TABLE IF EXISTS u, made",
+        "BEGIN; CREATE TABLE made (n int); DROP TABLE u; COMMIT"
+      })
+  void soDoesThatOfADropWithoutALoad(String sql) throws SQLException {
+    ann.run(labelled(sql));
+    ann.run(labelled(sql));
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      for (String since : List.of("CREATE TABLE u (n int)", "INSERT INTO u VALUES (2)")) {
+        bob.run(since);
+        ann.run(labelled(sql));
+      }
+    }
+    assertThat(ann.run("TABLE u")).containsExactly("2");
+    ann.run("DROP TABLE u");
+    assertThat(ann.failure("TABLE u")).as("the label names one drop").isEqualTo("42P01");
+    assertThat(ann.failure(labelled("DROP TABLE staged"))).isEqualTo("42P01");
+    assertThat(ann.failure(labelled("INSERT INTO t VALUES (-1)"))).isEqualTo("23514");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "|"})
+  void aScriptThatDropsFirstKeepsTheLabelForItsRowsAndCanStartAgain(String joint) throws SQLException {
+    String prepare = label + "|DROP TABLE t" + joint + "CREATE TABLE t (n int NOT NULL)";
+    for (String sql : Splitter.on('|').split(prepare)) {
+      ann.run(sql);
+    }
+    assertThat(ann.failure("INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
+    assertThat(fate()).isEmpty();
+    for (String sql : Splitter.on('|').split(prepare + "|" + ONE)) {
+      ann.run(sql);
+    }
+    assertThat(fate()).containsExactly("committed");
+    for (String sql : Splitter.on('|').split(prepare.replaceFirst("\\|CREATE.*", "") + "|" + ONE)) {
+      ann.run(sql);
+    }
+    assertThat(ann.run("TABLE t")).containsExactly("1");
+  }
+
+  @Test
+  void aLabelledDropMakesNoSuccessor() throws SQLException {
+    ann.run(labelled(ONE));
+    ann.run(labelled("DROP TABLE t; CREATE TABLE t (n int)"));
+    assertThat(ann.failure(ONE)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aRetryFailsAfterASavepointJustWhereItsFirstAttemptDid() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(labelled("BEGIN; SAVEPOINT s"));
+      assertThat(ann.failure("CREATE TABLE u (n int)")).isEqualTo("42P07");
+      assertThat(ann.failure("ROLLBACK TO s; DROP TABLE made")).isEqualTo("42P01");
+      ann.run("ROLLBACK TO s; CREATE TABLE made (n int); UPDATE t SET n = n - 5; SAVEPOINT s");
+      assertThat(ann.failure("CREATE INDEX ON staged (n)")).isEqualTo("42P01");
+      assertThat(ann.failure("ROLLBACK TO s; UPDATE t SET n = -1")).isEqualTo("23514");
+      ann.run("ROLLBACK TO s; COMMIT");
+    }
+    assertThat(ann.run("TABLE t")).containsExactly("0");
+  }
+
   @Test
   void aLoadOfOnlyTemporaryTablesIsNoRetryInAnotherSession() throws SQLException {
     String create = "CREATE TEMP TABLE own (n int)";
@@ -202,6 +266,7 @@ class LabelRetriesTest {
         ONE + " | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
         ONE + " | ALTER TABLE t RENAME TO made; CREATE TABLE t AS SELECT 9 AS n",
         ONE + " | DROP TABLE t",
+        ONE + " | SET geoquilt.load_label = 'none'; DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n LIMIT 0",
         "DELETE FROM t | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
         "INSERT INTO u TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",
         "CREATE TABLE made AS TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",

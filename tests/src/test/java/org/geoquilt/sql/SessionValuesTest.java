@@ -73,9 +73,9 @@ class SessionValuesTest {
     assertThat(answer("INSERT INTO ring VALUES (2147483647, 1)")).isEqualTo("error 23505");
     assertThat(answer("INSERT INTO ring SELECT * FROM found")).isEqualTo("error 23505");
     run("BEGIN", "UPDATE ring SET id = 2147483647");
-    assertThat(answer("INSERT INTO ring (code) VALUES (5)")).isEqualTo("error 22003");
+    assertThat(answer("INSERT INTO ring (code) VALUES (5) RETURNING id")).endsWith("[2]");
     run("ROLLBACK");
-    assertThat(answer("INSERT INTO ring (code) VALUES (2) RETURNING id")).endsWith("[2]");
+    assertThat(answer("INSERT INTO ring (code) VALUES (2) RETURNING id")).endsWith("[3]");
   }
 
   @Test

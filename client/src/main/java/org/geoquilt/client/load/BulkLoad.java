@@ -76,6 +76,7 @@ public final class BulkLoad {
       LoadLabels before = ledger();
       mayBeStored = group.machines > 1 && before.isReady(group.machine);
       mayBePublished = before.published().isPresent();
+      requireEarlierShares(before);
       FileLoad.Outcome outcome =
           before.published().isPresent()
               ? new FileLoad.Repeated()
@@ -88,6 +89,22 @@ public final class BulkLoad {
         throw e;
       }
       return new FileLoad.InDoubt(doubt.orElse(e).getMessage());
+    }
+  }
+
+  private void requireEarlierShares(LoadLabels labels)
+      throws IOException, SQLException, InterruptedException {
+    long id = labels.lastStaging();
+    List<RowSource.Share> earlier =
+        slots(id, labels).stream()
+            .filter(slot -> !slot.equals(slot(slot.number() - 1, id, share(slot).content())))
+            .map(this::share)
+            .toList();
+    // Those of a load that was given up are sent again.
+    if (!earlier.isEmpty()
+        && (gateways.attempt(0, staging::id) == id || ledger().published().isPresent())) {
+      progress.begin("comparing with the rows that an earlier release stored");
+      gateways.attempt(0, new EarlierShares(staging, earlier)::requireStored);
     }
   }
 

@@ -135,8 +135,11 @@ record LoadLabels(String label, int machines, Map<String, Long> committed, Set<S
 
   /** Whether the last staging table to get any shares has got all of these, given its id. */
   boolean hasStored(LongFunction<List<Slot>> planned) {
-    long last = slots().mapToLong(Slot::staging).max().orElse(0);
-    return planned.apply(last).stream().allMatch(this::has);
+    return planned.apply(lastStaging()).stream().allMatch(this::has);
+  }
+
+  long lastStaging() {
+    return slots().mapToLong(Slot::staging).max().orElse(0);
   }
 
   private List<Slot> stored(long staging) {

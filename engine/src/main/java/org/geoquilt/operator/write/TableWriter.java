@@ -1,7 +1,6 @@
 package org.geoquilt.operator.write;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -106,7 +105,7 @@ public final class TableWriter extends ConcatenatedSource {
         sampler.sample(),
         adder.map(each -> each.statistics.statistics()).orElse(TableStatistics.NONE),
         adder.map(each -> each.blocks).map(RowIdBlocks::first).orElse(0L),
-        adder.map(each -> each.greatestSerial).orElse(0L));
+        adder.map(each -> each.serials).orElse(GivenSerials.NONE));
   }
 
   private PartSorter newSorter(SegmentSchema schema) {
@@ -146,7 +145,7 @@ public final class TableWriter extends ConcatenatedSource {
     /** Null if the ids are shifted. */
     final RowIdBlocks blocks;
 
-    long greatestSerial;
+    GivenSerials serials = GivenSerials.NONE;
 
     Adder(TableWrite.Additions additions) {
       this.additions = additions;
@@ -197,7 +196,7 @@ public final class TableWriter extends ConcatenatedSource {
       } else if (serial >= 0) {
         checker.requireStorable(rows, serial);
         long[] numbers = ((LongVector) rows.column(serial).flat()).values();
-        greatestSerial = Arrays.stream(numbers).reduce(greatestSerial, Math::max);
+        serials = serials.merge(GivenSerials.of(numbers));
       }
       return rows;
     }

@@ -13,7 +13,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * @param sample of the added rows
  * @param statistics of the same
  * @param firstRowId by which receipts are put in order; 0 if ids are shifted
- * @param greatestSerial of the values that the rows brought for a serial column; at least 0
+ * @param serials the values that the rows brought for a serial column
  */
 public record WriteReceipt(
     Optional<Rows> added,
@@ -21,7 +21,7 @@ public record WriteReceipt(
     Sample sample,
     TableStatistics statistics,
     long firstRowId,
-    long greatestSerial) {
+    GivenSerials serials) {
   public static final RecordCodec<WriteReceipt> CODEC = RecordCodec.of(WriteReceipt.class);
 
   /** At least one row or tombstone. */

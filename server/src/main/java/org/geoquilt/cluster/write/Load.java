@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.write;
 
 import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +16,10 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.sampling.Sample;
@@ -37,6 +40,11 @@ public final class Load implements AutoCloseable {
     void run(Table table, Snapshot snapshot);
   }
 
+  /** Answers SQL that gives one integer, from the tables of a snapshot. */
+  public interface Counter {
+    long count(String sql, Snapshot snapshot);
+  }
+
   private final Catalog catalog;
   private final Transport transport;
   private final PartSorters sorters;
@@ -48,6 +56,9 @@ public final class Load implements AutoCloseable {
 
   /** Opened before any part takes its id, which keeps garbage collection away from them. */
   private final Lease lease;
+
+  /** The tables that it has made to take the place, and the rows, of others. */
+  private final Set<Long> copies = new HashSet<>();
 
   private Sample expected = Sample.NONE;
   private boolean closed;
@@ -161,7 +172,13 @@ public final class Load implements AutoCloseable {
    */
   public void dropCopied(long table, long copy) {
     writes.put(writes.edit(copy).succeeding(writes.edit(table).table()));
+    copies.add(copy);
     remove(table, TableEdit.Kind.REPLACE);
+  }
+
+  /** The committed tables that it drops. */
+  public List<Table> dropped() {
+    return writes.edits().stream().filter(TableEdit::removes).map(TableEdit::table).toList();
   }
 
   /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */
@@ -277,11 +294,11 @@ public final class Load implements AutoCloseable {
   }
 
   /**
-   * Says that the table's serial column gets a value, which the commit moves its counter past.
-   * Returns the greatest so far, or 0.
+   * Says that the table's serial column gets values, which the commit moves its counter past.
+   * Returns all so far.
    */
-  public long noteGivenSerial(long table, long value) {
-    return committer.noteGivenSerial(table, value);
+  public GivenSerials noteGivenSerials(long table, GivenSerials values) {
+    return committer.noteGivenSerials(table, values);
   }
 
   /** Says that its definitions come from a backup. */
@@ -328,6 +345,18 @@ public final class Load implements AutoCloseable {
           "Look for the load in system.loads, or send it again under the same geoquilt.load_label.",
           failure);
     }
+  }
+
+  /**
+   * For a load that {@link #commit} has taken for a retry of an earlier release's, whose record
+   * cannot prove that. See {@link StoredEffects}.
+   */
+  public void requireEffectsOf(LoadRecord earlier, Counter counter) {
+    StoredEffects effects = new StoredEffects(earlier, writes.base(), snapshot(), id(), counter);
+    effects.require(
+        writes.edits(),
+        copies::contains,
+        table -> noteGivenSerials(table, GivenSerials.NONE).greatest() > 0);
   }
 
   /** For a load of no user's, whose tables have no keys. */

@@ -21,6 +21,7 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
@@ -71,8 +72,8 @@ final class LoadCommitter {
   private final QuorumWriter writer;
   private final UniqueKeyCheck keys = new UniqueKeyCheck();
 
-  /** For each table, the greatest value that a client has given its serial column. */
-  private final Map<Long, Long> givenSerials = new HashMap<>();
+  /** For each table, the values that its serial counter has yet to move past. */
+  private final Map<Long, GivenSerials> givenSerials = new HashMap<>();
 
   private final long began;
   private boolean mayBeVisible;
@@ -96,15 +97,15 @@ final class LoadCommitter {
     writer = new QuorumWriter(catalog, transport);
   }
 
-  long noteGivenSerial(long table, long value) {
-    return value > 0
-        ? givenSerials.merge(table, value, Math::max)
-        : givenSerials.getOrDefault(table, 0L);
+  GivenSerials noteGivenSerials(long table, GivenSerials values) {
+    return values.greatest() > 0
+        ? givenSerials.merge(table, values, GivenSerials::merge)
+        : givenSerials.getOrDefault(table, values);
   }
 
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
-    Map<Long, Long> given = Map.copyOf(givenSerials);
+    Map<Long, GivenSerials> given = Map.copyOf(givenSerials);
     boolean restored = restores;
     Runnable ofKeys = keys.savepoint();
     return () -> {
@@ -126,7 +127,7 @@ final class LoadCommitter {
   /** See {@link Load#commit(String, LoadSignature, KeySearch)}. */
   Outcome commit(String label, LoadSignature signature, KeySearch search) {
     sorters.sealAll();
-    if (label != null) {
+    if (label != null && !signature.tables().isEmpty()) {
       writes.succeedNamesakes();
     }
     LoadRequest request = RetryCheck.request(writes, label, signature);
@@ -290,8 +291,6 @@ final class LoadCommitter {
 
   /** The commit point. The quorum is checked again, against the very version that is followed. */
   private LoadRecord publish(List<StagedPart> staged, LoadRequest request) {
-    // Only now, since a counter never goes back; but before anybody can see the rows.
-    givenSerials.forEach((table, greatest) -> catalog.sequences().take(table, 0, greatest));
     mayBeVisible = true;
     AtomicInteger attempts = new AtomicInteger();
     try {
@@ -302,8 +301,12 @@ final class LoadCommitter {
             if (attempts.incrementAndGet() > LOST_RACES) {
               preparation.claimPriority();
             }
+            Snapshot next = validate(head);
+            // Only now, since a counter never goes back; but before anybody can see the rows.
+            givenSerials.forEach((table, given) -> catalog.sequences().take(table, 0, given.greatest()));
+            givenSerials.clear();
             return new CatalogChange(
-                validate(head),
+                next,
                 writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),
                 restores);
           });

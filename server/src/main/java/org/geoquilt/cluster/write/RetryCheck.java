@@ -25,7 +25,7 @@ import org.geoquilt.security.Accounts;
  * that a labelled load replaces in one step counts as emptied and filled, and so is still the same.
  *
  * <p>Earlier releases recorded less. Under their labels a load is refused if the tables show that
- * it is another; ids help, since they grow with time.
+ * it is another; ids help, since they grow with time. {@link StoredEffects} then looks at the rows.
  *
  * @param latest a snapshot that has the earlier load
  */
@@ -198,7 +198,7 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
     return table.ancestry().first();
   }
 
-  private static boolean lasts(Table table) {
+  static boolean lasts(Table table) {
     return !table.name().startsWith(Table.TEMPORARY);
   }
 }

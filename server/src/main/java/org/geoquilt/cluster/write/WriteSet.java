@@ -70,12 +70,13 @@ final class WriteSet {
     edits.remove(table);
   }
 
-  /** Lets each new table succeed the one that is dropped to free its name, if there is one. */
+  /** Lets each new table that has rows succeed the one that is dropped to free its name, if there is one. */
   void succeedNamesakes() {
     List<TableEdit> all = List.copyOf(edits.values());
     for (TableEdit old : all) {
       for (TableEdit edit : old.removes() ? all : List.<TableEdit>of()) {
         if (edit.kind() == TableEdit.Kind.CREATE
+            && edit.addedRows() > 0
             && edit.defined().name().equals(old.table().name())) {
           put(edit.succeeding(old.table()));
         }

@@ -152,7 +152,7 @@ public final class DmlStatements {
               BatchSource batches = reader.read(lines);
               drain(() -> input.endOf(batches.next()), checkpoint, append);
             } catch (SqlException failure) {
-              context.transaction().excuse(failure);
+              context.transaction().excuse(failure, null);
               input.skip(lines);
             }
             return sign(context, reader.settings(), written, lines);
@@ -184,6 +184,7 @@ public final class DmlStatements {
     long sum = lines.sumOfHashes();
     context
         .transaction()
+        .label()
         .sign(
             signed ->
                 signed.plusLines(meant, sum).scripted(script -> script.plusLines(written, sum)));

@@ -1,14 +1,12 @@
 package org.geoquilt.session.dml;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.cluster.gateway.Query;
-import org.geoquilt.cluster.gateway.QueryDriver;
-import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
@@ -24,14 +22,12 @@ import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.session.state.Cancellation;
 
 /**
  * A deferred check of unique constraints: searches a table for two rows with the same key, by a
  * query like any other.
  */
-public record DuplicateKeys(
-    QueryDriver driver, Cancellation cancellation, QueryRequest.Client client)
+record DuplicateKeys(CommitQueries queries)
     implements Load.KeySearch {
   /** Whether these rows have a key that is more than a number yet to be given. */
   static boolean arePossible(Table table, Batch rows) {
@@ -56,17 +52,9 @@ public record DuplicateKeys(
     for (TableRule.Key key : table.rules(TableRule.Key.class)) {
       Plan plan = firstDuplicate(table, key);
       String text = "-- search for duplicates in " + key.name();
-      try (Query query = driver.start(new QueryRequest(plan, snapshot, client, text))) {
-        Runnable stopListening = cancellation.listen(query::cancel);
-        try {
-          for (Batch rows = query.next(); rows != null; rows = query.next()) {
-            if (rows.size() > 0) {
-              throw violation(key, plan.types(), rows);
-            }
-          }
-        } finally {
-          stopListening.run();
-        }
+      Optional<Batch> duplicate = queries.firstRows(plan, snapshot, text);
+      if (duplicate.isPresent()) {
+        throw violation(key, plan.types(), duplicate.get());
       }
     }
   }

@@ -12,13 +12,17 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Sequences;
+import org.geoquilt.operator.write.GivenSerials;
 
 /**
  * Numbers the rows that have no value in a SERIAL column. A value that the client gives moves the
  * counter past it when its load commits, so no later number repeats it and {@code setval} is never
- * needed. The load's own numbers come after it at once.
+ * needed. The load's own numbers come after it at once if it is near, and otherwise stay below it.
  */
 final class SerialNumbers {
+  /** How far ahead of the counter a given value is near; for a small type, a hundredth of it. */
+  private static final long NEAR = 100_000;
+
   private SerialNumbers() {}
 
   static Batch fill(Load load, Table table, Batch rows, Sequences sequences) {
@@ -38,12 +42,11 @@ final class SerialNumbers {
       Load load, long table, Column column, LongVector given, Sequences sequences) {
     long[] values = given.values().clone();
     int missing = 0;
-    long greatest = 0;
     for (int row = 0; row < values.length; row++) {
       missing += given.isNull(row) ? 1 : 0;
-      greatest = given.isNull(row) ? greatest : Math.max(greatest, values[row]);
+      values[row] = given.isNull(row) ? 0 : values[row];
     }
-    long next = take(load, table, column, missing, greatest, sequences);
+    long next = take(load, table, column, missing, GivenSerials.of(values), sequences);
     for (int row = 0; row < values.length; row++) {
       values[row] = given.isNull(row) ? next++ : values[row];
     }
@@ -51,26 +54,24 @@ final class SerialNumbers {
   }
 
   /**
-   * The first of so many numbers, which exceed all that the load was given; 0 if none is wanted.
+   * The first of so many numbers, none of which the load was given; 0 if none is wanted.
    */
   static long take(
-      Load load, long table, Column column, long count, long greatestGiven, Sequences sequences) {
-    long used = load.noteGivenSerial(table, greatestGiven);
+      Load load, long table, Column column, long count, GivenSerials given, Sequences sequences) {
+    GivenSerials all = load.noteGivenSerials(table, given);
     if (count == 0) {
       return 0;
     }
-    // Asked first of the given values, which must not use up the counter if they are never stored.
-    requireRoom(column, used, count);
-    long first = sequences.take(table, count, used);
-    requireRoom(column, first - 1, count);
-    return first;
+    long gap = count + Math.min(NEAR, limit(column.type()) / 100);
+    return sequences.take(table, count, last -> requireRoom(column, all.beforeGap(last, gap), count));
   }
 
-  private static void requireRoom(Column column, long used, long count) {
+  private static long requireRoom(Column column, long used, long count) {
     if (used > limit(column.type()) - count) {
       throw new SqlException(
           SqlState.NUMERIC_OUT_OF_RANGE, "serial column \"" + column.name() + "\" is exhausted");
     }
+    return used;
   }
 
   private static long limit(Type type) {

@@ -15,6 +15,7 @@ import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.metadata.Sequences;
+import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.WritePlacement;
@@ -235,11 +236,11 @@ final class WriteExecution {
     if (DuplicateKeys.arePossible(table, _ -> changes.numbered())) {
       load.noteChosenKeys(table.id());
     }
-    long greatest = receipts.stream().mapToLong(WriteReceipt::greatestSerial).max().orElse(0);
+    GivenSerials given = receipts.stream().map(WriteReceipt::serials).reduce(GivenSerials.NONE, GivenSerials::merge);
     long wanted = changes.numbered() ? rows : 0;
     return table
         .serial()
-        .map(column -> SerialNumbers.take(load, table.id(), column, wanted, greatest, sequences))
+        .map(column -> SerialNumbers.take(load, table.id(), column, wanted, given, sequences))
         .orElse(0L);
   }
 

@@ -29,6 +29,10 @@ public final class Settings {
   private Map<String, String> committed;
   private String database;
   private boolean modesAreSettled;
+
+  /** The label, if it has named a drop since it was last set. */
+  private String labelOfDrop;
+
   private final AccessControl access;
 
   public Settings(Map<String, String> startup, AccessControl access) {
@@ -90,6 +94,9 @@ public final class Settings {
           "a session's parameters can have " + MAX_CHARACTERS + " characters in all");
     }
     String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
+    if (key.equals(Setting.LOAD_LABEL) && accepted.equals(labelOfDrop)) {
+      labelOfDrop = null;
+    }
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
       requireChangeable(key, accepted);
@@ -139,6 +146,15 @@ public final class Settings {
   String loadLabel() {
     String label = get(Setting.LOAD_LABEL);
     return label.isEmpty() ? null : label;
+  }
+
+  /** Whether the label has named a drop since it was set. It still names the next load. */
+  boolean isAfterLabelledDrop() {
+    return labelOfDrop != null && labelOfDrop.equals(loadLabel());
+  }
+
+  void noteLabelledDrop() {
+    labelOfDrop = loadLabel();
   }
 
   /**

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.catalog.Ancestry;
@@ -21,7 +20,6 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.UserChanges;
@@ -68,16 +66,13 @@ public final class Transaction implements AutoCloseable {
   private boolean committed;
   private Load load;
   private UserChanges userChanges;
-  private boolean changesRows;
   private boolean returnsStoredRows;
-  private LoadSignature signature;
 
   public Transaction(GatewayServices services, Settings settings, AccessControl access) {
     this.access = access;
     this.services = services;
     this.settings = settings;
-    ownLabel = new TransactionLabel(services, settings);
-    signature = LoadSignature.of(access.name());
+    ownLabel = new TransactionLabel(services, settings, access.name());
     snapshots =
         new TransactionSnapshots(
             access::pin,
@@ -266,9 +261,7 @@ public final class Transaction implements AutoCloseable {
   /** The load, for a statement that adds rows to these tables or removes some. */
   public Load loadOfRows(String command, String... tables) {
     Load begun = load(command);
-    changesRows = true;
-    ownLabel.bind();
-    signature = signature.plusTables(List.of(tables));
+    ownLabel.noteRowsOf(List.of(tables));
     return begun;
   }
 
@@ -296,9 +289,11 @@ public final class Transaction implements AutoCloseable {
   /**
    * Throws a write's failure, unless the label has been committed, so that this may be a retry that
    * fails on its first attempt's effects. Then it goes on without its changes, and stores nothing.
+   *
+   * @param write null if the lines of a COPY have failed
    */
-  public void excuse(SqlException failure) {
-    ownLabel.excuse(failure);
+  public void excuse(SqlException failure, Statement write) {
+    ownLabel.excuse(failure, write);
     discardLoad();
   }
 
@@ -325,9 +320,8 @@ public final class Transaction implements AutoCloseable {
     return load != null || ownLabel.hasExcused();
   }
 
-  /** Adds something that the client sent to what a retry must send too. */
-  public void sign(UnaryOperator<LoadSignature> addition) {
-    signature = addition.apply(signature);
+  public TransactionLabel label() {
+    return ownLabel;
   }
 
   /** Names by which a write may read tables. They are known even if it cannot be run. */
@@ -403,7 +397,6 @@ public final class Transaction implements AutoCloseable {
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = ownLabel.savepoint();
     Map<Long, Table> copiedThen = Map.copyOf(copied);
-    LoadSignature signatureThen = signature;
     boolean returnedRows = returnsStoredRows;
     return () -> {
       if (Objects.equals(load, loadThen)) {
@@ -417,7 +410,6 @@ public final class Transaction implements AutoCloseable {
       ofLabel.run();
       copied.clear();
       copied.putAll(copiedThen);
-      signature = signatureThen;
       returnsStoredRows = returnedRows;
       // The next statement must not lag, since the load is back at an earlier snapshot.
       appendedTo.clear();
@@ -431,7 +423,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Whether it is a load in the sense of {@code geoquilt.load_label}. */
   public boolean changesRows() {
-    return changesRows || ownLabel.isRepeatedBy(signature);
+    return ownLabel.isLoad();
   }
 
   /** Uses the label up, if this is a load. Null if it is not, or has none. */
@@ -440,18 +432,32 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Empty if there was nothing to commit. The label may be null. */
-  public Optional<Load.Outcome> commit(String label, Load.KeySearch keys) {
+  public Optional<Load.Outcome> commit(String label, Load.KeySearch keys, Load.Counter counter) {
     if (ownLabel.hasExcused()) {
-      return Optional.of(repeat(label));
-    }
-    if (userChanges != null) {
+      requireOneKind(userChanges);
+    } else if (userChanges != null) {
       userChanges.commit();
     } else if (soleCommit != null) {
       soleCommit.run();
     }
-    if (load == null) {
+    if (!hasWritten()) {
       return Optional.empty();
     }
+    Load.Outcome outcome;
+    if (!changesRows()) {
+      List<Table> dropped = load == null ? List.of() : load.dropped();
+      outcome = ownLabel.endDefinitions(dropped, key -> commitLoad(key, keys, counter));
+    } else {
+      outcome = ownLabel.hasExcused() ? ownLabel.repeat() : commitLoad(label, keys, counter);
+    }
+    if (outcome.repeated() && returnsStoredRows) {
+      throw alreadyCommitted(label);
+    }
+    committed = true;
+    return Optional.of(outcome);
+  }
+
+  private Load.Outcome commitLoad(String label, Load.KeySearch keys, Load.Counter counter) {
     access.require(Optional.of(Role.LOADER));
     access.confirm();
     // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
@@ -459,27 +465,15 @@ public final class Transaction implements AutoCloseable {
     if (statements > 1) {
       load.guardDrops();
     }
-    Load.Outcome outcome = commitLoad(label, keys);
-    committed = true;
-    return Optional.of(outcome);
-  }
-
-  private Load.Outcome repeat(String label) {
-    requireOneKind(userChanges);
-    Load.Outcome outcome = ownLabel.repeat(signature, changesRows());
-    if (returnsStoredRows) {
-      throw alreadyCommitted(label);
-    }
-    return outcome;
-  }
-
-  private Load.Outcome commitLoad(String label, Load.KeySearch keys) {
     String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
     try {
-      Load.Outcome outcome = load.commit(label, signature, keys);
-      if (outcome.repeated() && returnsStoredRows) {
-        throw alreadyCommitted(label);
-      } else if (outcome.repeated()) {
+      Load.Outcome outcome = load.commit(label, ownLabel.signature(), keys);
+      if (outcome.repeated()) {
+        services
+            .catalog()
+            .load(label)
+            .filter(earlier -> !earlier.isTraced())
+            .ifPresent(earlier -> load.requireEffectsOf(earlier, counter));
         LOG.info("{} was not repeated: it is version {}", name, outcome.version());
       } else {
         LOG.info("{} is version {}, with {} rows", name, outcome.version(), outcome.rows());

@@ -1,34 +1,81 @@
 package org.geoquilt.session.state;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.sql.statement.Statement;
 
 /**
- * A transaction's one label, and whether the transaction can still be more than a retry: once a
- * statement's failure has been excused, it can store nothing.
+ * A transaction's one label and its signature, and whether the transaction can still be more than a
+ * retry: once a statement's failure has been excused, it can store nothing.
  */
-final class TransactionLabel {
+public final class TransactionLabel {
   /** Failures of the connection, the session, its rights or the cluster. No table causes those. */
   private static final Pattern NEVER_EXCUSED = Pattern.compile("(08|25|28|57|58|XX)...|42501");
 
   /** Bad values, which the first attempt will have met too, and gone back from if it could. */
   private static final Pattern OF_VALUES = Pattern.compile("(22|23)...");
 
+  /** Conflicts and lack of room, which may not be met again. */
+  private static final Pattern PASSING = Pattern.compile("(40|53)...");
+
   private final GatewayServices services;
   private final Settings settings;
+  private final LabelledDrop drop;
+  private final FailedWrites failedWrites = new FailedWrites();
+  private final Map<String, Optional<LoadRecord>> replayed = new HashMap<>();
+  private LoadSignature signature;
   private String name;
+  private boolean changesRows;
+  private boolean drops;
   private SqlException excused;
+
+  /** The load for whose sake a failure was excused; null if it was for that of a drop. */
   private LoadRecord earlier;
+
   private boolean recoverable;
 
-  TransactionLabel(GatewayServices services, Settings settings) {
+  TransactionLabel(GatewayServices services, Settings settings, String user) {
     this.services = services;
     this.settings = settings;
+    drop = new LabelledDrop(services.catalog(), settings);
+    signature = LoadSignature.of(user);
+  }
+
+  /** Adds something that the client sent to what a retry must send too. */
+  public void sign(UnaryOperator<LoadSignature> addition) {
+    signature = addition.apply(signature);
+  }
+
+  LoadSignature signature() {
+    return failedWrites.addTo(signature);
+  }
+
+  void noteRowsOf(List<String> tables) {
+    changesRows = true;
+    bind();
+    signature = signature.plusTables(tables);
+  }
+
+  /** The client has sent a DROP of tables or views, whatever comes of it. */
+  public void noteDrop() {
+    drops = true;
+  }
+
+  /** Whether it is a load: by its statements, or by those that failed being the label's own. */
+  boolean isLoad() {
+    return changesRows
+        || (earlier != null && earlier.signature().filter(signature::hasScriptOf).isPresent());
   }
 
   /** The label, or null. From now on it stays, whatever becomes of the setting. */
@@ -57,33 +104,99 @@ final class TransactionLabel {
     recoverable = hasSavepoint;
   }
 
-  /** Returns what lets go of a label that is bound later, unless a failure was excused by it. */
+  /** Returns what forgets later statements, and a label unless a failure was excused by it. */
   Runnable savepoint() {
     String bound = name;
-    return () -> name = hasExcused() ? name : bound;
+    LoadSignature signed = signature;
+    boolean dropped = drops;
+    return () -> {
+      name = hasExcused() ? name : bound;
+      signature = signed;
+      drops = dropped;
+    };
+  }
+
+  private String current() {
+    return name == null ? settings.loadLabel() : name;
+  }
+
+  private static boolean is(Pattern states, SqlException failure) {
+    return states.matcher(failure.state().code()).matches();
   }
 
   /** The load that has committed the label, if its effects could have caused this failure. */
   Optional<LoadRecord> possibleCause(SqlException failure) {
-    // A conflict passes, and only a script can be compared without running the statements.
-    boolean conflict = failure.state() == SqlState.SERIALIZATION_FAILURE;
-    String code = failure.state().code();
-    return NEVER_EXCUSED.matcher(code).matches()
-            || (recoverable && OF_VALUES.matcher(code).matches())
-        ? Optional.empty()
-        : services
-            .catalog()
-            .load(name == null ? settings.loadLabel() : name)
-            .filter(found -> !conflict || found.isTraced());
+    return recoverable && is(OF_VALUES, failure) ? Optional.empty() : committedBefore(failure);
   }
 
-  /** Throws the failure, unless the commit can tell whether this is a retry. */
-  void excuse(SqlException failure) {
-    LoadRecord found = possibleCause(failure).orElseThrow(() -> failure);
-    bind();
-    if (excused == null) {
-      earlier = found;
-      excused = failure;
+  private Optional<LoadRecord> committedBefore(SqlException failure) {
+    // A conflict passes, and only a script can be compared without running the statements.
+    boolean conflict = failure.state() == SqlState.SERIALIZATION_FAILURE;
+    return is(NEVER_EXCUSED, failure)
+        ? Optional.empty()
+        : services.catalog().load(current()).filter(found -> !conflict || found.isTraced());
+  }
+
+  /** For a write that has succeeded. It fails all the same, if it did in the first attempt. */
+  public void noteSuccess(Statement write) {
+    if (recoverable) {
+      long position = position(write);
+      failedWrites.forget(position);
+      Optional<SqlException> replay =
+          replayed
+              .computeIfAbsent(current(), services.catalog()::load)
+              .flatMap(found -> FailedWrites.replay(found, position));
+      if (replay.isPresent()) {
+        throw replay.get();
+      }
+    }
+  }
+
+  /** A COPY is signed only after its lines, and a statement without effect not at all. */
+  private long position(Statement write) {
+    List<String> words =
+        switch (write) {
+          case Statement.CopyFrom copy -> List.of(copy.table());
+          case Statement.NoOp idle -> List.of(idle.tag(), String.join(",", idle.tables()));
+          default -> List.of();
+        };
+    return signature.script().orElseThrow().position(words);
+  }
+
+  /**
+   * Throws the failure, unless the commit can tell whether this is a retry.
+   *
+   * @param write null if the lines of a COPY have failed
+   */
+  void excuse(SqlException failure, Statement write) {
+    boolean ofOwnValues =
+        is(OF_VALUES, failure)
+            && (write == null || StatementKinds.appendsValuesTo(write).isPresent());
+    if (is(NEVER_EXCUSED, failure) || (recoverable && ofOwnValues)) {
+      throw failure;
+    }
+    Optional<LoadRecord> found = committedBefore(failure);
+    if (found.isPresent() && recoverable && write != null) {
+      requireFailureIsNew(failure, found.get(), position(write));
+    }
+    if (found.isPresent()) {
+      bind();
+      earlier = earlier == null ? found.get() : earlier;
+    } else if (changesRows || drop.earlier().isEmpty()) {
+      if (recoverable && write != null && !is(PASSING, failure)) {
+        failedWrites.note(position(write), failure);
+      }
+      throw failure;
+    }
+    excused = excused == null ? failure : excused;
+  }
+
+  private static void requireFailureIsNew(SqlException failure, LoadRecord found, long position) {
+    Optional<SqlException> first = FailedWrites.replay(found, position);
+    if (first.isPresent()) {
+      throw first.get().state() == failure.state() ? failure : first.get();
+    } else if (is(OF_VALUES, failure) && FailedWrites.mayLackSome(found)) {
+      throw failure;
     }
   }
 
@@ -91,20 +204,38 @@ final class TransactionLabel {
     return excused != null;
   }
 
-  /** Whether statements that failed, and those beside them, are the very ones of the label. */
-  boolean isRepeatedBy(LoadSignature signature) {
-    return hasExcused() && earlier.signature().filter(signature::hasScriptOf).isPresent();
-  }
-
   /** Ends a transaction that {@link #hasExcused}: as a retry, or with an error. */
-  Load.Outcome repeat(LoadSignature signature, boolean isLoad) {
-    if (!isLoad) {
+  Load.Outcome repeat() {
+    if (earlier == null || !isLoad()) {
       throw excused;
     } else if (earlier.signature().isEmpty()) {
       throw explain(excused, earlier);
     }
     services.loader().requireRetry(earlier, signature);
     return new Load.Outcome(earlier.version(), earlier.rows(), true);
+  }
+
+  /**
+   * Ends a transaction that is no load: as the retry of a {@link LabelledDrop}, or by committing it
+   * under the key that it needs, which may be null.
+   */
+  Load.Outcome endDefinitions(List<Table> dropped, Function<String, Load.Outcome> commit) {
+    boolean covered = drops && drop.covers(dropped);
+    Optional<LoadRecord> first =
+        (covered ? drop.earlier() : Optional.<LoadRecord>empty())
+            .filter(found -> found.signature().filter(signature::repeats).isPresent())
+            .filter(_ -> hasExcused() || !drop.startsAgain(signature, dropped));
+    if (first.isEmpty() && hasExcused()) {
+      throw excused;
+    }
+    Load.Outcome outcome =
+        first
+            .map(found -> new Load.Outcome(found.version(), 0, true))
+            .orElseGet(() -> commit.apply(drop.freeKey(covered)));
+    if (covered) {
+      settings.noteLabelledDrop();
+    }
+    return outcome;
   }
 
   static SqlException explain(SqlException failure, LoadRecord earlier) {

@@ -254,7 +254,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               ? null
               : SessionZone.inUtc(() -> TextFormat.print(parameter.type(), parameter.value())));
     }
-    transaction.sign(
+    transaction.label().sign(
         switch (statement) {
           case Statement.Insert insert -> {
             words.addAll(insert.columns());
@@ -274,7 +274,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         statement instanceof Statement.Insert
             && statement.query().tokens().stream()
                 .noneMatch(each -> each.is("from") || each.is("table"));
-    transaction.sign(
+    transaction.label().sign(
         signed -> signed.scripted(script -> commutes ? script.plus(words) : script.then(words)));
     return transaction.loadOfRows(command, table);
   }

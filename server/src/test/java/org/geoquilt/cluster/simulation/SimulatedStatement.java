@@ -13,6 +13,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.Spool;
@@ -38,12 +39,12 @@ record SimulatedStatement(World world, Load load, long table) {
           SimulatedRow row = new SimulatedRow(id, keys.applyAsLong(value, id), value);
           receipts.add(
               new WriteReceipt(
-                  task(write, row), Optional.empty(), Sample.NONE, TableStatistics.NONE, id, 0));
+                  task(write, row), Optional.empty(), Sample.NONE, TableStatistics.NONE, id, GivenSerials.NONE));
         }
         for (SimulatedRow row : deleted) {
           receipts.add(
               new WriteReceipt(
-                  Optional.empty(), task(write, row), Sample.NONE, TableStatistics.NONE, 0, 0));
+                  Optional.empty(), task(write, row), Sample.NONE, TableStatistics.NONE, 0, GivenSerials.NONE));
         }
         boolean finished = write.finish(receipts, 0, () -> {}).isEmpty();
         world.referee().count(finished ? "parallel writes" : "spools lost");

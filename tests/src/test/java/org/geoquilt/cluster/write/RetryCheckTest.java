@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -33,12 +32,6 @@ class RetryCheckTest {
   void aRetypingToAnotherTypeIsNoRetry() {
     retype(Type.BIGINT, "n");
     assertThatThrownBy(() -> retype(Type.NUMERIC, "n")).hasMessageContaining("other statements");
-  }
-
-  @Test
-  @KnownBug(name = "earlier-label-hides-a-definition", failsWith = "to raise a throwable")
-  void norIsOneToOtherValues() {
-    assertThatThrownBy(() -> retype(Type.BIGINT, "n * 2")).hasMessageContaining("another load");
   }
 
   private static void retype(Type type, String using) {

@@ -1,0 +1,11 @@
+# The retry of a drop dropped a newer table
+
+**Shown by** the promise check (P6), as `label-does-not-cover-a-lone-drop`: a labelled `DROP TABLE` that was sent again failed with 42P01, or dropped a table of that name that was made since.
+
+**Cause** Only a transaction that adds or removes rows was recorded.
+
+**Fix** `LabelledDrop` records the first dropping transaction after the `SET` under a key that is derived from the label. Using the label up would have been simpler, but a script of `SET`, `DROP`, `CREATE` and `COPY` would then load without one. Such a script can still start again after its load has failed: its drop is repeated if no rows go.
+
+**Test** `LabelRetriesTest.soDoesThatOfADropWithoutALoad` and the two after it.
+
+**Cost** Up to two more rows in `system.loads` for a label, which itself shows no row for a drop. Another drop under the same label is carried out and not recorded, as before.

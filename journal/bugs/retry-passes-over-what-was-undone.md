@@ -1,0 +1,11 @@
+# A retry passed over a write that its first attempt had undone
+
+**Shown by** the promise check (P6), and by random transactions with savepoints that were sent twice: a write that had failed and was rolled back to a savepoint succeeded in the retry, which then got 42710. And an `UPDATE` after a savepoint failed on its own first effect.
+
+**Cause** The record did not say which writes had failed.
+
+**Fix** `FailedWrites` stores their places and SQLSTATEs with the label. In a retry just those fail. Rows with bad values fail by themselves, and are not stored.
+
+**Test** `LabelRetriesTest.aRetryFailsAfterASavepointJustWhereItsFirstAttemptDid`.
+
+**Cost** A new optional field in a load's record, of at most 16 entries; one more read of the catalog in a labelled transaction with savepoints.

@@ -1,0 +1,58 @@
+package org.geoquilt.session.state;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadScript;
+import org.geoquilt.metadata.LoadSignature;
+
+/**
+ * Record and replay of the writes that failed after a savepoint. The client went back from them, so
+ * its retry sends the same load only if exactly these fail again, whatever the tables are by then.
+ */
+final class FailedWrites {
+  /** They are stored with the label. */
+  private static final int MOST = 16;
+
+  private final Map<Long, String> states = new HashMap<>();
+
+  void note(long position, SqlException failure) {
+    if (states.size() < MOST) {
+      states.put(position, failure.state().code());
+    }
+  }
+
+  void forget(long position) {
+    states.remove(position);
+  }
+
+  LoadSignature addTo(LoadSignature signature) {
+    return signature.scripted(script -> script.failing(states));
+  }
+
+  /** Whether writes may have failed in it which it does not list. */
+  static boolean mayLackSome(LoadRecord earlier) {
+    return of(earlier).size() >= MOST;
+  }
+
+  /** The error that the earlier load got at this place, if any. */
+  static Optional<SqlException> replay(LoadRecord earlier, long position) {
+    String code = of(earlier).get(position);
+    return Arrays.stream(SqlState.values())
+        .filter(state -> state.code().equals(code))
+        .findFirst()
+        .map(
+            state ->
+                new SqlException(
+                    state,
+                    "this statement failed when load \"" + earlier.label() + "\" was first sent"));
+  }
+
+  private static Map<Long, String> of(LoadRecord earlier) {
+    return earlier.signature().flatMap(LoadSignature::script).map(LoadScript::failures).orElse(Map.of());
+  }
+}

@@ -1,0 +1,52 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Test;
+
+/** Under labels that lack the words of definitions, only what is stored is acknowledged. */
+class EarlierDefinitionsTest {
+  private static final String RETYPE = "ALTER TABLE t ALTER n TYPE bigint";
+
+  @Test
+  void aLoadIsARetryIfItsEffectsAreThere() throws SQLException {
+    try (TestCluster cluster = new TestCluster(2);
+        SqlClient ann = new SqlClient(cluster.connect())) {
+      ann.run("CREATE TABLE t AS SELECT n, ST_Point(n, n) AS geom FROM generate_series(1, 3) n");
+      commitAsEarlierBuild(cluster.catalog(), ann, "retype", RETYPE);
+      String label = "SET geoquilt.load_label = 'retype'; ";
+      ann.run(label + RETYPE);
+      ann.run(label + "SET geoquilt.small_write_rows = 0; " + RETYPE + " USING n + 0");
+      assertThat(ann.failure(label + RETYPE + " USING n * 2")).isEqualTo("55000");
+      assertThat(ann.failure(label + RETYPE + ", ADD CHECK (n > 0)")).isEqualTo("55000");
+
+      ann.run("DELETE FROM t WHERE n = 1");
+      commitAsEarlierBuild(cluster.catalog(), ann, "other", "COMMENT ON TABLE t IS 'kept'");
+      assertThat(ann.failure("SET geoquilt.load_label = 'other'; TRUNCATE t")).isEqualTo("55000");
+      assertThat(ann.run("SELECT n FROM t ORDER BY n")).containsExactly("2", "3");
+    }
+  }
+
+  private static void commitAsEarlierBuild(
+      Catalog catalog, SqlClient client, String label, String sql) throws SQLException {
+    String user = client.run("SELECT current_user").getFirst();
+    try (Lease lease = catalog.openLoad(label)) {
+      client.run(sql);
+      try (SnapshotPin pin = catalog.pin()) {
+        LoadSignature signature = new LoadSignature(user, Set.of("t"), 0, Optional.empty());
+        Set<Long> tables = Set.of(pin.snapshot().requireTable("t").id());
+        catalog.commit(lease, new LoadRequest(label, signature, tables, 3), CatalogChange::new);
+      }
+    }
+  }
+}

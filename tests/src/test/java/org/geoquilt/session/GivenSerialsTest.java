@@ -1,0 +1,70 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value that is never stored uses up no serial column, and no number repeats one that is. */
+class GivenSerialsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+  private static final String DRAW = "INSERT INTO t DEFAULT VALUES RETURNING id";
+  private SqlClient ann;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    ann = new SqlClient(CLUSTER.connect());
+    ann.run("DROP TABLE IF EXISTS t, u; CREATE TABLE t (id serial); CREATE TABLE u AS SELECT 1 AS n");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (1000000)",
+        "INSERT INTO t VALUES (2147483646)",
+        "SET geoquilt.small_write_rows = 0; INSERT INTO t SELECT n + 2147483000 FROM u"
+      })
+  void aFarValueMovesTheCounterOnlyIfItIsCommitted(String giving) throws SQLException {
+    ann.run("BEGIN; " + giving);
+    assertThat(ann.run(DRAW)).containsExactly("1");
+    ann.run("ROLLBACK; BEGIN; " + giving);
+    assertThat(ann.run(DRAW)).containsExactly("2");
+    ann.run("COMMIT");
+    assertThat(ann.run(DRAW)).isEqualTo(ann.run("SELECT max(id) FROM t"));
+    assertThat(ann.run("SELECT count(DISTINCT id) FROM t")).containsExactly("3");
+  }
+
+  @Test
+  void numbersPassOverTheValuesInTheirWay() throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES (1), (3), (270000), (2000000000)");
+    ann.run("ALTER TABLE t ADD n int; INSERT INTO t (n) SELECT generate_series(1, 300000)");
+    assertThat(ann.run("SELECT count(DISTINCT id), count(*) FILTER (WHERE id > 1e6) FROM t"))
+        .containsExactly("300004|1");
+  }
+
+  @Test
+  void aCommitThatConflictsMovesNoCounter() throws SQLException {
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      ann.run("BEGIN; INSERT INTO t VALUES (2147483647); DELETE FROM u");
+      bob.run("DELETE FROM u");
+      assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+      assertThat(bob.run(DRAW)).containsExactly("1");
+    }
+  }
+}
