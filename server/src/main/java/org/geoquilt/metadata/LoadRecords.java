@@ -78,7 +78,8 @@ final class LoadRecords {
                     .getScriptBuilder()
                     .setCreations(script.creations())
                     .setStatements(script.statements())
-                    .addAllTables(script.tables()).putAllFailures(script.failures()));
+                    .addAllTables(script.tables())
+                    .putAllFailures(script.failures()));
     return message
         .setUser(signature.user())
         .addAllTables(signature.tables())
@@ -95,7 +96,8 @@ final class LoadRecords {
                     new LoadScript(
                         each.getCreations(),
                         each.getStatements(),
-                        Set.copyOf(each.getTablesList()), each.getFailuresMap()));
+                        Set.copyOf(each.getTablesList()),
+                        each.getFailuresMap()));
     return new LoadSignature(
         stored.getUser(), Set.copyOf(stored.getTablesList()), stored.getDigest(), script);
   }

@@ -19,7 +19,8 @@ import java.util.Set;
  * @param tables those that the statements name as what they change
  * @param failures the SQLSTATE of writes that failed and were undone, by their {@link #position}
  */
-public record LoadScript(long creations, long statements, Set<String> tables, Map<Long, String> failures) {
+public record LoadScript(
+    long creations, long statements, Set<String> tables, Map<Long, String> failures) {
   static final LoadScript EMPTY = new LoadScript(0, 0, Set.of(), Map.of());
 
   public LoadScript {
@@ -38,7 +39,8 @@ public record LoadScript(long creations, long statements, Set<String> tables, Ma
 
   /** The same for COPY, given the sum of the hashes of its lines. */
   public LoadScript plusLines(List<String> words, long sum) {
-    return new LoadScript(creations, statements + (LoadSignature.hashOf(words) | 1) * sum, tables, failures);
+    return new LoadScript(
+        creations, statements + (LoadSignature.hashOf(words) | 1) * sum, tables, failures);
   }
 
   /** With a statement whose effect depends on those before it. */
@@ -48,14 +50,18 @@ public record LoadScript(long creations, long statements, Set<String> tables, Ma
 
   /** With a statement that creates an empty table. */
   public LoadScript creating(List<String> words) {
-    return statements == 0 ? new LoadScript(chain(creations, words), 0, tables, failures) : then(words);
+    return statements == 0
+        ? new LoadScript(chain(creations, words), 0, tables, failures)
+        : then(words);
   }
 
   public LoadScript failing(Map<Long, String> others) {
     return new LoadScript(creations, statements, tables, others);
   }
 
-  /** Tells its last statement, and what came before it; with any words that it lacks of that one. */
+  /**
+   * Tells its last statement, and what came before it; with any words that it lacks of that one.
+   */
   public long position(List<String> words) {
     return chain(statements == 0 ? creations : statements, words);
   }

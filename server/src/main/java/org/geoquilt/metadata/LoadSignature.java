@@ -86,7 +86,9 @@ public record LoadSignature(
                     user,
                     tables.stream().limit(STORED_TABLES).collect(Collectors.toSet()),
                     digest,
-                    Optional.of(new LoadScript(own.creations(), own.statements(), Set.of(), own.failures()))))
+                    Optional.of(
+                        new LoadScript(
+                            own.creations(), own.statements(), Set.of(), own.failures()))))
         .orElse(this);
   }
 

@@ -24,7 +24,9 @@ record RetriedStatements(Transaction transaction, Command command) {
     Statement statement = command.statement();
     transaction.noteSources(command.possibleSources());
     if (command.wording() != null) {
-      transaction.label().sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
+      transaction
+          .label()
+          .sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
     }
     if (statement instanceof Statement.DropTable) {
       transaction.label().noteDrop();

@@ -179,7 +179,8 @@ class ManyWritersTest {
           throw new SQLException("stopped", "P0001");
         };
     String former = "part.csv\0" + Files.size(file);
-    assertThatThrownBy(load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, thenFails))))::run)
+    assertThatThrownBy(
+            load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, thenFails))))::run)
         .hasMessageContaining("stopped");
     assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
         .hasMessageContaining("other files");

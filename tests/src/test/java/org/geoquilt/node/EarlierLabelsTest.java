@@ -69,7 +69,8 @@ class EarlierLabelsTest {
   @ParameterizedTest
   @CsvSource({"release-0.1, 3, 55000", "release-0.2, 1, 42710"})
   @Tag("slow")
-  void whatTheRecordCannotTellTheRowsDo(String release, int coordinators, String refusal) throws Exception {
+  void whatTheRecordCannotTellTheRowsDo(String release, int coordinators, String refusal)
+      throws Exception {
     new StoredRelease(release).unpackInto(directory);
     try (TestCluster cluster = new TestCluster(directory, coordinators, 4);
         SqlClient loader = logIn(cluster, "geoquilt")) {

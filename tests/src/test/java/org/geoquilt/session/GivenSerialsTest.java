@@ -20,7 +20,8 @@ class GivenSerialsTest {
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
-    ann.run("DROP TABLE IF EXISTS t, u; CREATE TABLE t (id serial); CREATE TABLE u AS SELECT 1 AS n");
+    ann.run(
+        "DROP TABLE IF EXISTS t, u; CREATE TABLE t (id serial); CREATE TABLE u AS SELECT 1 AS n");
   }
 
   @AfterEach

@@ -168,7 +168,8 @@ class LabelRetriesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {";", "|"})
-  void aScriptThatDropsFirstKeepsTheLabelForItsRowsAndCanStartAgain(String joint) throws SQLException {
+  void aScriptThatDropsFirstKeepsTheLabelForItsRowsAndCanStartAgain(String joint)
+      throws SQLException {
     String prepare = label + "|DROP TABLE t" + joint + "CREATE TABLE t (n int NOT NULL)";
     for (String sql : Splitter.on('|').split(prepare)) {
       ann.run(sql);
@@ -266,7 +267,8 @@ class LabelRetriesTest {
         ONE + " | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
         ONE + " | ALTER TABLE t RENAME TO made; CREATE TABLE t AS SELECT 9 AS n",
         ONE + " | DROP TABLE t",
-        ONE + " | SET geoquilt.load_label = 'none'; DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n LIMIT 0",
+        ONE
+            + " | SET geoquilt.load_label = 'none'; DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n LIMIT 0",
         "DELETE FROM t | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
         "INSERT INTO u TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",
         "CREATE TABLE made AS TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",

@@ -22,7 +22,8 @@ record EarlierShares(StagingTables staging, List<RowSource.Share> shares) {
     return null;
   }
 
-  private void requireStored(String target, Connection connection) throws IOException, SQLException {
+  private void requireStored(String target, Connection connection)
+      throws IOException, SQLException {
     Statements statements = new Statements(connection);
     String sent = staging.of(target) + "_again";
     List<Column> columns = new TargetTable(connection, target).columns();

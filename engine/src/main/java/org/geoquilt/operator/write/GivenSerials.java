@@ -1,8 +1,8 @@
 package org.geoquilt.operator.write;
 
 /**
- * A logarithmic sketch of the values that a client gave a serial column. The load's own numbers must
- * avoid them; and since they may never be stored, far ones must not move the counter yet.
+ * A logarithmic sketch of the values that a client gave a serial column. The load's own numbers
+ * must avoid them; and since they may never be stored, far ones must not move the counter yet.
  *
  * @param greatest at least 0
  * @param octaves has the highest bit of each positive value

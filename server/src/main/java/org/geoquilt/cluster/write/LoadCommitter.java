@@ -303,7 +303,8 @@ final class LoadCommitter {
             }
             Snapshot next = validate(head);
             // Only now, since a counter never goes back; but before anybody can see the rows.
-            givenSerials.forEach((table, given) -> catalog.sequences().take(table, 0, given.greatest()));
+            givenSerials.forEach(
+                (table, given) -> catalog.sequences().take(table, 0, given.greatest()));
             givenSerials.clear();
             return new CatalogChange(
                 next,

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +28,13 @@ final class PartSorters implements AutoCloseable {
   /** Which sorter a row goes to. */
   record Target(long table, boolean tombstones) {}
 
+  /** An open sorter at a savepoint. The log is null if it had none. */
+  private record Mark(PartSorter sorter, long rows, RedoLog log, int length) {
+    boolean describes(PartSorter now) {
+      return sorter.equals(now) && rows == now.rows();
+    }
+  }
+
   /** Each part costs the commit a sync, and some drivers set a savepoint before every statement. */
   private static final int MAX_SEALS_FOR_SAVEPOINTS = 256;
 
@@ -43,6 +49,10 @@ final class PartSorters implements AutoCloseable {
   /** Whether a failure has cut a change short, so that an open sorter may have lost rows. */
   private boolean torn;
 
+  /** Of the open sorters that have one. None is begun before the first savepoint. */
+  private final Map<Target, RedoLog> logs = new HashMap<>();
+
+  private boolean logging;
   private int sealsForSavepoints;
   private Sampler sampler;
   private boolean leaseIdTaken;
@@ -64,6 +74,9 @@ final class PartSorters implements AutoCloseable {
     if (open.containsKey(target) && open.get(target).isFull(rows)) {
       seal(target);
     }
+    if (logging && !open.containsKey(target)) {
+      logs.put(target, new RedoLog());
+    }
     PartSorter sorter =
         open.computeIfAbsent(
             target,
@@ -76,6 +89,8 @@ final class PartSorters implements AutoCloseable {
     boolean wasTorn = torn;
     torn = true;
     append.accept(sorter, rows);
+    logs.computeIfPresent(
+        target, (_, log) -> log.add(new RedoLog.Entry(schema, rows, append)) ? log : null);
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
@@ -137,6 +152,7 @@ final class PartSorters implements AutoCloseable {
     PartFacts facts = sorter.finish();
     sorter.cacheIf(this::tryCache);
     sealed.put(sorter.part(), open.remove(target));
+    logs.remove(target);
     Part part = Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts);
     parts.put(part.id(), part);
     onSealed.accept(target.table, part);
@@ -145,37 +161,55 @@ final class PartSorters implements AutoCloseable {
 
   /**
    * Returns what takes back the rows that are added from now on, after the write set has been put
-   * back. A sorter cannot give up rows, so the open ones are sealed, though only so often. After
-   * that it fails if rows have joined those of a sorter that was open.
+   * back. A sorter cannot give up rows, so one that has no {@link RedoLog} is sealed, though only
+   * so often. After that it fails if rows have joined those of such a sorter.
    */
   Runnable savepoint() {
-    if (!open.isEmpty() && sealsForSavepoints < MAX_SEALS_FOR_SAVEPOINTS) {
+    logging = true;
+    List<Target> unlogged = open.keySet().stream().filter(each -> !logs.containsKey(each)).toList();
+    if (!unlogged.isEmpty() && sealsForSavepoints < MAX_SEALS_FOR_SAVEPOINTS) {
       sealsForSavepoints++;
-      sealAll();
+      unlogged.forEach(this::seal);
     }
-    Map<Target, PartSorter> kept = new LinkedHashMap<>(open);
-    Map<Target, Long> rows = Map.copyOf(Maps.transformValues(kept, PartSorter::rows));
+    Map<Target, Mark> marks = new LinkedHashMap<>();
+    open.forEach(
+        (target, sorter) -> {
+          RedoLog log = logs.get(target);
+          marks.put(target, new Mark(sorter, sorter.rows(), log, log == null ? 0 : log.length()));
+        });
     return () -> {
-      kept.forEach((target, sorter) -> keep(target, sorter, rows.get(target)));
       for (Target target : List.copyOf(open.keySet())) {
-        if (!open.get(target).equals(kept.get(target))) {
-          open.remove(target).close();
+        if (torn || !marks.containsKey(target) || !marks.get(target).describes(open.get(target))) {
+          discard(target);
         }
       }
       torn = false;
+      marks.forEach((target, mark) -> restore(target, mark));
     };
   }
 
-  private void keep(Target target, PartSorter sorter, long rows) {
-    Part part = parts.get(sorter.part());
-    if (torn || sorter.rows() != rows || (part == null && !sorter.equals(open.get(target)))) {
+  private void restore(Target target, Mark mark) {
+    if (open.containsKey(target)) {
+      return;
+    }
+    Part part = parts.get(mark.sorter.part());
+    if (part != null && mark.sorter.rows() == mark.rows) {
+      onSealed.accept(target.table, part);
+    } else if (mark.log != null) {
+      for (RedoLog.Entry entry : mark.log.first(mark.length)) {
+        add(target, entry.schema(), entry.rows(), entry.append());
+      }
+    } else {
       throw SqlException.unsupported(
           "taking back rows after more than "
               + MAX_SEALS_FOR_SAVEPOINTS
-              + " savepoints with writes");
-    } else if (part != null) {
-      onSealed.accept(target.table, part);
+              + " savepoints with large writes");
     }
+  }
+
+  private void discard(Target target) {
+    logs.remove(target);
+    Optional.ofNullable(open.remove(target)).ifPresent(PartSorter::close);
   }
 
   private boolean tryCache(long bytes) {
@@ -186,9 +220,8 @@ final class PartSorters implements AutoCloseable {
 
   /** Throws away a table's rows that are not yet in a part. */
   void abandon(long table) {
-    for (Target target : List.of(new Target(table, false), new Target(table, true))) {
-      Optional.ofNullable(open.remove(target)).ifPresent(PartSorter::close);
-    }
+    discard(new Target(table, false));
+    discard(new Target(table, true));
   }
 
   /** A part that has no sorter was made by the workers. */

@@ -21,7 +21,8 @@ import org.geoquilt.storage.write.PartSorter;
 /**
  * Compares what a load would do with what is stored, where an earlier release has committed its
  * label and kept too little to tell a retry. A row's id begins with that of its part, and a load's
- * first part has the load's, so the rows of that load, and those before it, can be found: by {@code oid}, which no query with a star has.
+ * first part has the load's, so the rows of that load, and those before it, can be found: by {@code
+ * oid}, which no query with a star has.
  *
  * <p>A difference does not prove another load, since a retry may compute other values. So the error
  * is 55000, and says only that the label is committed.
@@ -73,7 +74,7 @@ record StoredEffects(
     }
     Table left = own.table(edit.table().id()).orElseThrow();
     String older = "SELECT count(1) FROM stored WHERE oid < " + firstId(earlier.id());
-    return isOnlyCounted() && earlier.rows() == 0
+    return (isOnlyCounted() && earlier.rows() == 0)
         ? left.rows() < stored.rows()
         : count(older, left) < count(older, stored);
   }
@@ -109,7 +110,10 @@ record StoredEffects(
   }
 
   private String earlierRows() {
-    return "stored WHERE oid >= " + firstId(earlier.id()) + " AND oid < " + firstId(earlier.id() + 1);
+    return "stored WHERE oid >= "
+        + firstId(earlier.id())
+        + " AND oid < "
+        + firstId(earlier.id() + 1);
   }
 
   private static long firstId(long part) {
@@ -123,8 +127,11 @@ record StoredEffects(
   private boolean areAmong(String some, String all, String columns, Table stored, TableEdit edit) {
     List<Part> added = edit.added().stream().filter(part -> !part.tombstones()).toList();
     Table sent = new Table(spareId, "sent", numbered(stored), added);
-    String others = "SELECT " + columns + " FROM " + some + " EXCEPT ALL SELECT " + columns + " FROM " + all;
-    return counter.count("SELECT count(1) FROM (" + others + ") others", with(stored).withTable(sent)) == 0;
+    String others =
+        "SELECT " + columns + " FROM " + some + " EXCEPT ALL SELECT " + columns + " FROM " + all;
+    return counter.count(
+            "SELECT count(1) FROM (" + others + ") others", with(stored).withTable(sent))
+        == 0;
   }
 
   private long count(String sql, Table stored) {
@@ -160,7 +167,9 @@ record StoredEffects(
     return (hasGivenSerials || !column.serial())
         && !table.generates(column.name())
         && table.rules(TableRule.Default.class).stream()
-            .noneMatch(rule -> rule.column().equals(column.name()) && COMPUTED.matcher(rule.value()).find());
+            .noneMatch(
+                rule ->
+                    rule.column().equals(column.name()) && COMPUTED.matcher(rule.value()).find());
   }
 
   private void requireThat(boolean holds, Table table, String otherwise) {

@@ -70,7 +70,10 @@ final class WriteSet {
     edits.remove(table);
   }
 
-  /** Lets each new table that has rows succeed the one that is dropped to free its name, if there is one. */
+  /**
+   * Lets each new table that has rows succeed the one that is dropped to free its name, if there is
+   * one.
+   */
   void succeedNamesakes() {
     List<TableEdit> all = List.copyOf(edits.values());
     for (TableEdit old : all) {

@@ -18,7 +18,8 @@ import org.geoquilt.sql.planner.VirtualTable;
 import org.geoquilt.sql.statement.Statement;
 
 /** The queries that a commit runs in its session's name. */
-public record CommitQueries(QueryDriver driver, Cancellation cancellation, QueryRequest.Client client)
+public record CommitQueries(
+    QueryDriver driver, Cancellation cancellation, QueryRequest.Client client)
     implements Load.Counter {
   private record OnlyTables(Snapshot snapshot) implements NameEnvironment {
     @Override

@@ -27,8 +27,7 @@ import org.geoquilt.plan.Scan;
  * A deferred check of unique constraints: searches a table for two rows with the same key, by a
  * query like any other.
  */
-record DuplicateKeys(CommitQueries queries)
-    implements Load.KeySearch {
+record DuplicateKeys(CommitQueries queries) implements Load.KeySearch {
   /** Whether these rows have a key that is more than a number yet to be given. */
   static boolean arePossible(Table table, Batch rows) {
     return arePossible(table, column -> isAllNull(rows.column(column), rows.size()));

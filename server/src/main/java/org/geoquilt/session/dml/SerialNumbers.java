@@ -53,9 +53,7 @@ final class SerialNumbers {
     return new LongVector(values);
   }
 
-  /**
-   * The first of so many numbers, none of which the load was given; 0 if none is wanted.
-   */
+  /** The first of so many numbers, none of which the load was given; 0 if none is wanted. */
   static long take(
       Load load, long table, Column column, long count, GivenSerials given, Sequences sequences) {
     GivenSerials all = load.noteGivenSerials(table, given);
@@ -63,7 +61,8 @@ final class SerialNumbers {
       return 0;
     }
     long gap = count + Math.min(NEAR, limit(column.type()) / 100);
-    return sequences.take(table, count, last -> requireRoom(column, all.beforeGap(last, gap), count));
+    return sequences.take(
+        table, count, last -> requireRoom(column, all.beforeGap(last, gap), count));
   }
 
   private static long requireRoom(Column column, long used, long count) {

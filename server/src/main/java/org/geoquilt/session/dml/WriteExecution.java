@@ -236,7 +236,8 @@ final class WriteExecution {
     if (DuplicateKeys.arePossible(table, _ -> changes.numbered())) {
       load.noteChosenKeys(table.id());
     }
-    GivenSerials given = receipts.stream().map(WriteReceipt::serials).reduce(GivenSerials.NONE, GivenSerials::merge);
+    GivenSerials given =
+        receipts.stream().map(WriteReceipt::serials).reduce(GivenSerials.NONE, GivenSerials::merge);
     long wanted = changes.numbered() ? rows : 0;
     return table
         .serial()

@@ -53,6 +53,10 @@ final class FailedWrites {
   }
 
   private static Map<Long, String> of(LoadRecord earlier) {
-    return earlier.signature().flatMap(LoadSignature::script).map(LoadScript::failures).orElse(Map.of());
+    return earlier
+        .signature()
+        .flatMap(LoadSignature::script)
+        .map(LoadScript::failures)
+        .orElse(Map.of());
   }
 }

@@ -254,28 +254,33 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               ? null
               : SessionZone.inUtc(() -> TextFormat.print(parameter.type(), parameter.value())));
     }
-    transaction.label().sign(
-        switch (statement) {
-          case Statement.Insert insert -> {
-            words.addAll(insert.columns());
-            yield signature -> signature.plusStatement(words);
-          }
-          case Statement.CreateTableAs create -> {
-            words.addAll(create.columns());
-            yield signature -> signature.plusStatement(words);
-          }
-          case Statement.Update update -> {
-            words.addAll(update.columns());
-            yield signature -> signature.thenStatement(words);
-          }
-          default -> signature -> signature.thenStatement(words);
-        });
+    transaction
+        .label()
+        .sign(
+            switch (statement) {
+              case Statement.Insert insert -> {
+                words.addAll(insert.columns());
+                yield signature -> signature.plusStatement(words);
+              }
+              case Statement.CreateTableAs create -> {
+                words.addAll(create.columns());
+                yield signature -> signature.plusStatement(words);
+              }
+              case Statement.Update update -> {
+                words.addAll(update.columns());
+                yield signature -> signature.thenStatement(words);
+              }
+              default -> signature -> signature.thenStatement(words);
+            });
     boolean commutes =
         statement instanceof Statement.Insert
             && statement.query().tokens().stream()
                 .noneMatch(each -> each.is("from") || each.is("table"));
-    transaction.label().sign(
-        signed -> signed.scripted(script -> commutes ? script.plus(words) : script.then(words)));
+    transaction
+        .label()
+        .sign(
+            signed ->
+                signed.scripted(script -> commutes ? script.plus(words) : script.then(words)));
     return transaction.loadOfRows(command, table);
   }
 

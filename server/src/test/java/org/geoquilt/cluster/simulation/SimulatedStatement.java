@@ -39,12 +39,22 @@ record SimulatedStatement(World world, Load load, long table) {
           SimulatedRow row = new SimulatedRow(id, keys.applyAsLong(value, id), value);
           receipts.add(
               new WriteReceipt(
-                  task(write, row), Optional.empty(), Sample.NONE, TableStatistics.NONE, id, GivenSerials.NONE));
+                  task(write, row),
+                  Optional.empty(),
+                  Sample.NONE,
+                  TableStatistics.NONE,
+                  id,
+                  GivenSerials.NONE));
         }
         for (SimulatedRow row : deleted) {
           receipts.add(
               new WriteReceipt(
-                  Optional.empty(), task(write, row), Sample.NONE, TableStatistics.NONE, 0, GivenSerials.NONE));
+                  Optional.empty(),
+                  task(write, row),
+                  Sample.NONE,
+                  TableStatistics.NONE,
+                  0,
+                  GivenSerials.NONE));
         }
         boolean finished = write.finish(receipts, 0, () -> {}).isEmpty();
         world.referee().count(finished ? "parallel writes" : "spools lost");
