@@ -83,6 +83,7 @@ final class Computation {
     }
     if (!polledLast) {
       allocatedAtFirstPoll = NOT_READ;
+      guard.endStep();
     }
   }
 

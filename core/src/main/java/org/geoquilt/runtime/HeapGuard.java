@@ -30,6 +30,9 @@ public final class HeapGuard implements AutoCloseable {
   /** Less than this is taken without a look at the heap. */
   private static final long GRAIN = SPARE / 32;
 
+  /** Of results that are handed over. Hundreds of computations may each hold a little less. */
+  private static final long FINE_GRAIN = GRAIN / 16;
+
   private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
   private static final AtomicLong PROMISED = new AtomicLong();
@@ -47,6 +50,7 @@ public final class HeapGuard implements AutoCloseable {
   private long taken;
   private long checked;
   private long promised;
+  private long takenBeforeStep;
 
   /** Fails unless a value of this size may be made now. */
   public static void require(long bytes) {
@@ -69,7 +73,26 @@ public final class HeapGuard implements AutoCloseable {
    * looked at add up there.
    */
   public void handOver() {
-    Checkpoint.guard().ifPresent(outer -> outer.took(taken - checked));
+    Checkpoint.guard().ifPresent(outer -> outer.tookOver(taken));
+  }
+
+  /**
+   * What earlier steps made is usually garbage, or in a budget. So it brings the next look nearer,
+   * but only the step at hand says how much must be left.
+   */
+  private void tookOver(long bytes) {
+    taken += bytes;
+    if (taken - checked >= FINE_GRAIN) {
+      checked = taken;
+      long inStep = taken - takenBeforeStep;
+      long spare = inStep < GRAIN ? SPARE / 2 + SPARE / 2 * inStep / GRAIN : spareBeside(inStep);
+      requireFree(spare, inStep, true);
+    }
+  }
+
+  /** The computation has come to its checkpoint, as it does between batches. */
+  void endStep() {
+    takenBeforeStep = taken;
   }
 
   /** Keeps this many bytes in all from other computations until this one is closed, or fails. */

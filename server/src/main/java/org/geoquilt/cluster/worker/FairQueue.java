@@ -254,7 +254,8 @@ final class FairQueue<T> {
     }
     longCredit = Math.min(SLICE, longCredit + wallNanos / SHORT_PER_LONG);
     query.isLong = query.cpuNanos > longAfter();
-    user.turnNanos += cpuNanos;
+    // A step that took this long has made the node wait: for the collector, say, or for a disk.
+    user.turnNanos += wallNanos > TURN_PER_USER ? wallNanos : cpuNanos;
     if (user.turnNanos > Math.min(longAfter(), TURN_PER_USER * users.size())) {
       user.turnNanos = 0;
       user.lastTurnEnded = now;

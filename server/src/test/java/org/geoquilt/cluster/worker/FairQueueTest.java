@@ -99,6 +99,17 @@ class FairQueueTest {
   }
 
   @Test
+  void aTurnCountsTheTimeForWhichATaskStoppedTheNode() {
+    IntStream.range(0, 20).forEach(_ -> submit("greedy", 1));
+    Job other = submit("other", 1);
+    FairQueue.Entry<Job> collecting = queue.poll(now);
+    now += 500 * MILLI;
+    queue.charge(collecting, 500 * MILLI, MILLI, now);
+    queue.leave(collecting);
+    assertThat(queue.poll(now).task).isSameAs(other);
+  }
+
+  @Test
   void aNarrowQueryStaysSmallForLonger() {
     submit("a", 100);
     run(10);
