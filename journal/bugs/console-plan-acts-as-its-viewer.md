@@ -13,3 +13,4 @@
 **Attacked.** `EXPLAIN` of recursions in queries, `INSERT` and `CREATE TABLE AS` had no effect. Three things broke and were mended, with cases in `EffectsTest`: a `set_config` that nothing read was silently left out if
 another call remained, and is now refused; a recursive item that nothing reads made its calls, and no longer runs; `SELECT set_config(...) LIMIT 1` and a `UNION ALL` of calls, which had worked, were refused.
 A call in a scalar subquery, or in a CTE that is joined, stayed refused, and [now works again](set-config-in-a-subquery.md). Someone who did not write the fix put `pg_terminate_backend` in eleven places under `EXPLAIN`, and in a view: no session ended. The console itself was not tried.
+Another sent 21 statements with effects to the console's plan, and all but three to `EXPLAIN`, Describe and Bind: none acted. `DECLARE` over a recursion did, with its own user's rights, and is now refused (`EffectsTest`).

@@ -65,9 +65,8 @@ public final class Checkpoint {
     return CURRENT.isBound() ? CURRENT.get().greedyBytes : 0;
   }
 
-  /** The one that follows all of this thread's computation. */
-  static Optional<HeapGuard> guard() {
-    return CURRENT.isBound() ? Optional.of(CURRENT.get().guard) : Optional.empty();
+  static Optional<Computation> current() {
+    return CURRENT.isBound() ? Optional.of(CURRENT.get()) : Optional.empty();
   }
 
   /** Passes the checkpoint if that is overdue, and safe. It may be called anywhere. */

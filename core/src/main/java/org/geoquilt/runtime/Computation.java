@@ -42,7 +42,7 @@ final class Computation {
   }
 
   final Thread thread = Thread.currentThread();
-  final HeapGuard guard = new HeapGuard();
+  private final HeapGuard guard = new HeapGuard();
   private final Runnable checkpoint;
 
   /** Since it last passed. The watchdog counts and the thread resets; a lost update is harmless. */
@@ -90,6 +90,14 @@ final class Computation {
   void pass() {
     reached();
     checkpoint.run();
+  }
+
+  /** Counts a call's results. If that has stopped the node, others go first from here. */
+  void holds(long bytes) {
+    if (guard.tookOver(bytes)) {
+      ticks = Watchdog.OVERDUE_TICKS;
+      answerPoll();
+    }
   }
 
   void answerPoll() {

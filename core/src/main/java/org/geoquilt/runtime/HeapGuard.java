@@ -47,6 +47,14 @@ public final class HeapGuard implements AutoCloseable {
   /** When the last forced one began. */
   private static volatile long lastCollection = System.nanoTime();
 
+  /**
+   * Dropping the caches takes two more collections, so one that freed nothing is not soon repeated.
+   */
+  private static final long BETWEEN_DROPS = Duration.ofSeconds(2).toNanos();
+
+  /** Guarded by the class. */
+  private static long nextDrop = System.nanoTime();
+
   private long taken;
   private long checked;
   private long promised;
@@ -73,21 +81,28 @@ public final class HeapGuard implements AutoCloseable {
    * looked at add up there.
    */
   public void handOver() {
-    Checkpoint.guard().ifPresent(outer -> outer.tookOver(taken));
+    Checkpoint.current().ifPresent(computation -> computation.holds(taken));
   }
 
   /**
    * What earlier steps made is usually garbage, or in a budget. So it brings the next look nearer,
    * but only the step at hand says how much must be left.
+   *
+   * @return whether it had to wait for a collection
    */
-  private void tookOver(long bytes) {
+  boolean tookOver(long bytes) {
     taken += bytes;
-    if (taken - checked >= FINE_GRAIN) {
-      checked = taken;
-      long inStep = taken - takenBeforeStep;
-      long spare = inStep < GRAIN ? SPARE / 2 + SPARE / 2 * inStep / GRAIN : spareBeside(inStep);
-      requireFree(spare, inStep, true);
+    if (taken - checked < FINE_GRAIN) {
+      return false;
     }
+    checked = taken;
+    long inStep = taken - takenBeforeStep;
+    long spare = inStep < GRAIN ? SPARE / 2 + SPARE / 2 * inStep / GRAIN : spareBeside(inStep);
+    if (spare <= unused()) {
+      return false;
+    }
+    requireFree(spare, inStep, true);
+    return true;
   }
 
   /** The computation has come to its checkpoint, as it does between batches. */
@@ -194,12 +209,14 @@ public final class HeapGuard implements AutoCloseable {
     long start = System.nanoTime();
     lastCollection = start;
     System.gc();
-    if (dropCaches && bytes > unused()) {
+    if (dropCaches && bytes > unused() && start - nextDrop >= 0) {
+      long before = unused();
       try {
         Reference.reachabilityFence(new long[(int) Math.min(HEAP / Long.BYTES, LONGEST_ARRAY)]);
       } catch (OutOfMemoryError _) {
         // As intended.
       }
+      nextDrop = System.nanoTime() + (unused() - before < GRAIN ? BETWEEN_DROPS : 0);
     }
     long end = System.nanoTime();
     nextCollection = end + PAUSES_BETWEEN_COLLECTIONS * (end - start);

@@ -98,8 +98,11 @@ class HeldValuesTest {
       System.gc();
       long room = jvm.maxMemory() / 5 * 4 - (jvm.totalMemory() - jvm.freeMemory());
       byte[][] ofOthers = new byte[(int) (room / 10_016)][10_000];
-      compute(400, _ -> {});
-      Reference.reachabilityFence(ofOthers);
+      try {
+        compute(400, _ -> {});
+      } finally {
+        Reference.reachabilityFence(ofOthers);
+      }
       System.out.println("finished");
     }
   }

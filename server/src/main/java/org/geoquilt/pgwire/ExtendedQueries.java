@@ -54,8 +54,9 @@ final class ExtendedQueries {
     String name = message.string();
     requireFree(portals, name, "portal", SqlState.DUPLICATE_CURSOR);
     Portal portal = statement(message.string()).bind(message);
-    session.memory().keep(portal, message.size());
     portals.put(name, portal);
+    // If it is refused, it ends with the other portals.
+    portal.count(message.size());
     portal.takeSnapshot();
     writer.send(Signal.BIND_COMPLETE);
   }
@@ -132,9 +133,10 @@ final class ExtendedQueries {
   /** Whether there was one of that name. */
   private boolean forget(Map<String, ?> named, String name) {
     Object forgotten = named.remove(name);
-    session.memory().release(forgotten);
     if (forgotten instanceof Portal portal) {
       portal.close();
+    } else if (forgotten instanceof PreparedCommand statement) {
+      statement.release();
     }
     return forgotten != null;
   }

@@ -3,8 +3,8 @@ package org.geoquilt.pgwire;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -15,6 +15,7 @@ import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.query.Cursor;
+import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementResult;
 
 /** A command with its parameters. It runs once, and its rows may be fetched in several steps. */
@@ -22,7 +23,10 @@ final class Portal implements AutoCloseable {
   private final Session session;
   private final Command command;
   private final List<Expr.Constant> parameters;
-  private final Consumer<List<Column>> check;
+
+  /** Null in the simple protocol. */
+  private final PreparedCommand origin;
+
   private FormatCodes formats;
   private StatementResult result;
   private Cursor cursor;
@@ -30,21 +34,28 @@ final class Portal implements AutoCloseable {
 
   /** For the simple protocol, which leaves the format to the command. */
   Portal(Session session, Command command) {
-    this(session, command, List.of(), null, _ -> {});
+    this(session, command, List.of(), null, null);
   }
 
-  /** The check is shown the columns before any row is sent, and may throw. */
+  /** The origin is shown the columns before any row is sent, and may refuse them. */
   Portal(
       Session session,
       Command command,
       List<Expr.Constant> parameters,
       FormatCodes formats,
-      Consumer<List<Column>> check) {
-    this.check = check;
+      PreparedCommand origin) {
+    this.origin = origin;
     this.session = session;
     this.command = command;
-    this.parameters = List.copyOf(parameters);
+    this.parameters = new ArrayList<>(parameters);
     this.formats = formats;
+  }
+
+  /** Counts it against its user until it is closed, and its decoded values until it starts. */
+  void count(long messageBytes) {
+    SessionMemory memory = session.memory();
+    memory.keep(this, messageBytes);
+    memory.keepInPassing(parameters, parameters.stream().mapToLong(SessionMemory::partBytes).sum());
   }
 
   /** As in PostgreSQL, a query reads the snapshot of its Bind. It computes no row yet. */
@@ -64,7 +75,7 @@ final class Portal implements AutoCloseable {
       columns = rows.columns();
     } else {
       columns = session.columns(command, parameters.stream().map(Expr::type).toList());
-      check.accept(columns);
+      check(columns);
     }
     writer.describeRows(columns, formats.requireFor(columns.size()));
     return true;
@@ -111,19 +122,29 @@ final class Portal implements AutoCloseable {
   /** Runs the command, but for computing its rows or exchanging those of a COPY. */
   StatementResult start() {
     if (result == null) {
-      result = session.execute(command, parameters);
+      // From here on they are the plan's, and count with that.
+      List<Expr.Constant> given = List.copyOf(parameters);
+      parameters.clear();
+      session.memory().release(parameters);
+      result = session.execute(command, given);
       if (result instanceof StatementResult.Rows rows) {
         cursor = new Cursor(rows.source());
         // The cursor alone keeps the query, and lets go of it after the last row.
         result =
             new StatementResult.Rows(
                 rows.columns(), BatchSource.of(List.of()), rows.binary(), rows.tag());
-        check.accept(rows.columns());
+        check(rows.columns());
         FormatCodes preferred = rows.binary() ? FormatCodes.BINARY : FormatCodes.TEXT;
         formats = formats == null ? preferred : formats.requireFor(rows.columns().size());
       }
     }
     return result;
+  }
+
+  private void check(List<Column> columns) {
+    if (origin != null) {
+      origin.requireSameColumns(columns);
+    }
   }
 
   private String finish(String tag) {
@@ -141,7 +162,9 @@ final class Portal implements AutoCloseable {
       count += batch.size();
       session.checkpoint();
     }
-    return count == maxRows ? null : rows.tag().apply(count);
+    boolean suspended = count == maxRows;
+    session.memory().resize(cursor, suspended ? SessionMemory.UNCOUNTED_ROWS_BYTES : 0);
+    return suspended ? null : rows.tag().apply(count);
   }
 
   private static long receive(
@@ -168,6 +191,12 @@ final class Portal implements AutoCloseable {
 
   @Override
   public void close() {
+    session.memory().release(this);
+    session.memory().release(parameters);
+    session.memory().release(cursor);
+    if (origin != null) {
+      origin.release();
+    }
     if (cursor != null) {
       cursor.close();
     }

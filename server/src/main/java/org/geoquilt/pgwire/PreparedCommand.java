@@ -17,6 +17,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
+import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.system.CatalogType;
 import org.geoquilt.sql.planner.StatementDescription;
 
@@ -56,6 +57,9 @@ final class PreparedCommand {
   /** As first described or returned. A client may decode and label all later results by them. */
   private List<Heading> headings;
 
+  /** Its name and its portals, which may outlive that. It counts as long as any of them lasts. */
+  private int holders = 1;
+
   PreparedCommand(Session session, Command command, List<Integer> declaredOids) {
     this.session = session;
     this.command = command;
@@ -63,6 +67,13 @@ final class PreparedCommand {
     List<Integer> uses = command.parameterUses();
     parameterCount = uses.stream().reduce(declaredOids.size(), Math::max);
     repeatsParameters = Set.copyOf(uses).size() < uses.size();
+  }
+
+  /** One of its holders has ended. */
+  void release() {
+    if (--holders == 0) {
+      session.memory().release(this);
+    }
   }
 
   void describe(MessageWriter writer) {
@@ -102,7 +113,9 @@ final class PreparedCommand {
     }
     FormatCodes resultFormats = FormatCodes.read(message);
     message.requireEnd();
-    return new Portal(session, command, parameters, resultFormats, this::requireSameColumns);
+    Portal portal = new Portal(session, command, parameters, resultFormats, this);
+    holders++;
+    return portal;
   }
 
   /** Some statements can be planned only with their values, such as a setting's name. */
@@ -118,12 +131,15 @@ final class PreparedCommand {
     }
   }
 
-  private void requireSameColumns(List<Column> columns) {
+  void requireSameColumns(List<Column> columns) {
     List<Heading> now = columns.stream().map(Heading::new).toList();
     if (headings != null && !headings.equals(now)) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED);
     }
-    headings = now;
+    if (headings == null) {
+      session.memory().keep(this, SessionMemory.ofItems(now.size()));
+      headings = now;
+    }
   }
 
   private Expr.Constant decode(int index, byte[] bytes, boolean binary) {
@@ -150,6 +166,9 @@ final class PreparedCommand {
             ? parameterTypes
             : IntStream.range(0, declaredOids.size()).mapToObj(this::declaredType).toList();
     StatementDescription description = session.describe(command, known);
+    if (parameterTypes == null) {
+      session.memory().keep(this, (long) Long.BYTES * description.parameters().size());
+    }
     parameterTypes = description.parameters();
     return description;
   }

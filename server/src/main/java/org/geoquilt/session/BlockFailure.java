@@ -44,15 +44,16 @@ final class BlockFailure {
 
   /** Unless it is a catalog that is missing or cannot be written. */
   private static final Pattern CATALOG =
-      Pattern.compile("\\bpg_|information_schema|spatial_ref_sys|geo(metry|graphy)_columns");
+      Pattern.compile("(?<!\\w)pg_|information_schema|spatial_ref_sys|geo(metry|graphy)_columns");
 
   private static final Pattern SYSTEM_COLUMN =
-      Pattern.compile("\\b([cx]m(in|ax)|ctid|tableoid)\\b");
+      Pattern.compile("(?<!\\w)([cx]m(in|ax)|ctid|tableoid)(?!\\w)");
 
+  /** Nothing can stop the search, and {@code \b} is quadratic among combining marks. */
   private static final Pattern WORD_OF_A_WRITE =
       Pattern.compile(
-          "(?i)\\b(into|(?<!for )update|delete|copy|truncate|create|alter|drop|refresh|comment"
-              + "|grant|revoke|call|do|execute|setval)\\b");
+          "(?i)(?<!\\w)(into|(?<!for )update|delete|copy|truncate|create|alter|drop|refresh|comment"
+              + "|grant|revoke|call|do|execute|setval)(?!\\w)");
 
   private boolean writes;
   private String text = "";

@@ -14,11 +14,19 @@ public final class PendingLabel {
   private static final Pattern START_OF_NO_LOAD =
       Pattern.compile(
           "(?i)[\\s(]*(select|with|values|table|explain|show|set|reset|begin|start|declare|fetch|close"
-              + "|create|alter|drop|comment|grant|revoke|analy[sz]e|vacuum)\\b");
+              + "|create|alter|drop|comment|grant|revoke|analy[sz]e|vacuum)(?!\\w)");
+
+  /** Nothing can stop these searches, and {@code \b} is quadratic among combining marks. */
   private static final Pattern WORD_OF_LOADS =
       Pattern.compile(
-          "(?i)\\b(into|update|delete|truncate|copy|refresh|append|type|materialized"
-              + "|table\\s[^(;]{1,200}(\\([^;]{0,2000}\\)\\s*)?\\bas)\\b");
+          "(?i)(?<!\\w)(into|update|delete|truncate|copy|refresh|append|type|materialized)(?!\\w)");
+
+  private static final Pattern TABLE = Pattern.compile("(?i)(?<!\\w)table\\s");
+  private static final Pattern TABLE_AS =
+      Pattern.compile(TABLE + "[^(;]{1,200}(\\([^;]{0,2000}\\)\\s*+)?(?<!\\w)as(?!\\w)");
+
+  /** {@link #TABLE_AS} can take hundreds of steps for each character. */
+  private static final int LONG_TEXT = 32_768;
 
   private final Settings settings;
   private boolean mayBeLoad;
@@ -35,7 +43,10 @@ public final class PendingLabel {
       commands.forEach(this::note);
       return commands;
     } catch (RuntimeException | Error failure) {
-      mayBeLoad |= !START_OF_NO_LOAD.matcher(sql).lookingAt() || WORD_OF_LOADS.matcher(sql).find();
+      mayBeLoad |=
+          !START_OF_NO_LOAD.matcher(sql).lookingAt()
+              || WORD_OF_LOADS.matcher(sql).find()
+              || (sql.length() > LONG_TEXT ? TABLE : TABLE_AS).matcher(sql).find();
       throw failure;
     }
   }

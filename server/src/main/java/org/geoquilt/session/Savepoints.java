@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.session.state.SessionMemory;
 
 /** A stack of mementos: a block's savepoints. A name means the latest that has it. */
 final class Savepoints {
@@ -12,24 +13,50 @@ final class Savepoints {
   /** Some drivers release none, so only so many of the first and of the last keep their state. */
   private static final int KEPT_AT_EACH_END = 500;
 
-  private record Entry(String name, Runnable undo) {}
+  private static final long NAME_BYTES = 128;
+  private static final long STATE_BYTES = 512;
+
+  private record Entry(String name, Runnable undo, long bytes) {}
 
   private final List<Entry> open = new ArrayList<>();
+  private final SessionMemory memory;
+  private long bytes;
+
+  Savepoints(SessionMemory memory) {
+    this.memory = memory;
+  }
 
   boolean isEmpty() {
     return open.isEmpty();
   }
 
-  void add(String name, Runnable undo) {
+  /** The bytes are those of the state that it alone keeps, beyond the usual. */
+  void add(String name, Runnable undo, long ownBytes) {
     if (open.size() >= MAX_OPEN) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_OPEN + " savepoints are open");
     }
     int buried = open.size() - KEPT_AT_EACH_END;
     if (buried >= KEPT_AT_EACH_END) {
-      open.set(buried, new Entry(open.get(buried).name(), Savepoints::refuse));
+      Entry bare = new Entry(open.get(buried).name(), Savepoints::refuse, NAME_BYTES);
+      count(bare.bytes() - open.set(buried, bare).bytes());
     }
-    open.add(new Entry(name, undo));
+    Entry entry = new Entry(name, undo, NAME_BYTES + STATE_BYTES + ownBytes);
+    count(entry.bytes());
+    open.add(entry);
+  }
+
+  private void count(long more) {
+    memory.resize(this, bytes + more);
+    bytes += more;
+  }
+
+  private void forgetFrom(int index) {
+    List<Entry> later = open.subList(index, open.size());
+    if (!later.isEmpty()) {
+      count(-later.stream().mapToLong(Entry::bytes).sum());
+      later.clear();
+    }
   }
 
   private static void refuse() {
@@ -39,17 +66,17 @@ final class Savepoints {
 
   /** Forgets it, and all later ones. */
   void release(String name) {
-    open.subList(indexOf(name), open.size()).clear();
+    forgetFrom(indexOf(name));
   }
 
   /** Forgets all later ones, and returns what undoes the work since this one. */
   Runnable returnTo(String name) {
-    open.subList(indexOf(name) + 1, open.size()).clear();
+    forgetFrom(indexOf(name) + 1);
     return open.getLast().undo();
   }
 
   void clear() {
-    open.clear();
+    forgetFrom(0);
   }
 
   private int indexOf(String name) {

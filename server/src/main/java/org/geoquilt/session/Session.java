@@ -84,7 +84,14 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.pendingLabel = new PendingLabel(settings);
     this.control =
         new TransactionControl(
-            services, settings, cancellation, cursors, pendingLabel, client, this::commitQueries);
+            services,
+            settings,
+            cancellation,
+            memory,
+            cursors,
+            pendingLabel,
+            client,
+            this::commitQueries);
     this.procedures = new Procedures(services, settings, cancellation::check);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
@@ -189,10 +196,13 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
-    signals.takeWarnings(
-        text -> client.notice(new Notice(Notice.Severity.WARNING, SqlState.WARNING, text)));
+    signals.takeWarnings(this::warn);
     giveWay();
     access.check();
+  }
+
+  private void warn(String text) {
+    client.notice(new Notice(Notice.Severity.WARNING, SqlState.WARNING, text));
   }
 
   private void giveWay() {
@@ -371,7 +381,7 @@ public final class Session implements Backend.Target, AutoCloseable {
         if (change instanceof Statement.SetForRole(_, Statement.Set set)) {
           Settings.checkForRole(set.name(), set.value());
         }
-        yield new StatementResult.Done(context.transaction().userChanges().add(change));
+        yield new StatementResult.Done(context.transaction().changeUsers(change, this::warn));
       }
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", () -> discardAll(context.transaction()));

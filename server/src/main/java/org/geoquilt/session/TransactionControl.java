@@ -13,6 +13,7 @@ import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.Transaction;
@@ -34,7 +35,8 @@ final class TransactionControl {
   private final PendingLabel pendingLabel;
   private final SessionListener client;
   private final Supplier<CommitQueries> queries;
-  private final Savepoints savepoints = new Savepoints();
+  private final Savepoints savepoints;
+  private final SessionMemory memory;
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
   private BlockFailure failure = new BlockFailure();
@@ -43,6 +45,7 @@ final class TransactionControl {
       GatewayServices services,
       Settings settings,
       Cancellation cancellation,
+      SessionMemory memory,
       Cursors cursors,
       PendingLabel pendingLabel,
       SessionListener client,
@@ -50,6 +53,8 @@ final class TransactionControl {
     this.services = services;
     this.settings = settings;
     this.cancellation = cancellation;
+    this.memory = memory;
+    this.savepoints = new Savepoints(memory);
     this.cursors = cursors;
     this.pendingLabel = pendingLabel;
     this.client = client;
@@ -92,7 +97,7 @@ final class TransactionControl {
   /** The open transaction, or else a new one. */
   Transaction transaction(AccessControl access) {
     if (transaction == null) {
-      transaction = new Transaction(services, settings, access);
+      transaction = new Transaction(services, settings, access, memory);
     }
     return transaction;
   }
@@ -106,9 +111,10 @@ final class TransactionControl {
 
   void savepoint(String name) {
     requireBlock("SAVEPOINT");
+    long bytes = settings.bytesOfSavepoint();
     List<Runnable> steps =
         List.of(cursors.savepoint(), transaction.savepoint(), settings.savepoint());
-    savepoints.add(name, () -> steps.forEach(Runnable::run));
+    savepoints.add(name, () -> steps.forEach(Runnable::run), bytes);
     transaction.setRecoverable(true);
   }
 

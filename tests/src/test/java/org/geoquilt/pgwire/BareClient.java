@@ -19,7 +19,7 @@ import org.geoquilt.pgwire.ProtocolTest.KeptSockets;
 /**
  * Sends messages in any order, on a connection that it takes over once the driver has logged in.
  */
-final class BareClient implements AutoCloseable {
+public final class BareClient implements AutoCloseable {
   private static final short NONE = 0;
 
   private final Connection driver;
@@ -27,13 +27,13 @@ final class BareClient implements AutoCloseable {
   private final DataInputStream input;
   private ByteArrayDataOutput unsent = ByteStreams.newDataOutput();
 
-  BareClient(String url) throws SQLException, IOException {
+  public BareClient(String url) throws SQLException, IOException {
     driver = DriverManager.getConnection(url + "&socketFactory=" + KeptSockets.class.getName());
     socket = KeptSockets.last;
     input = new DataInputStream(socket.getInputStream());
   }
 
-  BareClient message(char type, Object... fields) {
+  public BareClient message(char type, Object... fields) {
     ByteArrayDataOutput body = ByteStreams.newDataOutput();
     for (Object field : fields) {
       switch (field) {
@@ -49,11 +49,11 @@ final class BareClient implements AutoCloseable {
     return this;
   }
 
-  BareClient parse(String statement, String sql) {
+  public BareClient parse(String statement, String sql) {
     return message('P', statement, sql, NONE);
   }
 
-  BareClient bind(String portal, String statement, String... values) {
+  public BareClient bind(String portal, String statement, String... values) {
     List<Object> fields = new ArrayList<>(List.of(portal, statement, NONE, (short) values.length));
     for (String value : values) {
       fields.addAll(List.of(value.length(), value.getBytes(UTF_8)));
@@ -63,7 +63,7 @@ final class BareClient implements AutoCloseable {
   }
 
   /** Binds a portal to the unnamed statement. */
-  BareClient open(String portal, String sql, String... values) {
+  public BareClient open(String portal, String sql, String... values) {
     return parse("", sql).bind(portal, "", values);
   }
 
@@ -71,11 +71,11 @@ final class BareClient implements AutoCloseable {
     return message('E', portal, 0);
   }
 
-  List<String> query(String sql) throws IOException {
+  public List<String> query(String sql) throws IOException {
     return message('Q', sql).answers();
   }
 
-  List<String> sync() throws IOException {
+  public List<String> sync() throws IOException {
     return message('S').answers();
   }
 

@@ -57,6 +57,16 @@ class EffectsTest {
     }
   }
 
+  /** Its steps would run at once, though no row may ever be fetched. */
+  @Test
+  void aCursorOverARecursionWithAnEffectIsRefused() throws SQLException {
+    String cursor =
+        "DECLARE c CURSOR WITH HOLD FOR WITH RECURSIVE r(n) AS (SELECT %s UNION TABLE r) TABLE r";
+    assertThat(client.failure(cursor.formatted(SET))).isEqualTo("0A000");
+    client.run(cursor.formatted("1"));
+    assertThat(client.run("FETCH c")).containsExactly("1");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

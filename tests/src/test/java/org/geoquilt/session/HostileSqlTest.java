@@ -3,11 +3,14 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +19,7 @@ import org.geoquilt.session.state.SessionMemory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -123,6 +127,7 @@ class HostileSqlTest {
                     .collect(Collectors.joining())),
         Arguments.of("54000", "SELECT n FROM numbers ORDER BY n" + ", n + 1".repeat(2000)),
         Arguments.of("54000", "SELECT n FROM numbers GROUP BY n" + ", n + 1".repeat(2000)),
+        Arguments.of("42704", "ALTER ROLE CURRENT_USER RESET a" + ".b".repeat(300)),
         Arguments.of("42704", "SET \"" + "a".repeat(60) + "\"" + ".b".repeat(300) + " = 1"),
         Arguments.of(
             "54000",
@@ -151,6 +156,27 @@ class HostileSqlTest {
           .isEqualTo("57014");
       assertThat(impatient.failure("SELECT repeat('a', 9000000) LIKE repeat('%a', 2000) || 'b'"))
           .isEqualTo("57014");
+    }
+  }
+
+  /** No checkpoint reaches these searches. Each of them took hours. */
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theWordsOfWhatFailsAreSearchedInLinearTime() throws SQLException {
+    String marks = "\u0301".repeat(1_000_000);
+    String tables = "table ".repeat(30) + "(" + ")".repeat(1000) + " ".repeat(1_000_000);
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      assertThat(client.failure("SELECT +* /*" + marks + "*/")).isEqualTo("42601");
+      assertThat(client.failure("SELECT '" + marks + "'::int")).isEqualTo("22P02");
+      assertThat(client.failure("SELECT +* /*" + tables + "*/")).isEqualTo("42601");
+    }
+  }
+
+  @Test
+  void warningsDoNotPileUpWithoutBound() throws SQLException {
+    try (Statement signalling = analyst.connection().createStatement()) {
+      signalling.execute("SELECT count(pg_cancel_backend(-n)) FROM generate_series(1, 5000) n");
+      assertThat(Iterables.size(signalling.getWarnings())).isEqualTo(1024);
     }
   }
 

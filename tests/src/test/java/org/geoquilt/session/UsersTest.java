@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TestCluster;
@@ -272,5 +273,18 @@ class UsersTest {
       assertThat(fay.run("SELECT count(*) FROM numbers")).containsExactly("20000");
       administrator.run("CREATE USER gil NOSUPERUSER NOCREATEROLE IN ROLE loader");
     }
+  }
+
+  @Test
+  void aRoleThatStaysIsNotSaidToBeGone() throws SQLException {
+    newUser("hal", "loader").close();
+    try (Statement revoking = administrator.connection().createStatement()) {
+      revoking.execute("REVOKE reader FROM hal");
+      assertThat((Throwable) revoking.getWarnings())
+          .hasMessageContaining("still has the rights of reader, through the role loader");
+      revoking.execute("REVOKE reader, loader FROM hal");
+      assertThat((Throwable) revoking.getWarnings()).isNull();
+    }
+    assertThat(administrator.failure("DROP ROLE IF EXISTS reader")).isEqualTo("0A000");
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.data.vector;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -54,10 +55,17 @@ public final class HeapSize {
       case null -> 0;
       case String text -> OBJECT_BYTES + text.length();
       case byte[] bytes -> OBJECT_BYTES + bytes.length;
+      case BigDecimal number -> OBJECT_BYTES + extraBytes(number);
       case Geometry shape ->
           3L * OBJECT_BYTES * shape.getNumGeometries() + (long) VERTEX_BYTES * shape.getNumPoints();
       case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(HeapSize::ofValue).sum();
       default -> OBJECT_BYTES;
     };
+  }
+
+  /** Of the digits that do not fit in a long. */
+  private static long extraBytes(BigDecimal number) {
+    int bits = number.unscaledValue().bitLength();
+    return bits < Long.SIZE ? 0 : bits / Byte.SIZE;
   }
 }

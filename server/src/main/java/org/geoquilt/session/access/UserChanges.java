@@ -3,6 +3,7 @@ package org.geoquilt.session.access;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
@@ -51,7 +52,7 @@ public final class UserChanges {
   }
 
   /** Returns the command's tag. */
-  public String add(Statement.UserManagement statement) {
+  public String add(Statement.UserManagement statement, Consumer<String> warnings) {
     if (changes.size() >= MAX_CHANGES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -62,6 +63,10 @@ public final class UserChanges {
       case Statement.DefineUser define -> define(define);
       case Statement.SetForRole set -> set(set);
       case Statement.DropUsers drop -> {
+        if (drop.names().stream().anyMatch(name -> Role.named(name).isPresent())) {
+          throw SqlException.unsupported(
+              "dropping one of the three roles", "REVOKE it from each user who has it.");
+        }
         drop.names()
             .forEach(
                 name ->
@@ -75,9 +80,21 @@ public final class UserChanges {
       }
       case Statement.Revoke revoke -> {
         revoke.users().forEach(name -> change(name, user -> user.revoked(revoke.roles())));
+        revoke.users().forEach(name -> warnOfKept(name, revoke.roles(), warnings));
         yield "REVOKE ROLE";
       }
     };
+  }
+
+  private void warnOfKept(String name, List<Role> revoked, Consumer<String> warnings) {
+    User user = pending.named(name.isEmpty() ? access.name() : name);
+    for (Role role : Role.values()) {
+      if (user.holds(role) && revoked.contains(role)) {
+        warnings.accept(
+            "\"%s\" still has the rights of %s, through the role %s"
+                .formatted(user.name(), role.sqlName(), user.roles().getLast().sqlName()));
+      }
+    }
   }
 
   private String define(Statement.DefineUser define) {

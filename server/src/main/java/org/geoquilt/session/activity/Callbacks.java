@@ -21,6 +21,7 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.security.Secrets;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 
 /**
  * Calls with an effect on one session. They act when a query computes them, and never while it is
@@ -53,6 +54,17 @@ public final class Callbacks implements AutoCloseable {
     if (handle != null && !isExact(plan)) {
       throw misplaced();
     }
+  }
+
+  /** For what runs before anybody has asked for a row. */
+  public void requireNone(Plan plan) {
+    if (handle != null && sites(plan) > 0) {
+      throw misplaced();
+    }
+  }
+
+  private static long sites(Plan plan) {
+    return ExpressionExtractor.expressions(plan).mapToLong(Callbacks::sites).sum();
   }
 
   static boolean isExact(Plan plan) {

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.data.type.Type;
@@ -25,11 +25,14 @@ public final class SignalFunctions implements AutoCloseable {
   private static final String TERMINATE = "pg_terminate_backend";
   private static final Duration POLL = Duration.ofMillis(20);
 
+  /** Of those that wait for the query's next rows. Further ones are dropped. */
+  private static final int MAX_WARNINGS = 1024;
+
   private final Backends backends;
   private final Backend own;
   private final AccessControl access;
   private final Runnable checkpoint;
-  private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
+  private final Queue<String> warnings = new LinkedBlockingQueue<>(MAX_WARNINGS);
   private final Callbacks callbacks = new Callbacks();
 
   /** Read once for each statement, however many it signals. */
@@ -155,7 +158,7 @@ public final class SignalFunctions implements AutoCloseable {
   }
 
   private boolean warn(String message) {
-    warnings.add(message);
+    var _ = warnings.offer(message);
     return false;
   }
 

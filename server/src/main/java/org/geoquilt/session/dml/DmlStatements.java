@@ -84,7 +84,7 @@ public final class DmlStatements {
             () -> {
               context.transaction().promiseStoredRows();
               execution(load, insertion(table, query)).throughGateway(returning::keep);
-              return returning.rows();
+              return context.memory().holding(returning.rows());
             },
             () -> {});
     return new StatementResult.Rows(returning.columns(), rows, false, count -> "INSERT 0 " + count);

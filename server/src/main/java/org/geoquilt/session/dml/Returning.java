@@ -5,7 +5,6 @@ import java.util.List;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -42,7 +41,7 @@ public final class Returning {
     }
   }
 
-  BatchSource rows() {
-    return BatchSource.of(kept);
+  List<Batch> rows() {
+    return kept;
   }
 }

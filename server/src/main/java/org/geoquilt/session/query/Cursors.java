@@ -65,7 +65,9 @@ public final class Cursors {
 
   private void keep(Statement.Declare declare, Cursor cursor) {
     try {
-      memory.keep(cursor, SessionMemory.sizeOf(declare.query().tokens()));
+      memory.keep(
+          cursor,
+          SessionMemory.sizeOf(declare.query().tokens()) + SessionMemory.UNCOUNTED_ROWS_BYTES);
     } catch (SqlException refused) {
       close(declare.cursor());
       throw refused;

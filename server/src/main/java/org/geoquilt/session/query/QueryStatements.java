@@ -61,9 +61,9 @@ public final class QueryStatements {
     BatchSource lines;
     if (explain.analyze()) {
       Query query = context.start(plan);
-      lines = new LazySource(() -> lines(driver.analyze(query)), query::close);
+      lines = new LazySource(() -> lines(driver.analyze(query), context), query::close);
     } else {
-      lines = lines(driver.explain(context.request(plan)));
+      lines = lines(driver.explain(context.request(plan)), context);
     }
     return new StatementResult.Rows(EXPLAIN_COLUMNS, lines, false, _ -> "EXPLAIN");
   }
@@ -84,8 +84,9 @@ public final class QueryStatements {
     return new StatementResult.Rows(columns, BatchSource.of(List.of(batch)), false, _ -> "SHOW");
   }
 
-  private static BatchSource lines(List<String> lines) {
-    return BatchSource.of(
-        List.of(new Batch(lines.size(), List.of(Vector.of(Type.TEXT, lines.toArray())))));
+  private static BatchSource lines(List<String> lines, StatementContext context) {
+    return context
+        .memory()
+        .holding(List.of(new Batch(lines.size(), List.of(Vector.of(Type.TEXT, lines.toArray())))));
   }
 }

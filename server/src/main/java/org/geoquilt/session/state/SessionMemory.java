@@ -5,12 +5,15 @@ import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
+import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -28,7 +31,8 @@ public final class SessionMemory implements AutoCloseable {
 
   private static final long KEEPING_BYTES = 256;
 
-  private static final long UNCOUNTED_ROWS_BYTES = 64 << 10;
+  /** Fewer are not counted batch by batch, so a result that is left open counts as so many. */
+  public static final long UNCOUNTED_ROWS_BYTES = 64 << 10;
 
   /** Of the one row that is being written. */
   private static final long PRINTED_COPIES = 2;
@@ -45,12 +49,20 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Counts the bytes until the thing is released. Throws 53200 if they are too many. */
   public void keep(Object thing, long bytes) {
-    long counted = bytes + KEEPING_BYTES;
-    if (USED.addAndGet(user, counted) > BYTES_OF_A_USER) {
+    count(thing, bytes + KEEPING_BYTES);
+  }
+
+  /** Counts so many in place of what the thing had. If it throws, that stays. */
+  public void resize(Object thing, long bytes) {
+    count(thing, bytes - kept.getOrDefault(thing, 0L));
+  }
+
+  private void count(Object thing, long counted) {
+    if (USED.addAndGet(user, counted) > BYTES_OF_A_USER && counted > 0) {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the messages, prepared statements, cursors and rows in transit of \"%s\" would take more than %d MiB of this gateway"
+          "out of memory: the messages, prepared statements, cursors, savepoints and rows in transit of \"%s\" would take more than %d MiB of this gateway"
               .formatted(user, BYTES_OF_A_USER >> 20),
           "Close some, use fewer connections at once, or send large values by COPY.",
           null);
@@ -81,6 +93,18 @@ public final class SessionMemory implements AutoCloseable {
         keepInPassing(result, bytes + PRINTED_COPIES * bytes / rows.size());
       }
     }
+  }
+
+  /** Rows that are all made already. They count until their source is closed. */
+  public BatchSource holding(List<Batch> rows) {
+    BatchSource all = BatchSource.of(rows);
+    keepInPassing(all, rows.stream().mapToLong(HeapSize::retainedBy).sum());
+    return new LazySource(() -> all, () -> release(all));
+  }
+
+  /** Of so many words, values or columns, besides their text. */
+  public static long ofItems(long count) {
+    return TOKEN_BYTES * count;
   }
 
   /** What a text takes once it is parsed. An argument of a CALL may be parsed too. */
@@ -120,10 +144,11 @@ public final class SessionMemory implements AutoCloseable {
   private static long operatorBytes(Plan plan) {
     return KEEPING_BYTES
         + (plan instanceof Values values ? HeapSize.retainedBy(values.rows()) : 0)
+        + (plan instanceof Scan scan ? ofItems(scan.types().size()) : 0)
         + plan.inputs().stream().mapToLong(SessionMemory::operatorBytes).sum();
   }
 
-  private static long partBytes(Expr part) {
+  public static long partBytes(Expr part) {
     return TOKEN_BYTES
         + (part instanceof Expr.Constant given ? HeapSize.ofValue(given.value()) : 0);
   }

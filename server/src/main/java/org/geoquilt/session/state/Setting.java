@@ -135,12 +135,17 @@ public record Setting(
           "An administrator sets it with ALTER ROLE.",
           null);
     }
-    if (name.length() > MAX_NAME
-        || key(name).startsWith("geoquilt.")
-        || !IGNORED.matcher(key(name)).matches()) {
+    requireShort(name);
+    if (key(name).startsWith("geoquilt.") || !IGNORED.matcher(key(name)).matches()) {
       throw unrecognized(name);
     }
     return new Setting(key(name), "", false, _ -> true, false);
+  }
+
+  static void requireShort(String name) {
+    if (name.length() > MAX_NAME) {
+      throw unrecognized(name);
+    }
   }
 
   /** Whether it is an application's own, which exists only once it has been set. */

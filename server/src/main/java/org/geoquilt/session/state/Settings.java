@@ -27,6 +27,7 @@ public final class Settings {
   private final Map<String, String> reported = new HashMap<>();
   private Map<String, String> current;
   private Map<String, String> committed;
+  private Map<String, String> lastSaved = Map.of();
   private String database;
   private boolean modesAreSettled;
 
@@ -169,9 +170,16 @@ public final class Settings {
     return label;
   }
 
+  /** What the next savepoint would keep that the last does not. */
+  @SuppressWarnings("ReferenceEquality") // Whether it is shared.
+  public long bytesOfSavepoint() {
+    return SessionMemory.ofItems(local.size() + (current == lastSaved ? 0 : current.size()));
+  }
+
   /** Returns what takes back all later changes, but for that of the isolation level. */
   public Runnable savepoint() {
     Map<String, String> earlier = current;
+    lastSaved = current;
     Map<String, String> earlierLocal = Map.copyOf(local);
     return () -> {
       String level = get(Setting.ISOLATION);
@@ -209,7 +217,7 @@ public final class Settings {
   public static void checkForRole(String name, String value) {
     Optional<Ceiling> ceiling = Ceiling.named(name);
     if (value == null) {
-      return;
+      Setting.requireShort(name);
     } else if (ceiling.isPresent()) {
       ceiling.get().parse(value);
     } else if (Setting.key(name).equals(Setting.LOAD_LABEL)) {

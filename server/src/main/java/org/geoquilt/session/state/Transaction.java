@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,9 +40,13 @@ public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,17})");
 
+  /** The most that one keeps, if anybody may make it. */
+  private static final long USER_CHANGE_BYTES = 1500;
+
   private final GatewayServices services;
   private final Settings settings;
   private final AccessControl access;
+  private final SessionMemory memory;
   private final TransactionLabel ownLabel;
   private Instant started = Instant.now();
   private boolean hadStatement;
@@ -68,8 +73,10 @@ public final class Transaction implements AutoCloseable {
   private UserChanges userChanges;
   private boolean returnsStoredRows;
 
-  public Transaction(GatewayServices services, Settings settings, AccessControl access) {
+  public Transaction(
+      GatewayServices services, Settings settings, AccessControl access, SessionMemory memory) {
     this.access = access;
+    this.memory = memory;
     this.services = services;
     this.settings = settings;
     ownLabel = new TransactionLabel(services, settings, access.name());
@@ -210,14 +217,15 @@ public final class Transaction implements AutoCloseable {
     return load;
   }
 
-  /** For a statement that changes users. */
-  public UserChanges userChanges() {
+  /** Returns the command's tag. */
+  public String changeUsers(Statement.UserManagement change, Consumer<String> warnings) {
     requireWritable("a change of users");
     requireOneKind(load);
     if (userChanges == null) {
       userChanges = new UserChanges(services.catalog().users(), access);
     }
-    return userChanges;
+    memory.keep(this, USER_CHANGE_BYTES);
+    return userChanges.add(change, warnings);
   }
 
   /** Tables and users are committed apart, so a transaction could be left with half its changes. */
@@ -326,6 +334,8 @@ public final class Transaction implements AutoCloseable {
 
   /** Names by which a write may read tables. They are known even if it cannot be run. */
   public void noteSources(List<String> names) {
+    long more = names.stream().filter(name -> !sources.contains(name)).distinct().count();
+    memory.resize(sources, SessionMemory.ofItems(sources.size() + more));
     sources.addAll(names);
   }
 
@@ -489,6 +499,8 @@ public final class Transaction implements AutoCloseable {
   /** Aborts whatever has not been committed. After a commit it does not fail. */
   @Override
   public void close() {
+    memory.release(this);
+    memory.release(sources);
     try (snapshots;
         Load _ = load) {
       load = null;

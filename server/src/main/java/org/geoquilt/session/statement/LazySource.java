@@ -25,6 +25,8 @@ public final class LazySource implements BatchSource {
 
   @Override
   public void close() {
-    onClose.run();
+    try (BatchSource _ = rows) {
+      onClose.run();
+    }
   }
 }

@@ -79,6 +79,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether it only shows a plan, so that planning must run no query. */
   private final boolean explaining;
 
+  /** Whether it declares a cursor, which has no effect until it is read. */
   private final boolean declaring;
 
   /** Whether it stores what it reads. */
@@ -328,6 +329,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     cancellation.check();
     if (explaining) {
       return BatchSource.of(List.of());
+    } else if (declaring) {
+      signals.callbacks().requireNone(plan);
     }
     repeatable &= Determinism.isRepeatable(plan);
     return watched(services.driver().start(request(plan)));

@@ -1,16 +1,21 @@
 package org.geoquilt.session.state;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.pgwire.BareClient;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,8 +34,7 @@ class SessionMemoryTest {
 
   @BeforeEach
   void connect() throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(1) + "/geoquilt";
-    client = new SqlClient(DriverManager.getConnection(url, USER, "x"));
+    client = new SqlClient(DriverManager.getConnection(url(), USER, "x"));
   }
 
   @AfterEach
@@ -65,5 +69,94 @@ class SessionMemoryTest {
       statement.getParameterMetaData();
       assertThat(SessionMemory.usedBy(USER)).isGreaterThan(100_000);
     }
+  }
+
+  @Test
+  void savepointsCountWithTheSettingsThatTheyKeep() throws SQLException {
+    client.run("BEGIN; SAVEPOINT first");
+    client.run(numbered("SET a.b%d = '';", 1000));
+    client.run("SAVEPOINT same;".repeat(50));
+    assertThat(SessionMemory.usedBy(USER)).isLessThan(300_000);
+    client.run("SET a.b = 1; SAVEPOINT other;".repeat(50));
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(2_000_000);
+    client.run("RELEASE first");
+    assertThat(SessionMemory.usedBy(USER)).isLessThan(10_000);
+  }
+
+  @Test
+  void changesOfUsersCountUntilTheTransactionEnds() throws SQLException {
+    client.run("BEGIN;" + "ALTER ROLE CURRENT_USER RESET a.b;".repeat(100));
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(100_000);
+    client.run("ROLLBACK");
+    assertThat(SessionMemory.usedBy(USER)).isLessThan(10_000);
+  }
+
+  @Test
+  void aLongNumberCountsWithItsDigits() throws SQLException {
+    client.run("DECLARE c CURSOR WITH HOLD FOR SELECT 1");
+    long ofShort = SessionMemory.usedBy(USER);
+    client.run("DECLARE d CURSOR WITH HOLD FOR SELECT 1e100000 + 1");
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(2 * ofShort + 40_000);
+  }
+
+  @Test
+  void aDescribedStatementCountsWithItsParametersAndColumns() throws Exception {
+    client.run("CREATE TABLE broad (n int" + numbered(", c%d int", 200) + ")");
+    assertThat(keptAfter(bare -> bare.parse("s", "SELECT $60000::int").message('D', "Ss")))
+        .isGreaterThan(240_000);
+    assertThat(keptAfter(bare -> bare.parse("s", "TABLE broad").message('D', "Ss")))
+        .isGreaterThan(10_000);
+  }
+
+  @Test
+  void aPortalCountsWithItsDecodedValues() throws Exception {
+    int textArray = 1009;
+    assertThat(
+            keptAfter(
+                bare ->
+                    bare.message('P', "s", "SHOW timezone", (short) 1, textArray)
+                        .bind("p", "s", "{a" + ",a".repeat(10_000) + "}")))
+        .isGreaterThan(400_000);
+  }
+
+  @Test
+  void aClosedStatementCountsWhileAPortalHasIt() throws Exception {
+    String view = "CREATE VIEW v AS SELECT 1" + ",1".repeat(1000);
+    assertThat(keptAfter(bare -> bare.parse("s", view).bind("p", "s").message('C', "Ss")))
+        .isGreaterThan(100_000);
+    assertThat(keptAfter(bare -> bare.open("p", view).message('C', "S").message('C', "Pp")))
+        .isLessThan(1000);
+  }
+
+  @Test
+  void aSuspendedPortalCountsWithItsRows() throws Exception {
+    client.run("CREATE TABLE notes (note text)");
+    String insert =
+        "INSERT INTO notes SELECT repeat('x', 1000 + n) FROM generate_series(1, 500) n RETURNING note";
+    assertThat(keptAfter(bare -> bare.open("p", insert).message('E', "p", 1)))
+        .isGreaterThan(500_000);
+    assertThat(keptAfter(bare -> bare.open("p", "SHOW ALL").message('E', "p", 1)))
+        .isGreaterThan(60_000);
+  }
+
+  private static String numbered(String form, int count) {
+    return IntStream.range(0, count).mapToObj(form::formatted).collect(joining());
+  }
+
+  /** In a block, which keeps the portals open. */
+  private static long keptAfter(Consumer<BareClient> messages) throws Exception {
+    long before = SessionMemory.usedBy(USER);
+    try (BareClient bare = new BareClient(url() + "?user=" + USER + "&password=x")) {
+      bare.query("BEGIN");
+      messages.accept(bare);
+      assertThat(bare.sync()).noneMatch(answer -> answer.matches("\\d[0-9A-Z]{4}"));
+      return SessionMemory.usedBy(USER) - before;
+    } finally {
+      TestCluster.await(() -> SessionMemory.usedBy(USER) <= before);
+    }
+  }
+
+  private static String url() {
+    return "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(1) + "/geoquilt";
   }
 }

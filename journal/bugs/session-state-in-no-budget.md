@@ -1,0 +1,21 @@
+# More of a session's state was in no budget
+
+**Shown by** an [attack](../second-attack.md) on a gateway of 512 MiB, where one user may keep 128. These stayed live, and each could have been more:
+
+| who | kept | MiB |
+|---|---|--:|
+| no role | 8,000 savepoints, beside 2,300 settings | 297 |
+| no role | 1,000 portals with an array of 14 kB; 3,000 with the number `1e130000` | 305; 158 |
+| no role | 1,000 uncommitted `ALTER ROLE ... RESET` of a long name | 175 |
+| no role | 3,000 suspended `SHOW ALL` | 57 |
+| reader | 660 described `SELECT $65535` | 169 |
+| reader | the warnings of `count(pg_cancel_backend(-n))`, after 8 s | 438 |
+
+**Cause.** As in [cursors-kill-gateway](cursors-kill-gateway.md), `SessionMemory` counted only some things, and some by their message. A `numeric` counted as 48 bytes in every budget, whatever its digits.
+By reading: a portal kept its statement after that was closed and no longer counted, and the rows of `RETURNING` and `EXPLAIN` were not counted.
+
+**Fix.** All of these count, and so do the names that a transaction notes for its label. At most 1,024 warnings wait for a result's next batch.
+
+**Test.** `SessionMemoryTest`; `HostileSqlTest.warningsDoNotPileUpWithoutBound`.
+
+**Cost.** An open cursor or suspended portal counts 64 KiB more, and a savepoint under 1 kB unless settings change between them. Speed: not measured.
