@@ -49,7 +49,9 @@ final class CoordinatorStarts {
         stored.isPresent()
             ? new StoreOperation.Replace(PATH, data, stored.get().revision())
             : new StoreOperation.Create(PATH, data, false);
-    return entries.apply(
-        List.of(new StoreOperation.Check(CatalogEntries.HEAD, head.revision()), write));
+    List<StoreOperation> operations = new ArrayList<>(ForcedRecoveries.confirming(entries));
+    operations.add(new StoreOperation.Check(CatalogEntries.HEAD, head.revision()));
+    operations.add(write);
+    return entries.apply(operations);
   }
 }

@@ -14,14 +14,15 @@ import org.geoquilt.metadata.zookeeper.StoreImage;
  * disks, and it shows in their {@linkplain Start starts}.
  *
  * @param recoveries a random token for each forced recovery, in order
+ * @param recoveryInDoubt whether the last of those may have been only proposed
  * @param committed the last version that is known to have been committed. A log may end with one
  *     that was only proposed, which the other copies are right to lack
  */
 public record CopyHistory(
-    String cluster, List<Long> recoveries, long version, long committed, List<Start> starts) {
+    String cluster, List<Long> recoveries, boolean recoveryInDoubt, long version, long committed, List<Start> starts) {
   /** Of a copy without a catalog. */
   public static final CopyHistory NONE =
-      new CopyHistory("", List.of(), 0, 0, List.of(Start.CREATION));
+      new CopyHistory("", List.of(), false, 0, 0, List.of(Start.CREATION));
 
   public CopyHistory {
     recoveries = List.copyOf(recoveries);
@@ -48,6 +49,7 @@ public record CopyHistory(
             head.get().getVersion(),
             CoordinatorStarts.listed(
                 read(copy, CoordinatorStarts.PATH, CatalogProto.Starts.parser())))
+        .withRecoveryInDoubt(ForcedRecoveries.isInDoubt(identity.get()))
         .committedUpTo(pinned);
   }
 
@@ -55,17 +57,21 @@ public record CopyHistory(
   public static CopyHistory of(
       String cluster, List<Long> recoveries, long version, List<Start> starts) {
     long committed = Math.min(version, Math.max(version - 1, starts.getLast().version()));
-    return new CopyHistory(cluster, recoveries, version, committed, starts);
+    return new CopyHistory(cluster, recoveries, false, version, committed, starts);
   }
 
   private static <T> Optional<T> read(StoreImage copy, String path, Parser<T> type) {
     return copy.read(path).map(data -> EntryFormat.decode(path, data, type));
   }
 
+  public CopyHistory withRecoveryInDoubt(boolean inDoubt) {
+    return new CopyHistory(cluster, recoveries, inDoubt, version, committed, starts);
+  }
+
   /** The same, knowing that the versions up to this one were committed. */
   public CopyHistory committedUpTo(long known) {
     return new CopyHistory(
-        cluster, recoveries, version, Math.max(committed, Math.min(version, known)), starts);
+        cluster, recoveries, recoveryInDoubt, version, Math.max(committed, Math.min(version, known)), starts);
   }
 
   /** The same, knowing what a node has read, if that was of this history. */
@@ -89,11 +95,17 @@ public record CopyHistory(
     return version == 0 && recoveries.isEmpty() && starts.getLast().equals(Start.CREATION);
   }
 
-  /** Whether an operator has forced the other to go on without this one. */
+  /**
+   * Whether an operator has forced the other to go on without this one. A recovery that may never
+   * have been made gives up no version, since this one may have gone on without it.
+   */
   public boolean isSupersededBy(CopyHistory other) {
     return cluster.equals(other.cluster)
         && recoveries.size() < other.recoveries.size()
-        && other.recoveries.subList(0, recoveries.size()).equals(recoveries);
+        && other.recoveries.subList(0, recoveries.size()).equals(recoveries)
+        && (!other.recoveryInDoubt
+            || other.recoveries.size() > recoveries.size() + 1
+            || isWhollyCoveredBy(of(cluster, recoveries, other.version, other.starts)));
   }
 
   /** Whether the other has every version of this one that is known to have been committed. */

@@ -26,12 +26,35 @@ final class ForcedRecoveries {
     after
         .addLatestRecoveriesBuilder()
         .setToken(ThreadLocalRandom.current().nextLong())
+        .setInDoubt(true)
         .setFirstSkippedId(leases.firstOpenId());
     return entries.apply(
         List.of(
             Leases.advance(counter, IDS_SKIPPED),
             new StoreOperation.Replace(
                 CatalogEntries.TOP, CatalogEntries.encode(after.build()), before.revision())));
+  }
+
+  /** Whether nothing in a copy shows that its last one was committed. */
+  static boolean isInDoubt(CatalogProto.Identity identity) {
+    int count = identity.getLatestRecoveriesCount();
+    return count > 0 && identity.getLatestRecoveries(count - 1).getInDoubt();
+  }
+
+  /** The step, if one is needed, that records that the last one has been read from a quorum. */
+  static List<StoreOperation> confirming(CatalogEntries entries) {
+    return entries
+        .read(CatalogEntries.TOP, CatalogProto.Identity.parser())
+        .filter(before -> isInDoubt(before.value()))
+        .map(
+            before -> {
+              CatalogProto.Identity.Builder after = before.value().toBuilder();
+              after.getLatestRecoveriesBuilderList().getLast().clearInDoubt();
+              return List.<StoreOperation>of(
+                  new StoreOperation.Replace(
+                      CatalogEntries.TOP, CatalogEntries.encode(after.build()), before.revision()));
+            })
+        .orElse(List.of());
   }
 
   /** In order. Those that an earlier release only counted have 0. */

@@ -33,30 +33,31 @@ final class SimulatedEnsemble {
   private record Copy(
       String cluster,
       List<Long> recoveries,
+      boolean recoveryInDoubt,
       List<Long> commits,
       List<Start> starts,
       LogPosition position) {
     static final Copy EMPTY = created("", LogPosition.EMPTY);
 
     static Copy created(String cluster, LogPosition position) {
-      return new Copy(cluster, List.of(), List.of(), List.of(new Start(0, 0, 0)), position);
+      return new Copy(cluster, List.of(), false, List.of(), List.of(new Start(0, 0, 0)), position);
     }
 
     Copy at(long epoch, long transaction) {
-      return new Copy(cluster, recoveries, commits, starts, new LogPosition(epoch, transaction));
+      return new Copy(cluster, recoveries, recoveryInDoubt, commits, starts, new LogPosition(epoch, transaction));
     }
 
     Copy withCommit(long id) {
-      return new Copy(cluster, recoveries, plus(commits, id), starts, position);
+      return new Copy(cluster, recoveries, recoveryInDoubt, plus(commits, id), starts, position);
     }
 
     Copy withStart(long token) {
       Start start = new Start(starts.size(), token, commits.size());
-      return new Copy(cluster, recoveries, commits, plus(starts, start), position);
+      return new Copy(cluster, recoveries, false, commits, plus(starts, start), position);
     }
 
     Copy withRecovery(long token) {
-      return new Copy(cluster, plus(recoveries, token), commits, starts, position);
+      return new Copy(cluster, plus(recoveries, token), true, commits, starts, position);
     }
 
     private static <T> List<T> plus(List<T> list, T last) {
@@ -156,6 +157,7 @@ final class SimulatedEnsemble {
     Copy copy = server.copy;
     CopyHistory history =
         CopyHistory.of(copy.cluster, copy.recoveries, copy.commits.size(), copy.starts)
+            .withRecoveryInDoubt(copy.recoveryInDoubt)
             .committedUpTo(copy.commits.stream().takeWhile(acknowledged::contains).count());
     return new CopyReport(server.number, server.voting, copy.position, history);
   }
@@ -209,7 +211,8 @@ final class SimulatedEnsemble {
     return covers(next, old)
         || (next.recoveries.size() > old.recoveries.size()
             && next.cluster.equals(old.cluster)
-            && next.recoveries.containsAll(old.recoveries));
+            && next.recoveries.containsAll(old.recoveries)
+            && acknowledged.contains(next.recoveries.get(old.recoveries.size())));
   }
 
   /** Some bare quorum elects its freshest, who logs a write that the rest may never get. */
@@ -231,12 +234,14 @@ final class SimulatedEnsemble {
     }
     Copy elected = leader.copy;
     acknowledged.addAll(elected.commits);
+    acknowledged.addAll(elected.recoveries);
     lost |= electors.stream().anyMatch(elector -> !covers(elected, elector.copy));
     long epoch = elected.position.epoch() + 1;
     electors.forEach(elector -> elector.copy = elected.at(epoch, 0));
     leader.copy = next(elected, electors, commits).at(epoch, 1);
     if (commits) {
       acknowledged.addAll(leader.copy.commits);
+      acknowledged.addAll(leader.copy.recoveries);
       electors.forEach(elector -> elector.copy = leader.copy);
     }
     return true;
@@ -249,11 +254,12 @@ final class SimulatedEnsemble {
     }
     for (Server server : electors) {
       if (!server.noted) {
+        if (server.forced) {
+          server.forced = !commits;
+          return copy.withRecovery(random.nextLong());
+        }
         server.noted = commits;
-        boolean recovers = server.forced && commits;
-        server.forced &= !commits;
-        return (recovers ? copy.withRecovery(random.nextLong()) : copy)
-            .withStart(random.nextLong());
+        return copy.withStart(random.nextLong());
       }
     }
     return copy.starts.size() == 1

@@ -1,5 +1,8 @@
 package org.geoquilt.node;
 
+import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
+import org.geoquilt.metadata.CopyHistory;
+import org.geoquilt.metadata.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.node.TestCluster.await;
 
@@ -87,6 +90,28 @@ class ForcedRecoveryTest {
       copies.start(1);
 
       await(() -> early.stream().noneMatch(Files::exists));
+    }
+  }
+
+  @Test
+  void aRecoveryGivesUpNoCommitUntilAStartShowsThatItWasMade() {
+    try (TestCluster cluster = new TestCluster(1, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      copies.kill(1);
+      CopyHistory before = CopyHistory.of(copies.disk(1).examine().orElseThrow());
+      CopyHistory wentOn = CopyHistory.of(before.cluster(), List.of(), 9, before.starts());
+      try (EmbeddedZooKeeper _ = copies.withoutRule(1);
+          Catalog catalog = new Catalog(copies.connect(1))) {
+        catalog.acceptLoss();
+      }
+      CopyHistory logged = CopyHistory.of(copies.disk(1).examine().orElseThrow());
+      assertThat(before.isSupersededBy(logged)).isTrue();
+      assertThat(wentOn.isSupersededBy(logged)).isFalse();
+
+      copies.start(1);
+      copies.kill(1);
+      assertThat(wentOn.isSupersededBy(CopyHistory.of(copies.disk(1).examine().orElseThrow())))
+          .isTrue();
     }
   }
 
