@@ -28,4 +28,4 @@ Changes of users make no version, so a history that differs only by those is not
 **Cost.** One call from each follower in an election; not measured. The call `gate/Report` has changed, so coordinators of earlier builds and of this one take each other for down: stop them all to upgrade.
 `Identity` has a new field. A directory `superseded-N` is never deleted.
 
-**Attacked.** Someone who did not write the fix killed all three coordinators three times under writes: each start succeeded, no copy was superseded, and no acknowledged row was lost. Reading left one suspicion, not reproduced: a forced recovery that only its own coordinator has logged counts as made, so that copy could later supersede those that went on without it.
+**Attacked.** Someone who did not write the fix killed all three coordinators three times under writes: each start succeeded, no copy was superseded, and no acknowledged row was lost. Another found that [a recovery that was only proposed counted as made](proposed-recovery-undoes-later-loads.md).

@@ -19,7 +19,12 @@ import org.geoquilt.metadata.zookeeper.StoreImage;
  *     that was only proposed, which the other copies are right to lack
  */
 public record CopyHistory(
-    String cluster, List<Long> recoveries, boolean recoveryInDoubt, long version, long committed, List<Start> starts) {
+    String cluster,
+    List<Long> recoveries,
+    boolean recoveryInDoubt,
+    long version,
+    long committed,
+    List<Start> starts) {
   /** Of a copy without a catalog. */
   public static final CopyHistory NONE =
       new CopyHistory("", List.of(), false, 0, 0, List.of(Start.CREATION));
@@ -71,7 +76,12 @@ public record CopyHistory(
   /** The same, knowing that the versions up to this one were committed. */
   public CopyHistory committedUpTo(long known) {
     return new CopyHistory(
-        cluster, recoveries, recoveryInDoubt, version, Math.max(committed, Math.min(version, known)), starts);
+        cluster,
+        recoveries,
+        recoveryInDoubt,
+        version,
+        Math.max(committed, Math.min(version, known)),
+        starts);
   }
 
   /** The same, knowing what a node has read, if that was of this history. */

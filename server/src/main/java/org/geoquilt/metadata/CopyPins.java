@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.proto.CatalogProto.CopyVersions.Span;
@@ -40,11 +40,31 @@ public final class CopyPins {
   /** Says that a coordinator's copy has synced this version, and goes on from there. */
   public void advance(int coordinator, long version) {
     change(
-        coordinator,
-        old ->
-            version > old.getFirst() || !old.hasFirst()
-                ? Span.newBuilder().setFirst(version).build()
-                : old);
+        spans -> {
+          Span old = spans.get(coordinator);
+          if (old == null || version >= old.getFirst()) {
+            spans.remove(-coordinator);
+          }
+          if (old == null || version > old.getFirst()) {
+            spans.put(coordinator, Span.newBuilder().setFirst(version).build());
+          }
+        });
+  }
+
+  /**
+   * Says that a copy with this version is about to catch up. Its coordinator may stop before,
+   * during or after that, so the version stays pinned beside a new span until it has advanced.
+   */
+  public void rejoin(int coordinator, long version) {
+    if (spans().containsKey(coordinator)) {
+      long head = versions.head().value().getVersion();
+      long own = Math.min(version, head);
+      change(
+          spans -> {
+            spans.put(-coordinator, Span.newBuilder().setFirst(own).setLast(own).build());
+            spans.put(coordinator, Span.newBuilder().setFirst(head).build());
+          });
+    }
   }
 
   /** Closes the spans of the copies that have stopped. For one thread, about twice a second. */
@@ -61,23 +81,22 @@ public final class CopyPins {
               stalls.put(coordinator, new Stall(span.getFirst(), looks + 1));
               if (looks >= STALLED_LOOKS) {
                 Span closed = span.toBuilder().setLast(head).build();
-                change(coordinator, now -> now.equals(span) ? closed : now);
+                change(spans -> spans.replace(coordinator, span, closed));
               }
             });
   }
 
-  private void change(int coordinator, UnaryOperator<Span> change) {
+  private void change(Consumer<Map<Integer, Span>> change) {
     CatalogEntries.retryUntil(
         () -> {
           Optional<CatalogEntries.Read<CatalogProto.CopyVersions>> stored =
               entries.read(PATH, CatalogProto.CopyVersions.parser());
-          CatalogProto.CopyVersions all =
-              stored
-                  .map(CatalogEntries.Read::value)
-                  .orElse(CatalogProto.CopyVersions.getDefaultInstance());
-          Span old = all.getSpansOrDefault(coordinator, Span.getDefaultInstance());
-          Span next = change.apply(old);
-          byte[] data = CatalogEntries.encode(all.toBuilder().putSpans(coordinator, next).build());
+          Map<Integer, Span> old = stored.map(read -> read.value().getSpansMap()).orElse(Map.of());
+          Map<Integer, Span> next = new HashMap<>(old);
+          change.accept(next);
+          byte[] data =
+              CatalogEntries.encode(
+                  CatalogProto.CopyVersions.newBuilder().putAllSpans(next).build());
           return next.equals(old)
               || entries.apply(
                   List.of(

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CopyHistory;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
@@ -286,6 +287,9 @@ final class QuorumRejoin implements AutoCloseable {
           try (ZooKeeperStore others =
               new ZooKeeperStore(servers, ANSWER_LIMIT, node.options().certificates())) {
             boolean committed = others.canCommit();
+            if (committed) {
+              new Catalog(others).copyPins().rejoin(number, known.history().version());
+            }
             // The others now have all that this copy has, so one that is in doubt can go.
             intact = intact && !(committed && inDoubt);
             yield committed;

@@ -44,7 +44,13 @@ final class SimulatedEnsemble {
     }
 
     Copy at(long epoch, long transaction) {
-      return new Copy(cluster, recoveries, recoveryInDoubt, commits, starts, new LogPosition(epoch, transaction));
+      return new Copy(
+          cluster,
+          recoveries,
+          recoveryInDoubt,
+          commits,
+          starts,
+          new LogPosition(epoch, transaction));
     }
 
     Copy withCommit(long id) {

@@ -1,9 +1,7 @@
 package org.geoquilt.node;
 
-import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
-import org.geoquilt.metadata.CopyHistory;
-import org.geoquilt.metadata.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
 import java.io.IOException;
@@ -16,6 +14,15 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.CopyHistory;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Lineage;
+import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +98,43 @@ class ForcedRecoveryTest {
 
       await(() -> early.stream().noneMatch(Files::exists));
     }
+  }
+
+  @Test
+  void aCopyIsPinnedThoughItsCoordinatorStopsJustAfterCatchingUp() {
+    try (TestCluster cluster = new TestCluster(3, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      copies.kill(1);
+      copies.commit(2);
+      try (Catalog catalog = new Catalog(copies.connect(2))) {
+        awaitTrimming(catalog);
+        new LineageFile(copies.directory(1))
+            .write(new Lineage("another", 0, 0, List.of(new Lineage.Start(0, 0, 0))));
+        assertThatThrownBy(() -> copies.start(1)).hasMessageContaining("another cluster");
+        copies.kill(1);
+        awaitTrimming(catalog);
+        assertThat(catalog.retention().snapshots())
+            .extracting(Snapshot::version)
+            .contains(CopyHistory.of(copies.disk(1).examine().orElseThrow()).version());
+      }
+    }
+  }
+
+  /** Makes versions until one of them has been deleted, and with it all before that nobody pins. */
+  private static void awaitTrimming(Catalog catalog) {
+    long first = catalog.latest().version() + 1;
+    await(
+        () -> {
+          try (Lease lease = catalog.openWrite()) {
+            Table table = new Table(lease.id(), "t" + lease.id(), List.of(), List.of());
+            long last =
+                catalog.update(lease, base -> new CatalogChange(base.withTable(table))).version();
+            catalog.trimVersions(0);
+            List<Long> kept =
+                catalog.retention().snapshots().stream().map(Snapshot::version).toList();
+            return !kept.containsAll(LongStream.range(first, last).boxed().toList());
+          }
+        });
   }
 
   @Test
