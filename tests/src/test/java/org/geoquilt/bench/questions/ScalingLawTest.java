@@ -5,18 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.bench.mix.BenchClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * With each worker's share fixed, what a query needs at any one node does not grow with the
  * cluster. Here the map and the cluster grow fourfold, and the counters may grow by half.
  *
- * <p>Some questions still break this, as docs/exchanges.md says, so it runs only with {@code
- * -Dlaw=true}.
+ * <p>Some questions still break this, as docs/exchanges.md says. Which ones varies from run to run,
+ * so they are one expected failure.
  */
-@EnabledIfSystemProperty(named = "law", matches = "true")
+@Tag("slow")
 class ScalingLawTest {
   private static final int WORKERS = 8;
   private static final double SCALE = 0.001;
@@ -29,6 +30,7 @@ class ScalingLawTest {
   private static final long MEMORY_STEP = 1 << 20;
 
   @Test
+  @KnownBug(name = "some-questions-do-not-scale", failsWith = "KiB through a node")
   void noNodeNeedsMoreInALargerCluster() throws SQLException, InterruptedException {
     List<Question> questions = new ArrayList<>(QuestionSet.FIELDWORK.questions());
     questions.addAll(QuestionSet.SURVEY.questions());

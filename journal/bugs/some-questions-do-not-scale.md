@@ -1,0 +1,12 @@
+# Some questions need more at one node in a larger cluster (open)
+
+**Shown by** `ScalingLawTest`, which was switched off unless asked for. It has no case. In two runs, 19 and 28 of its 78 questions broke the law from 8 workers to 32.
+
+**Cause.** Several, listed in [exchanges.md](../../docs/exchanges.md#what-still-grows-with-the-cluster). None gives a wrong answer.
+
+**Fix.** None: each needs a new way to spread an operator.
+
+**Test.** `ScalingLawTest` now runs with the slow tests, as the expected failure `some-questions-do-not-scale`. A question that gets an error fails it.
+Marking only the breakers was tried, and would fail by chance: on a busy machine one question was at 0.23 of its bound in the first run and at 6.3 times it in the second, and another went from 1.95 to 0.49.
+
+**Cost.** The test took 8 and 10 minutes on that machine.
