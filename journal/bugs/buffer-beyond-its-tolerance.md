@@ -15,4 +15,4 @@ and 54 are, by up to 2.6%: PostGIS smooths those, each side apart, which JTS's i
 **Attacked.** Somebody else built the true buffers of those 54 lines, as unions of a rectangle for each edge and a wedge for each corner. For the 35 with
 mitres or bevels Geoquilt is within 0.01% of it, and PostGIS is the one that is off. The 19 with flat ends all have a distance of 100, for a line about
 150 long. Both systems lack 14 to 21% of that union, and Geoquilt is the nearer in 18. Building the union would move far from PostGIS, and no
-smoothing tried matches it, so that stays open as `flat-ends-of-a-wide-buffer`.
+smoothing tried matches it, so that stayed open until [`flat-ends-of-a-wide-buffer`](flat-ends-of-a-wide-buffer.md), which smooths as PostGIS does.

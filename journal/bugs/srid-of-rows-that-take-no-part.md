@@ -12,4 +12,4 @@ equality, it searches by boxes, and a `SridGuard` fails it if two rows that pass
 **Cost.** Such joins read their inputs once more. Others are unchanged.
 
 **Attacked.** Somebody else ran zoned joins of three tables, which held. Second columns, distances from a row and a limit of NaN failed. They now work where
-a table is placed in several SRIDs (`MixedSridsTest`). The rest stays open as `zones-that-the-planner-cannot-see`: a guard on every join with an equality would slow those of one SRID.
+a table is placed in several SRIDs (`MixedSridsTest`). The rest is [`zones-that-the-planner-cannot-see`](zones-that-the-planner-cannot-see.md).

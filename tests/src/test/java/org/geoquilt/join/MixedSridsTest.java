@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -47,7 +46,11 @@ class MixedSridsTest {
         """
         CREATE TABLE zoned AS
           SELECT id, zone, 0.1::float8 AS r, ST_SetSRID(g, zone) AS g, ST_SetSRID(g, zone) AS h
-          FROM cells, (VALUES (4326), (3857)) z(zone) WHERE id < 200
+          FROM cells, (VALUES (4326), (3857)) z(zone) WHERE id < 200;
+        CREATE TABLE hidden AS SELECT ST_SetSRID(g, 4326) AS place, zone, g, id, r FROM zoned;
+        CREATE TABLE datums AS
+          SELECT id, zone, ST_SetSRID(g, zone)::geography AS g
+          FROM degrees, (VALUES (4326), (4269)) z(zone) WHERE id < 200
         """);
     analyst.run("UPDATE mended SET g = ST_SetSRID(g, 4326)");
     cluster.catalog().setMinTiles(16);
@@ -210,12 +213,29 @@ class MixedSridsTest {
         "zoned a JOIN zoned b ON ST_DWithin(a.g, b.g, a.r + b.r)",
         "(SELECT zone, ST_SetSRID(g, zone) AS g FROM cells, (VALUES (4326), (3857)) z(zone)"
             + " WHERE id < 200) a JOIN (SELECT zone, ST_Union(g) AS g FROM zoned GROUP BY 1) b"
-            + " ON ST_Intersects(a.g, b.g)"
+            + " ON ST_Intersects(a.g, b.g)",
+        "zoned a JOIN zoned b ON ST_DWithin(a.g, b.g, 2 * (a.r + b.r))",
+        "zoned a JOIN zoned b ON a.r + b.r > ST_Distance(a.g, b.g)",
+        "hidden a JOIN hidden b ON ST_Intersects(a.g, b.g)",
+        "hidden a JOIN hidden b ON ST_DWithin(a.g, b.g, a.r + b.r)",
+        "hidden a JOIN hidden b ON ST_Within(ST_SetSRID(a.place, a.zone), ST_SetSRID(b.place, b.zone))",
+        "(SELECT zone, (ST_Dump(ST_Collect(g))).geom AS g FROM zoned GROUP BY 1) a"
+            + " JOIN (SELECT zone, max(id) OVER (), first_value(g) OVER (PARTITION BY id, zone) AS g"
+            + " FROM zoned ORDER BY id LIMIT 999) b ON ST_Intersects(a.g, b.g)"
       })
-  @KnownBug(name = "zones-that-the-planner-cannot-see", failsWith = "mixed SRID")
   void anEqualityKeepsAnyRowsApart(String join) throws SQLException {
     assertThat(analyst.run("SELECT count(*) FROM " + join + " AND a.zone = b.zone"))
         .containsExactly("400");
+    assertFails("SELECT count(*) FROM " + join + " AND sign(a.zone) = sign(b.zone)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ST_DWithin(a.g, b.g, 9)", "ST_Intersects(a.g, b.g)", "a.g <-> b.g < 9"})
+  void andGeographiesOfTwoDatums(String on) throws SQLException {
+    String join = "SELECT count(*) FROM datums a JOIN datums b ON " + on;
+    assertThat(analyst.run(join + " AND a.zone = b.zone")).containsExactly("400");
+    assertThatThrownBy(() -> analyst.run(join + " AND a.id = b.id"))
+        .hasMessageContaining("mixed SRID");
   }
 
   @Test

@@ -57,7 +57,6 @@ final class ShapeTraits {
         .anyMatch(part -> part.getDimension() != shape.getDimension());
   }
 
-  /** Between vertices. */
   static Geometry withoutPointsOnLines(Geometry shape) {
     Geometry lines = linework(List.of(shape));
     return GeometryType.GEOMETRYCOLLECTION.collect(

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
-import java.util.stream.IntStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -17,8 +15,10 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PreparedShape;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.Geometry;
 
 /** Shapes that are vast, infinite or collapsed, and buffers far wider than a line's bends. */
@@ -57,21 +57,39 @@ class ExtremeShapesTest {
     assertThat(PreparedShape.of(box(5, 2, 5, 2))).isNull();
   }
 
-  /** The area is PostGIS's. */
-  @Test
-  @KnownBug(name = "flat-ends-of-a-wide-buffer", failsWith = "to be close to")
-  void aBufferWithFlatEndsIsWithinItsTolerance() {
-    Coordinate[] path =
-        IntStream.rangeClosed(1, 150)
-            .mapToObj(
-                k ->
-                    new Coordinate(
-                        k + k * k * k % 41 / 82.0, 10 * Math.sin(k / 15.0) + k * k % 41 / 41.0))
-            .toArray(Coordinate[]::new);
-    Expr line = new Expr.Constant(Geometries.factory(0).createLineString(path), Type.GEOMETRY);
-    Expr flat = new Expr.Constant("endcap=flat", Type.TEXT);
-    Object buffer = value("st_buffer", line, new Expr.Constant(100.0, Type.DOUBLE), flat);
-    assertThat(((Geometry) buffer).getArea()).isCloseTo(35200, withinPercentage(0.1));
+  /** The areas are PostGIS's. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 100, endcap=flat, 35200",
+    "false, 1000, endcap=flat join=mitre, 1271826",
+    "false, 1000, endcap=square, 4240047",
+    "false, 1000, join=mitre, 3437669",
+    "false, 1000, join=bevel, 3428144",
+    "false, 100, side=left, 21597",
+    "false, 10000, side=right, 1150699",
+    "false, -1000, side=left join=bevel, 476599",
+    "true, 1000, join=mitre, 11669234",
+  })
+  void aWideBufferOfAJaggedShapeIsWithinItsTolerance(
+      boolean isArea, double distance, String style, double area) {
+    CoordinateList path = new CoordinateList();
+    for (int k = 1; k <= 150; k++) {
+      path.add(
+          new Coordinate(k + k * k * k % 41 / 82.0, 10 * Math.sin(k / 15.0) + k * k % 41 / 41.0));
+    }
+    Geometry shape = Geometries.factory(0).createLineString(path.toCoordinateArray());
+    if (isArea) {
+      path.add(new Coordinate(75, -900));
+      path.closeRing();
+      shape = Geometries.factory(0).createPolygon(path.toCoordinateArray());
+    }
+    Object buffer =
+        value(
+            "st_buffer",
+            new Expr.Constant(shape, Type.GEOMETRY),
+            new Expr.Constant(distance, Type.DOUBLE),
+            new Expr.Constant(style, Type.TEXT));
+    assertThat(((Geometry) buffer).getArea()).isCloseTo(area, withinPercentage(0.1));
   }
 
   private static Geometry box(double minX, double minY, double maxX, double maxY) {

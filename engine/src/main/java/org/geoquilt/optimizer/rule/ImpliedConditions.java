@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
@@ -18,6 +19,7 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialPredicate.Reach;
@@ -75,11 +77,14 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     return branches.size() == 1 ? branches.getFirst() : new Union(branches);
   }
 
-  /** A search by boxes, which overlooks SRIDs, for all pairs of these shapes that can match. */
+  /**
+   * A search that overlooks SRIDs, mostly by boxes, for all pairs of these shapes that can match.
+   */
   private record BoxSearch(List<Expr> shapes, Expr search) {
     /** What replaces the predicate: the search, and the predicate for pairs whose SRIDs agree. */
     List<Expr> withinEachSrid(Expr condition) {
-      return List.of(search, Expressions.call("case", sameSrid(shapes), condition));
+      return PlanBuilder.concat(
+          search.conjuncts(), List.of(Expressions.call("case", sameSrid(shapes), condition)));
     }
   }
 
@@ -98,7 +103,39 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
         return new BoxSearch(shapes, Expressions.call("&&", widened, spatial.side()));
       }
     }
-    return null;
+    return own.isEmpty() ? null : inOneSrid(join, (Expr.Call) condition, own.getFirst().reach());
+  }
+
+  /**
+   * For a distance on the globe, or one that reads both sides: the condition itself, of shapes that
+   * are given one SRID. Null unless theirs may differ, since stored shapes join far quicker.
+   */
+  private BoxSearch inOneSrid(Join join, Expr.Call condition, Reach reach) {
+    int place = condition.function().startsWith(">") ? 1 : 0;
+    boolean compares = !condition.arguments().get(place).type().isSpatial();
+    Expr.Call measure = compares ? (Expr.Call) condition.arguments().get(place) : condition;
+    List<Expr> shapes = measure.arguments().subList(0, 2);
+    if (reach == Reach.BOXES
+        || (reach == Reach.GEODESIC && shapes.getFirst().type() != Type.GEOGRAPHY)
+        || !mayKeepSridsApart(join, shapes)) {
+      return null;
+    }
+    Expr srid = new Expr.Constant((long) Geometries.WGS_84, Type.INTEGER);
+    Expr.Call alike = measure;
+    for (int shape = 0; shape < 2; shape++) {
+      alike = with(alike, shape, Expressions.call("st_setsrid", shapes.get(shape), srid));
+    }
+    List<Expr> search = new ArrayList<>(List.of(compares ? with(condition, place, alike) : alike));
+    if (alike.function().equals("st_dwithin")) {
+      search.addAll(0, withDistanceInTwo(alike, join.left().types().size()));
+    }
+    return new BoxSearch(shapes, Expr.and(search));
+  }
+
+  private static Expr.Call with(Expr.Call call, int place, Expr argument) {
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    arguments.set(place, argument);
+    return new Expr.Call(call.function(), arguments, call.type());
   }
 
   private static boolean probeGivesDistance(Join join, SpatialCondition spatial) {
@@ -137,40 +174,9 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
             .anyMatch(both -> join.condition().conjuncts().contains(sameSrid(both)));
   }
 
-  /** Whether the catalog knows of several SRIDs, and the join has an equality, as of zones. */
+  /** Whether there may be several SRIDs, and the join has an equality, as of zones. */
   private boolean mayKeepSridsApart(Join join, List<Expr> shapes) {
-    return SridGuard.hasKeys(join, shapes)
-        && (hasSeveralSrids(shapes.stream().flatMap(shape -> summary(join, shape).stream()))
-            || shapes.stream().anyMatch(shape -> isOfZonedTable(join, shape)));
-  }
-
-  private static boolean hasSeveralSrids(Stream<GeometrySummary> summaries) {
-    return summaries.flatMap(summary -> summary.srids().stream()).distinct().count() > 1;
-  }
-
-  /**
-   * Whether it is computed from tables that are placed by shapes of several SRIDs. The catalog
-   * knows nothing of a table's other shapes, but they are likely to be in those same systems.
-   */
-  private boolean isOfZonedTable(Plan plan, Expr shape) {
-    return shape.inputs().stream().anyMatch(column -> hasSeveralSrids(sources(plan, column)));
-  }
-
-  private Stream<GeometrySummary> sources(Plan plan, int column) {
-    return switch (plan) {
-      case Scan scan -> Stream.of(estimates.table(scan).geometry());
-      case Filter filter -> sources(filter.input(), column);
-      case Project project ->
-          project.expressions().get(column).inputs().stream()
-              .boxed()
-              .flatMap(input -> sources(project.input(), input));
-      case Union union -> union.inputs().stream().flatMap(input -> sources(input, column));
-      case Join join -> {
-        int width = join.left().types().size();
-        yield column < width ? sources(join.left(), column) : sources(join.right(), column - width);
-      }
-      default -> Stream.empty();
-    };
+    return SridGuard.hasKeys(join, shapes) && new SridEstimator(estimates).mayDiffer(join, shapes);
   }
 
   /** Whether the catalog knows that. */

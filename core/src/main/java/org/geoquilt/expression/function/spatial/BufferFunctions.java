@@ -18,6 +18,7 @@ import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
+import org.geoquilt.expression.function.spatial.algorithm.StyledBuffer;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.EdgeDistance;
 import org.geoquilt.geometry.Geodesy;
@@ -97,14 +98,16 @@ public final class BufferFunctions {
         style.getEndCapStyle() == BufferParameters.CAP_ROUND
             && style.getJoinStyle() == BufferParameters.JOIN_ROUND
             && !style.isSingleSided();
-    boolean checkable = round && distance > 0 && !shape.isEmpty() && !(shape instanceof Puntal);
-    // JTS's smoothing drops real corners, and with them whole mitres.
-    style.setSimplifyFactor(checkable ? SMOOTHING : 0);
-    Geometry buffer =
-        BufferOp.bufferOp(shape, options.contains("side=right") ? -distance : distance, style);
-    return checkable && !surrounds(buffer, shape, distance, style)
-        ? byEdges(shape, distance, style)
-        : buffer;
+    double signed = options.contains("side=right") ? -distance : distance;
+    style.setSimplifyFactor(0);
+    if (distance == 0 || shape.isEmpty() || shape instanceof Puntal) {
+      return BufferOp.bufferOp(shape, signed, style);
+    } else if (!round || distance < 0) {
+      return new StyledBuffer(signed, style).around(shape);
+    }
+    style.setSimplifyFactor(SMOOTHING);
+    Geometry buffer = BufferOp.bufferOp(shape, distance, style);
+    return surrounds(buffer, shape, distance, style) ? buffer : byEdges(shape, distance, style);
   }
 
   /** Whether the buffer holds the shape, and its rim comes no nearer than its chords explain. */

@@ -1,0 +1,16 @@
+# Wide buffers with flat ends, mitres or one side missed PostGIS's area
+
+**Shown by** `flat-ends-of-a-wide-buffer`: 2.6% off. Then by 1,980 random lines and polygons, in every style, at distances of -10 to 1,000:
+515 were over 0.1% off. At 10,000 a one-sided buffer was up to thousands of times as large as PostGIS's.
+
+**Cause.** A flat end or a mitre reaches far in the direction of one edge, so it matters which edges count. GEOS 3.11 passes over an inner corner
+if the edge before it is shorter than 1% of the distance, on each side apart. JTS 1.20 drops other corners, or none, and gives an outer corner of
+under 0.05 radians one vertex, where GEOS does that under 0.001.
+
+**Fix.** `StyledBuffer` chooses the corners by GEOS's rule, joins JTS's raw offset curves into one rim, and lets JTS resolve that. Of the 1,980, 37 still differed.
+36 are closed lines at 1,000, where PostGIS leaves a [false hole](../../docs/sql.md#known-differences); they are buffered as before.
+The last was 0.2% off, before gentle corners got their mitres.
+
+**Test.** `ExtremeShapesTest.aWideBufferOfAJaggedShapeIsWithinItsTolerance`.
+
+**Cost.** Such a buffer is now as far from the ideal shape as PostGIS's is. Speed not measured.

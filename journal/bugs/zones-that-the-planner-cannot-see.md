@@ -1,0 +1,14 @@
+# A join failed for SRIDs that its equality keeps apart
+
+**Shown by** `zones-that-the-planner-cannot-see`: 22023 for `a.zone = b.zone` beside a distance that reads both sides, or shapes from an aggregate.
+
+**Cause.** The `SridGuard` was planned only for tables that are placed in several SRIDs, and only where boxes can stand for the condition.
+
+**Fix.** `SridEstimator` follows SRIDs through every operator and function, and takes a column that declares none to have any. A distance that reads
+both sides, or one on the globe, searches shapes that are given one SRID, and the condition itself is asked only of pairs whose own agree.
+Planning anew after the error lost: rows may have been sent by then.
+
+**Test.** `MixedSridsTest.anEqualityKeepsAnyRowsApart` and `andGeographiesOfTwoDatums`.
+
+**Cost.** A join with an equality, by a second column without a declared SRID or by shapes whose SRID comes from the row, now has the guard: it reads its sides twice
+and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums.
