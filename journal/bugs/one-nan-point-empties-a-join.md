@@ -14,3 +14,5 @@ takes nothing from the rest of a collection. No leaf of a `PackedRTree`, and no 
 
 **Attacked.** Somebody else tried infinite lines and polygons. A window with infinite sides contained 197 of its 225 cells, and distances were wrong.
 The functions now take the greatest double for infinity (`ExtremeShapesTest`), so `ST_Relate` answers for such shapes too.
+A third person put NaNs and infinities through aggregates, clusters, exchanges and nearest joins. One NaN made all of an `ST_Extent` NaN, and failed a join by `&& ST_Expand(...)`;
+both now go by what has a place (`IrregularShapesTest.aPointWithANaNSpoilsNoBoxes`).

@@ -10,4 +10,8 @@ for 100 m).
 
 **Test.** `IrregularShapesTest.aLatitudeBeyondThePoleIsFoundWhereItIsFoldedTo`, `OddShapesTest`.
 
-**Cost.** `ST_DistanceSphere` now fails (22023) for a system that no geography has, be it lon/lat on another ellipsoid.
+**Cost.** `ST_DistanceSphere` now fails (22023) for a system that is not of longitudes and latitudes on Earth.
+
+**Attacked.** Somebody else joined points, second columns and boxes beyond the pole and the antimeridian by every distance on the globe, also nearest first, beside PostGIS. Those held.
+But the check refused all systems of degrees but seven, such as France's 4171, which had worked. Each now has the sphere of its own ellipsoid, as in PostGIS
+(`IrregularShapesTest.anySystemOfDegreesHasDistancesOnItsSphere`).

@@ -14,3 +14,5 @@ where it is used or stored, but old backups restore.
 
 **Attacked.** Since one stored edge between antipodes failed other people's joins, somebody else made every write but a restore refuse it
 (`IrregularShapesTest.onlyARestoreStoresSuchAnEdge`). PostGIS refuses such polygons too, though not a line of two vertices. An `UPDATE` of an old row must mend its shape.
+A third person found that `ST_Segmentize` and `ST_Centroid` still made up an arc, so that the world's envelope again held nothing once it was segmentized; they now fail too.
+And a line of two vertices, which had been stored before and is in PostGIS, is stored again (`aLineOfTwoAntipodesIsStoredAndHasALengthButNoMiddle`); it fails the joins that reach it, as there.

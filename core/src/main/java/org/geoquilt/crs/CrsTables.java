@@ -6,8 +6,11 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.geoquilt.crs.operation.Ellipsoid;
+import org.geoquilt.crs.operation.ProjParameters;
 import org.geoquilt.crs.operation.TableFiles;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -30,6 +33,8 @@ public final class CrsTables {
   private static final Supplier<Map<String, List<String>>> SHIFTS =
       Suppliers.memoize(
           () -> TableFiles.lines("shifts").stream().collect(groupingBy(CrsTables::key)));
+
+  private static final Map<Integer, Double> RADII = new ConcurrentHashMap<>();
 
   private CrsTables() {}
 
@@ -56,6 +61,20 @@ public final class CrsTables {
           "Give both systems as SRIDs or both as texts, or go through SRID 4326.");
     }
     return row.get(2);
+  }
+
+  /** In metres, of a system of longitudes and latitudes; NaN for any other. */
+  public static double meanRadius(int srid) {
+    return RADII.computeIfAbsent(
+        srid,
+        _ -> {
+          String text = system(srid).get(2);
+          if (!text.contains("+proj=longlat")) {
+            return Double.NaN;
+          }
+          Ellipsoid ellipsoid = Ellipsoid.of(new ProjParameters(text));
+          return ellipsoid.a * (1 - ellipsoid.flattening / 3);
+        });
   }
 
   /** Who gave out the code. One that is not listed is taken for EPSG's. */

@@ -28,6 +28,7 @@ public final class EdgeChains {
   private static final int POINT = 1;
   private static final int LINE = 2;
   private static final int POLYGON = 3;
+  private static final int MULTIPOLYGON = 6;
   private static final int COLLECTION = 7;
   private static final int TYPE_MASK = 0xFF;
   private static final int HAS_SRID = 0x20000000;
@@ -48,7 +49,8 @@ public final class EdgeChains {
     return !geometry.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION)
         && Irregularities.isFinite(geometry)
         && !(geometry instanceof Polygon && !geometry.isEmpty() && Box.of(geometry).margin() == 0)
-        && !Irregularities.partsMayOverlap(geometry);
+        && !Irregularities.partsMayOverlap(geometry)
+        && !Irregularities.holesMayStray(geometry);
   }
 
   /** The whole geometry, whether or not chains {@link #suit} it; null for a collection. */
@@ -78,6 +80,19 @@ public final class EdgeChains {
     EdgeChains chains = new EdgeChains((int) (ewkb.byteSize() / (2 * Double.BYTES)));
     chains.read(ewkb, 0);
     return chains.toFragment(Cell.ROOT, (type - POINT) % POLYGON, false);
+  }
+
+  /** By the first bytes of little-endian EWKB. False only if it has none. */
+  public static boolean mayHaveHoles(MemorySegment ewkb) {
+    int flags = ewkb.get(INT, 1);
+    int type = flags & TYPE_MASK;
+    long at = 1 + Integer.BYTES * ((flags & HAS_SRID) == 0 ? 1L : 2L);
+    if (type != POLYGON && type < MULTIPOLYGON) {
+      return false;
+    }
+    int members = ewkb.get(INT, at);
+    return members > 1
+        || (members == 1 && type != POLYGON && mayHaveHoles(ewkb.asSlice(at + Integer.BYTES)));
   }
 
   private void add(CoordinateSequence sequence) {

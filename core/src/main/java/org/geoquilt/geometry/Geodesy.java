@@ -161,13 +161,25 @@ public final class Geodesy {
     return Math.min(Math.toDegrees(perAxis) * Math.sqrt(2), UNBOUNDED);
   }
 
+  /** On the globe, what only such a hole surrounds is inside, as in PostGIS. */
+  private static boolean hasHoleBeyondItsBox(Polygon polygon) {
+    for (int hole = 0; hole < polygon.getNumInteriorRing(); hole++) {
+      Box box = Box.of(polygon.getInteriorRingN(hole));
+      if (!box.isEmpty() && !Box.of(polygon).contains(box)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * In degrees. A polygon as wide as a hemisphere may have either side inside, so it counts too.
    */
   private static double longestEdge(Geometry geometry) {
     double squared = 0;
     for (Geometry part : simpleParts(geometry)) {
-      if (part instanceof Polygon && part.getEnvelopeInternal().getWidth() >= 180) {
+      if (part instanceof Polygon polygon
+          && (part.getEnvelopeInternal().getWidth() >= 180 || hasHoleBeyondItsBox(polygon))) {
         return UNBOUNDED;
       }
       for (CoordinateSequence path : paths(part)) {

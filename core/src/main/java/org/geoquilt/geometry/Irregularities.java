@@ -6,8 +6,12 @@ import java.util.function.DoublePredicate;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.MultiPolygon;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /** What a stored geometry never has, but a literal, a computed shape or a geography may. */
 public final class Irregularities {
@@ -32,6 +36,43 @@ public final class Irregularities {
     return false;
   }
 
+  /**
+   * Whether it has a polygon whose holes may overlap or leave the shell. That means the shell
+   * without any of them, which parity does not give either. False for any valid one.
+   */
+  public static boolean holesMayStray(Geometry shape) {
+    return Geodesy.simpleParts(shape).stream().anyMatch(Irregularities::hasStrayHoles);
+  }
+
+  private static boolean hasStrayHoles(Geometry part) {
+    return part instanceof Polygon polygon
+        && polygon.getNumInteriorRing() > 0
+        && !polygon.isValid();
+  }
+
+  /**
+   * With such holes cut out by an overlay. All of the shell stays a part of the shape. A polygon
+   * with a ring that crosses itself is left as it is.
+   */
+  public static Geometry withHolesCutOut(Geometry shape) {
+    GeometryFactory factory = shape.getFactory();
+    List<Geometry> kept = new ArrayList<>();
+    for (Geometry part : Geodesy.simpleParts(shape)) {
+      List<Geometry> rings =
+          hasStrayHoles(part)
+              ? Geodesy.paths(part).stream().<Geometry>map(factory::createPolygon).toList()
+              : List.of();
+      if (rings.isEmpty() || !rings.stream().allMatch(Geometry::isValid)) {
+        kept.add(part);
+      } else {
+        Geometry holes = OverlayNGRobust.union(rings.subList(1, rings.size()));
+        kept.add(OverlayNGRobust.overlay(rings.getFirst(), holes, OverlayNG.DIFFERENCE));
+        kept.add(rings.getFirst().getBoundary());
+      }
+    }
+    return factory.createGeometryCollection(kept.toArray(Geometry[]::new));
+  }
+
   /** Whether every X and Y is. */
   public static boolean isFinite(Geometry shape) {
     return all(shape, Double::isFinite);
@@ -54,6 +95,12 @@ public final class Irregularities {
       }
     }
     return shape.getFactory().buildGeometry(kept);
+  }
+
+  /** Its box, or if that has a NaN the box of what has a place. */
+  public static Box box(Geometry shape) {
+    Box box = Box.of(shape);
+    return box.hasNaN() ? Box.of(placed(shape)) : box;
   }
 
   /** What has a place, with the greatest double for infinity, so that arithmetic can be exact. */

@@ -31,6 +31,14 @@ public final class PreparedShape {
     return EdgeChains.suit(geometry) ? ofValid(geometry) : null;
   }
 
+  /** The same, for a valid geometry or for a geography, whose holes go by parity. */
+  public static PreparedShape ofStored(Geometry geometry) {
+    return geometry.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION)
+            || Irregularities.partsMayOverlap(geometry)
+        ? null
+        : ofValid(geometry);
+  }
+
   /** The same, for one that they are known to suit. */
   public static PreparedShape ofValid(Geometry geometry) {
     Fragment whole = EdgeChains.of(geometry);

@@ -96,9 +96,8 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     for (int row = 0; row < segment.rows(); row++) {
       Checkpoint.poll();
       Box box = SegmentIndex.box(segment, row);
-      // No edge is longer than its shape's box.
       if (!box.isEmpty()
-          && (Geodesy.bulge(box, box.margin()) > least || segment.form(row) == SpatialForm.GIANT)
+          && (Geodesy.bulge(box, box.margin()) > least || mayLeaveItsBox(segment, row))
           && segment.coverage().contains(segment.homeKey(row))) {
         Geometry shape = geometry(row);
         double bulge = Geodesy.storedBulge(shape, segment.form(row));
@@ -110,6 +109,15 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
       }
     }
     return found;
+  }
+
+  /** Otherwise no edge is longer than the shape's box, which bounds its bulge. */
+  public static boolean mayLeaveItsBox(Segment segment, int row) {
+    return switch (segment.form(row)) {
+      case PLACELESS, POINT -> false;
+      case ORDINARY -> EdgeChains.mayHaveHoles(segment.wkb(row));
+      case GIANT -> true;
+    };
   }
 
   /** The rows that are present at none of these keys. */

@@ -179,7 +179,7 @@ public final class StoredTable {
         segment,
         row,
         PreparedShape.class,
-        () -> PreparedShape.of(whole(segment, row)),
+        () -> PreparedShape.ofStored(whole(segment, row)),
         PreparedShape::heapBytes);
   }
 

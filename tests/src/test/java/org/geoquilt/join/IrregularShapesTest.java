@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -112,6 +113,69 @@ class IrregularShapesTest {
               .formatted(order),
           "5");
     }
+  }
+
+  @Test
+  void aPointWithANaNSpoilsNoBoxes() throws SQLException {
+    answers(
+        "SELECT ST_Extent(ST_Point(CASE id WHEN 777 THEN 'NaN' ELSE x END, y))::text FROM fixes",
+        "BOX(0.25 0.25,19.75 19.75)");
+    answers(
+        "SELECT count(*) FROM fixes f JOIN cells ON g && ST_Expand(ST_Point(CASE f.id WHEN 777 THEN 'NaN' ELSE x END, y), 0.1)",
+        "1599");
+  }
+
+  /** Holes that overlap, that are nested, that cross the shell, and one beside it. */
+  @ParameterizedTest
+  @CsvSource({
+    "'(1 1,5 1,5 5,1 5,1 1),(3 3,7 3,7 7,3 7,3 3)', 288",
+    "'(1 1,9 1,9 9,1 9,1 1),(3 3,7 3,7 7,3 7,3 3)', 144",
+    "'(8 8,12 8,12 12,8 12,8 8)', 384",
+    "'(11 1,15 1,15 5,11 5,11 1)', 400"
+  })
+  void aPolygonIsItsShellWithoutAnyOfItsHoles(String holes, String held) throws SQLException {
+    String polygon = "'SRID=4326;POLYGON((0 0,10 0,10 10,0 10,0 0),%s)'::geometry".formatted(holes);
+    for (String shape : List.of(polygon, "ST_Segmentize(%s, 0.04)".formatted(polygon))) {
+      String computed =
+          "(SELECT ST_Translate(%s, id, 0) AS o FROM cells WHERE id = 0) c".formatted(shape);
+      for (String test :
+          List.of("ST_Intersects(o, g)", "ST_Contains(o, g)", "ST_Distance(o, g) < 0.1")) {
+        answers("SELECT count(*) FROM %s, spots WHERE %s".formatted(computed, test), held);
+        answers("SELECT count(*) FILTER (WHERE %s) FROM %s, spots".formatted(test, computed), held);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {9, 0.04})
+  void onTheGlobeAHoleBesideItsShellIsSearchedToo(double edge) throws SQLException {
+    analyst.run(
+        """
+        DROP TABLE IF EXISTS swapped;
+        CREATE TABLE swapped AS SELECT ST_Segmentize(
+          'POLYGON((0 0,5 0,5 5,0 5,0 0),(11 1,15 1,15 5,11 5,11 1))'::geometry, %s)::geography AS o"""
+            .formatted(edge));
+    for (String query :
+        List.of(
+            "count(*) FILTER (WHERE ST_Intersects(o, g)) FROM swapped, places",
+            "count(*) FROM swapped JOIN places ON ST_Intersects(o, g)",
+            "count(o) FROM places LEFT JOIN swapped ON ST_DWithin(o, g, 9)",
+            "count(*) FROM places WHERE ST_Intersects((SELECT o FROM swapped), g)",
+            "164 * count(*) FROM swapped WHERE EXISTS (SELECT FROM places WHERE id = 185 AND ST_Intersects(o, g))",
+            "164 * count(*) FROM swapped WHERE ST_Intersects(o, 'POINT(12 2)'::geography)")) {
+      answers("SELECT " + query, "164");
+    }
+  }
+
+  @Test
+  void soIsOneBesideATinyShell() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE specks AS SELECT ST_Multi(ST_Translate(
+          'POLYGON((0 0,0.001 0,0 0.001,0 0),(11 1,12 1,12 2,11 2,11 1))'::geometry, 0, id))::geography AS o FROM cells WHERE id < 3""");
+    String on = "ON ST_DWithin(o, g, 9)";
+    answers("SELECT count(o) FROM places LEFT JOIN specks " + on, "12");
+    answers("SELECT count(g) FROM specks LEFT JOIN places " + on, "12");
   }
 
   @Test
@@ -241,6 +305,33 @@ class IrregularShapesTest {
     }
     analyst.run("INSERT INTO routes VALUES ('LINESTRING(-180 0,0 1,180 0)')");
     assertThat(analyst.run("SELECT g FROM routes ORDER BY g")).hasSize(2);
+  }
+
+  @Test
+  void aLineOfTwoAntipodesIsStoredAndHasALengthButNoMiddle() throws SQLException {
+    analyst.run("CREATE TABLE meridians AS SELECT 'LINESTRING(5 -90,5 90)'::geography AS g");
+    answers("SELECT round(ST_Length(g))::int FROM meridians", "20003931");
+    for (String call : List.of("ST_Segmentize(g, 1e6)", "ST_Centroid(g)")) {
+      assertThatThrownBy(() -> analyst.run("SELECT " + call + " FROM meridians"))
+          .hasMessageContaining("Antipodal");
+    }
+  }
+
+  /** The distances are PostGIS's. */
+  @ParameterizedTest
+  @CsvSource({"4171, 85179.926", "4979, 85179.926", "4267, 85179.794", "4277, 85172.606"})
+  void anySystemOfDegreesHasDistancesOnItsSphere(int srid, String metres) throws SQLException {
+    answers(
+        "SELECT round(ST_DistanceSphere(ST_Point(5, 40, %d), ST_Point(6, 40, %1$d))::numeric, 3)"
+            .formatted(srid),
+        metres);
+    String table = "spots" + srid;
+    analyst.run(
+        "CREATE TABLE %s AS SELECT id, ST_SetSRID(g, %d) AS g FROM spots".formatted(table, srid));
+    String pairs = " FROM %s a, %1$s b WHERE a.id < 40".formatted(table);
+    String near = "ST_DistanceSphere(a.g, b.g) < 55595";
+    assertThat(analyst.run("SELECT count(*)" + pairs + " AND " + near))
+        .isEqualTo(analyst.run("SELECT count(*) FILTER (WHERE " + near + ")" + pairs));
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.SridCheck;
+import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.locationtech.jts.geom.Geometry;
@@ -57,10 +58,14 @@ public final class Places {
       return bulge;
     }
 
-    /** No edge is longer than the box, which for a small shape is bound enough. */
+    /** No edge is longer than the box, which for a small stored shape may be bound enough. */
     private double measureBulge() {
       double rough = Geodesy.bulge(box, box.margin());
-      return rough < box.margin() / 100 ? rough : Geodesy.bulge(decoded(row));
+      boolean suffices =
+          rough < box.margin() / 100
+              && stored != null
+              && !DerivedData.mayLeaveItsBox(stored.segment, stored.rows[row]);
+      return suffices ? rough : Geodesy.bulge(decoded(row));
     }
   }
 

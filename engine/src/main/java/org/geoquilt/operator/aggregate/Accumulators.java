@@ -12,6 +12,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.PreAggregate;
 import org.locationtech.jts.geom.Geometry;
@@ -125,7 +126,7 @@ public final class Accumulators {
   }
 
   private static Box extent(Object shape) {
-    Geometry geometry = (Geometry) shape;
-    return geometry.isEmpty() ? null : Box.of(geometry);
+    Box box = Irregularities.box((Geometry) shape);
+    return box.isEmpty() ? null : box;
   }
 }

@@ -10,6 +10,7 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateFilter;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.operation.valid.IsValidOp;
@@ -49,7 +50,11 @@ public final class StoredValueCheck {
 
   public static void check(Column column, Object value) {
     checkRestored(column, value);
-    if (column.type() == Type.GEOGRAPHY && value instanceof Geometry shape) {
+    // PostGIS stores a line of two vertices whatever they are, such as a meridian from pole to
+    // pole.
+    if (column.type() == Type.GEOGRAPHY
+        && value instanceof Geometry shape
+        && !(shape instanceof LineString && shape.getNumPoints() == 2)) {
       Geodesy.requireArcs(shape);
     }
   }

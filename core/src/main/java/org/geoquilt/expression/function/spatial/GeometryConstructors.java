@@ -27,6 +27,7 @@ import org.geoquilt.expression.function.PointKernels;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Irregularities;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.CoordinateXYZM;
@@ -167,7 +168,7 @@ public final class GeometryConstructors {
 
   private static Object box3d(Geometry shape) {
     if (!shape.isEmpty() && Dimensions.of(shape).hasZ()) {
-      throw SqlException.unsupported("a box3d with Z", "Use box2d, or ST_ZMin and ST_ZMax.");
+      throw SqlException.unsupported("a box3d with Z", "Use box2d, or ST_Z of its points.");
     }
     return Casts.convert(shape, GEOMETRY, BOX2D);
   }
@@ -222,14 +223,19 @@ public final class GeometryConstructors {
   }
 
   /** Z and M go from their least on the west side to their greatest on the east, as in PostGIS. */
+  /** A shape that has no place stays as it is. */
   private static Geometry expand(Geometry shape, Arguments row) {
     double by = row.size() == 2 ? row.real(1) : 0;
     DoubleSummaryStatistics z =
         Stream.of(shape.getCoordinates()).mapToDouble(Coordinate::getZ).summaryStatistics();
     DoubleSummaryStatistics m =
         Stream.of(shape.getCoordinates()).mapToDouble(Coordinate::getM).summaryStatistics();
+    Box box = Irregularities.box(shape);
+    if (box.isEmpty()) {
+      return shape;
+    }
     List<Coordinate> ring = new ArrayList<>();
-    for (Coordinate at : Geometries.rectangle(expand(Box.of(shape), row), 0).getCoordinates()) {
+    for (Coordinate at : Geometries.rectangle(expand(box, row), 0).getCoordinates()) {
       ring.add(
           ring.size() == 2 || ring.size() == 3
               ? new CoordinateXYZM(at.x, at.y, z.getMax() + by, m.getMax() + by)

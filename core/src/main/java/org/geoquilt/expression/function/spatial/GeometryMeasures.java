@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
@@ -31,6 +32,9 @@ import org.locationtech.jts.geom.Point;
 public final class GeometryMeasures {
   private static final Pattern SPHEROID =
       Pattern.compile("SPHEROID.\"[^\"]*\", *([1-9]\\d*\\.?\\d*), *([1-9]\\d+\\.?\\d*) *.");
+
+  /** A share of the radius. Searches allow for several times as much. */
+  private static final double UNLIKE_THE_EARTH = 0.002;
 
   private GeometryMeasures() {}
 
@@ -70,8 +74,7 @@ public final class GeometryMeasures {
         .remembers(
             DOUBLE,
             PreparedPair.bodies(
-                GeometryMeasures::requireLikeGeographies,
-                (pair, _) -> rounded(pair.metres(false))));
+                GeometryMeasures::requireLikeGeographies, GeometryMeasures::onSphere));
     registry
         .define("st_distancespheroid", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.metres(true)));
@@ -112,11 +115,26 @@ public final class GeometryMeasures {
         .returns(GEOGRAPHY, GeometryMeasures::project);
   }
 
-  /** Fails unless both can be cast to geography, and then have one SRID. */
+  /** Fails unless both have one SRID once they are cast to geography. */
   private static void requireLikeGeographies(Geometry one, Geometry other) {
-    if (Geometries.sridAsGeography(one) != Geometries.sridAsGeography(other)) {
+    if (Geometries.geographySrid(one.getSRID()) != Geometries.geographySrid(other.getSRID())) {
       ShapeChecks.requireSameSrid(one, other);
     }
+  }
+
+  /** The sphere is that of the system's own ellipsoid, which no geography need have. */
+  private static Double onSphere(PreparedPair pair, Arguments row) {
+    int srid = row.shape(0).getSRID();
+    double scale =
+        Geometries.canBeGeography(srid)
+            ? 1
+            : CrsTables.meanRadius(srid) / Geodesy.SPHERE.EquatorialRadius();
+    if (!(Math.abs(scale - 1) < UNLIKE_THE_EARTH)) {
+      throw Arguments.invalid(
+          "Only lon/lat coordinate systems on Earth are supported on a sphere.");
+    }
+    Double metres = pair.metres(false);
+    return metres == null ? null : DistanceFunction.round(scale * metres);
   }
 
   private static double boxDistance(Box one, Box other) {

@@ -230,6 +230,7 @@ public final class GeometryProcessing {
     if (shape.isEmpty()) {
       return shape.getFactory().createGeometryCollection();
     }
+    Geodesy.requireArcs(shape);
     return shape instanceof Point
         ? shape
         : shape

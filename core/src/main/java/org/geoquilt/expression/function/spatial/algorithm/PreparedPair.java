@@ -24,7 +24,6 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
-import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.operation.relateng.RelateNG;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
@@ -54,6 +53,7 @@ public final class PreparedPair {
 
     final Box box;
     boolean repeated;
+    private Geometry region;
     private Geometry flat;
     private Boolean isIrregular;
     private RelateNG topology;
@@ -69,6 +69,17 @@ public final class PreparedPair {
       box = Box.of(shape);
     }
 
+    /**
+     * What it means on the plane. It has the same box, and is a collection if it had stray holes.
+     */
+    Geometry region() {
+      if (region == null) {
+        region =
+            Irregularities.holesMayStray(shape) ? Irregularities.withHolesCutOut(shape) : shape;
+      }
+      return region;
+    }
+
     /** Without Z and M, which JTS would try to give to the other shape's vertices. */
     Geometry flat() {
       if (flat == null) {
@@ -80,15 +91,7 @@ public final class PreparedPair {
     /** Whether RelateNG may locate a point in it wrongly, or differently once it is prepared. */
     boolean isIrregular() {
       if (isIrregular == null) {
-        isIrregular =
-            isCollection(shape)
-                || Irregularities.partsMayOverlap(shape)
-                || Geodesy.simpleParts(shape).stream()
-                    .anyMatch(
-                        part ->
-                            part instanceof Polygon polygon
-                                && polygon.getNumInteriorRing() > 0
-                                && !polygon.isValid());
+        isIrregular = isCollection(region()) || Irregularities.partsMayOverlap(shape);
       }
       return isIrregular;
     }
@@ -101,7 +104,7 @@ public final class PreparedPair {
     IndexedEdges edges() {
       if (edges == null) {
         requireRoomToIndex(shape);
-        edges = new IndexedEdges(shape);
+        edges = new IndexedEdges(region());
       }
       return edges;
     }
@@ -111,7 +114,7 @@ public final class PreparedPair {
       boolean cut = isLarge(shape) && (repeated || isLarge(other.shape));
       if (parts == null || (cut && !partsAreCut)) {
         requireRoomToIndex(shape);
-        parts = new PreparedParts(shape, cut);
+        parts = new PreparedParts(region(), cut);
         partsAreCut = cut;
       }
       return parts;
@@ -282,7 +285,7 @@ public final class PreparedPair {
     }
     return Metric.PLANE.suits(first.box.union(second.box))
         ? larger.parts(smaller).distanceApart(smaller.parts(larger))
-        : VastDistance.apart(larger.shape, smaller.shape);
+        : VastDistance.apart(larger.region(), smaller.region());
   }
 
   public boolean isWithin(double limit) {

@@ -24,6 +24,9 @@ public final class Segmentize {
     if (shape instanceof Puntal || (onSphere && shape.isEmpty())) {
       return shape;
     }
+    if (onSphere) {
+      Geodesy.requireArcs(shape);
+    }
     double length = onSphere ? Geodesy.length(shape, Geodesy.SPHERE) : shape.getLength();
     if (!(longest > 0 && length / longest <= MAX_VERTICES)) {
       throw Arguments.invalid(
