@@ -6,9 +6,10 @@
 
 **Fix.** `SridEstimator` follows SRIDs through every operator and function, and takes a column that declares none to have any. A distance that reads
 both sides, or one on the globe, searches shapes that are given one SRID, and the condition itself is asked only of pairs whose own agree.
+So does a nearest-neighbour join (`ZonedNearestJoin`), which failed too. A guard leaves out those of its inputs, which had doubled a chain's plan at each link.
 Planning anew after the error lost: rows may have been sent by then.
 
-**Test.** `MixedSridsTest.anEqualityKeepsAnyRowsApart` and `andGeographiesOfTwoDatums`.
+**Test.** `MixedSridsTest`, from `anEqualityKeepsAnyRowsApart` on.
 
 **Cost.** A join with an equality, by a second column without a declared SRID or by shapes whose SRID comes from the row, now has the guard: it reads its sides twice
 and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums.

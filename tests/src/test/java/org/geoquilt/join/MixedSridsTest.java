@@ -238,6 +238,35 @@ class MixedSridsTest {
         .hasMessageContaining("mixed SRID");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUE", "ST_DWithin(b.g, a.g, 3)", "a.g <-> b.g < 3"})
+  void theNearestRowOfAZoneIsFoundInIt(String bound) throws SQLException {
+    String nearest =
+        """
+        SELECT count(*) FILTER (WHERE n.id = a.id AND n.d = 0) FROM %s a, LATERAL (
+          SELECT id, a.g <-> b.g AS d FROM %s b WHERE %s AND %s ORDER BY a.g <-> b.g, id LIMIT 1) n""";
+    for (String table : List.of("zoned", "hidden")) {
+      assertThat(analyst.run(nearest.formatted(table, table, bound, "a.zone = b.zone")))
+          .containsExactly("400");
+      assertThat(analyst.run(nearest.formatted(table, "cells", bound, "a.zone = 4326 + 0 * b.id")))
+          .containsExactly("200");
+      assertFails(nearest.formatted(table, table, bound, "a.id = b.id"));
+    }
+  }
+
+  @Test
+  void theGuardsOfAChainDoNotDoubleAtEachLink() throws SQLException {
+    StringBuilder chain = new StringBuilder("EXPLAIN SELECT count(*) FROM hidden t0");
+    for (int link = 1; link <= 8; link++) {
+      chain.append(
+          " JOIN hidden t%d ON t%1$d.zone = t%d.zone AND ST_Intersects(t%1$d.g, t%2$d.g)"
+              .formatted(link, link - 1));
+    }
+    assertThat(analyst.run(chain.toString()))
+        .filteredOn(line -> line.contains("fail_on_mixed_srids"))
+        .hasSize(8);
+  }
+
   @Test
   void aConstantFailsEvenWhereItWouldPruneTheWholeScan() {
     for (String table : List.of("degrees", "cells")) {

@@ -18,6 +18,7 @@ import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
+import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
@@ -36,6 +37,9 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
 
   public Plan rewrite(Plan plan) {
     Plan rewritten = plan.mapInputs(this::rewrite);
+    if (rewritten instanceof NearestJoin nearest) {
+      return new ZonedNearestJoin(estimates).rewrite(nearest);
+    }
     if (!(rewritten instanceof Join join)) {
       return rewritten;
     }

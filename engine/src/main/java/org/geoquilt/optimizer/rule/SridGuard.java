@@ -12,12 +12,15 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Union;
 
 /**
  * For a join that never compares shapes with different SRIDs: a relation with its columns and no
  * rows, which fails if two rows that pass the join's equalities have such shapes.
  */
 final class SridGuard {
+  private static final String FAILS = "fail_on_mixed_srids";
+
   private final Join join;
   private final BitSet left = new BitSet();
   private final BitSet right = new BitSet();
@@ -66,20 +69,36 @@ final class SridGuard {
   }
 
   private Plan plan(List<Expr> shapes) {
-    Plan one = srids(join.left(), left, shapes, 0);
-    Plan other = srids(join.right(), right, shapes, 1);
+    Plan one = srids(unguarded(join.left()), left, shapes, 0);
+    Plan other = srids(unguarded(join.right()), right, shapes, 1);
     List<Expr> mine = PlanBuilder.columns(one.types(), 0);
     List<Expr> theirs = PlanBuilder.columns(other.types(), mine.size());
     List<Expr> conditions = new ArrayList<>();
     for (int key = 1; key < mine.size(); key++) {
       conditions.add(Expressions.call("=", mine.get(key), theirs.get(key)));
     }
-    Expr fails = Expressions.call("fail_on_mixed_srids", mine.getFirst(), theirs.getFirst());
+    Expr fails = Expressions.call(FAILS, mine.getFirst(), theirs.getFirst());
     conditions.add(
         conditions.isEmpty() ? fails : Expressions.call("case", Expr.and(conditions), fails));
     return new Project(
         new Join(JoinKind.INNER, one, other, Expr.and(conditions)),
         join.types().stream().<Expr>map(type -> new Expr.Constant(null, type)).toList());
+  }
+
+  /** The join's own inputs have their guards. Repeating them would double a chain at each link. */
+  private static Plan unguarded(Plan plan) {
+    return plan instanceof Union union && isGuard(union.inputs().getFirst())
+        ? unguarded(union.inputs().getLast())
+        : plan.mapInputs(SridGuard::unguarded);
+  }
+
+  private static boolean isGuard(Plan plan) {
+    return plan instanceof Project(Join join, _) && fails(join.condition());
+  }
+
+  private static boolean fails(Expr condition) {
+    return condition instanceof Expr.Call call
+        && (call.function().equals(FAILS) || call.arguments().stream().anyMatch(SridGuard::fails));
   }
 
   /** An outer join keeps the rows that fail a condition of their own, but compares none. */

@@ -222,8 +222,10 @@ public final class GeometryConstructors {
     return new Box(box.minX() - byX, box.minY() - byY, box.maxX() + byX, box.maxY() + byY);
   }
 
-  /** Z and M go from their least on the west side to their greatest on the east, as in PostGIS. */
-  /** A shape that has no place stays as it is. */
+  /**
+   * Z and M go from their least on the west side to their greatest on the east, as in PostGIS. A
+   * shape that has no place stays as it is.
+   */
   private static Geometry expand(Geometry shape, Arguments row) {
     double by = row.size() == 2 ? row.real(1) : 0;
     DoubleSummaryStatistics z =

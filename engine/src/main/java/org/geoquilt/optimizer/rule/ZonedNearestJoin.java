@@ -1,0 +1,90 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestJoin;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Union;
+
+/**
+ * A nearest-neighbour join whose equality may keep SRIDs apart measures shapes that are given one
+ * SRID, beside a {@link SridGuard}.
+ */
+record ZonedNearestJoin(CardinalityEstimator estimates) {
+  Plan rewrite(NearestJoin nearest) {
+    Join pairs = new Join(JoinKind.INNER, nearest.left(), nearest.right(), nearest.condition());
+    DistanceFunction function = DistanceFunction.of(nearest.distance());
+    if (function == null) {
+      return nearest;
+    }
+    List<Expr> shapes = ((Expr.Call) nearest.distance()).arguments().subList(0, 2);
+    if ((function.metric().isGeodesic() && shapes.getFirst().type() != Type.GEOGRAPHY)
+        || !SridGuard.hasKeys(pairs, shapes)
+        || !new SridEstimator(estimates).mayDiffer(pairs, shapes)) {
+      return nearest;
+    }
+    Map<Expr, Expr> alike = inOneSrid(pairs, shapes);
+    Plan search =
+        new NearestJoin(
+            nearest.kind(),
+            nearest.left(),
+            nearest.right(),
+            comparing(alike, nearest.condition()),
+            comparing(alike, nearest.distance()),
+            nearest.tieBreaks(),
+            nearest.count());
+    return new Union(PlanBuilder.concat(SridGuard.of(pairs, shapes), List.of(search)));
+  }
+
+  /** A placing column with one SRID stays as it is, so that it is searched where it lies. */
+  private Map<Expr, Expr> inOneSrid(Join pairs, List<Expr> shapes) {
+    for (Expr kept : shapes) {
+      Set<Integer> srids =
+          new ImpliedConditions(estimates)
+              .summary(pairs, kept)
+              .map(GeometrySummary::srids)
+              .orElse(Set.of());
+      if (srids.size() == 1) {
+        Expr other = shapes.get(1 - shapes.indexOf(kept));
+        return Map.of(kept, kept, other, withSrid(other, srids.iterator().next()));
+      }
+    }
+    return shapes.stream()
+        .collect(Collectors.toMap(shape -> shape, shape -> withSrid(shape, Geometries.WGS_84)));
+  }
+
+  private static Expr withSrid(Expr shape, long srid) {
+    return Expressions.call("st_setsrid", shape, new Expr.Constant(srid, Type.INTEGER));
+  }
+
+  /** With the two shapes replaced in each distance or spatial condition on them. */
+  private static Expr comparing(Map<Expr, Expr> alike, Expr expression) {
+    if (!(expression instanceof Expr.Call(String function, List<Expr> arguments, Type type))) {
+      return expression;
+    }
+    DistanceFunction distance = DistanceFunction.of(expression);
+    boolean ofBoth =
+        arguments.containsAll(alike.keySet())
+            && (distance != null
+                ? !distance.metric().isGeodesic() || arguments.getFirst().type() == Type.GEOGRAPHY
+                : !SpatialCondition.of(expression).isEmpty());
+    return new Expr.Call(
+        function,
+        arguments.stream()
+            .map(each -> ofBoth ? alike.getOrDefault(each, each) : comparing(alike, each))
+            .toList(),
+        type);
+  }
+}
