@@ -8,4 +8,4 @@
 
 **Test** `SavepointsTest.aLongLoopOfSmallWritesCanGoBack`. The tests of the limit now send large rows.
 
-**Cost** Up to 256 KiB of heap for each table and savepoint, and as much sorted again at each `ROLLBACK TO`. Such loops commit far fewer parts. Not measured.
+**Cost** Up to 256 KiB of heap for each table and savepoint, to about 32 MiB in all, and as much sorted again at each `ROLLBACK TO`. Such loops commit far fewer parts. Not measured.

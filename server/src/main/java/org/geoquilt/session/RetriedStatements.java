@@ -2,9 +2,11 @@ package org.geoquilt.session;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadScript;
 import org.geoquilt.session.ddl.DdlStatements;
 import org.geoquilt.session.dml.DmlStatements;
@@ -20,6 +22,9 @@ import org.geoquilt.sql.statement.Statement;
  * that fails is answered as if it had changed no rows, and the commit decides by the signature.
  */
 record RetriedStatements(Transaction transaction, Command command) {
+  private static final Set<SqlState> CONFLICTS =
+      Set.of(SqlState.SERIALIZATION_FAILURE, SqlState.DUPLICATE_TABLE);
+
   StatementResult run(Supplier<StatementResult> work, DmlStatements writes) {
     Statement statement = command.statement();
     transaction.noteSources(command.possibleSources());
@@ -37,7 +42,7 @@ record RetriedStatements(Transaction transaction, Command command) {
             : withoutEffect(statement);
     StatementResult result;
     try {
-      result = work.get();
+      result = idle.isEmpty() ? despiteConflicts(work) : work.get();
     } catch (SqlException failure) {
       if (idle.isEmpty()) {
         throw explained(failure);
@@ -54,7 +59,7 @@ record RetriedStatements(Transaction transaction, Command command) {
   /** A write needs no tables to be described, if the client has given its parameters' types. */
   StatementDescription describe(Supplier<StatementDescription> work, List<Type> declared) {
     try {
-      return work.get();
+      return despiteConflicts(work);
     } catch (SqlException failure) {
       if (command.statement() instanceof Statement.Plannable write
           && withoutEffect(write).isPresent()
@@ -64,6 +69,23 @@ record RetriedStatements(Transaction transaction, Command command) {
         return new StatementDescription(declared, List.of());
       }
       throw explained(failure);
+    }
+  }
+
+  /** A retry stores nothing, so a query gives up the changes that conflict, and is answered. */
+  private <T> T despiteConflicts(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (SqlException failure) {
+      if (!CONFLICTS.contains(failure.state())
+          || command.isLoad()
+          || StatementKinds.endsTransaction(command.statement())
+          || !transaction.hasWritten()
+          || !transaction.mayBeRetry(failure)) {
+        throw failure;
+      }
+      transaction.excuse(failure, null);
+      return work.get();
     }
   }
 

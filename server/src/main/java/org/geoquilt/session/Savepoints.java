@@ -16,7 +16,7 @@ final class Savepoints {
   private static final long NAME_BYTES = 128;
   private static final long STATE_BYTES = 512;
 
-  private record Entry(String name, Runnable undo, long bytes) {}
+  private record Entry(String name, Runnable undo, Runnable onRelease, long bytes) {}
 
   private final List<Entry> open = new ArrayList<>();
   private final SessionMemory memory;
@@ -31,17 +31,18 @@ final class Savepoints {
   }
 
   /** The bytes are those of the state that it alone keeps, beyond the usual. */
-  void add(String name, Runnable undo, long ownBytes) {
+  void add(String name, Runnable undo, Runnable onRelease, long ownBytes) {
     if (open.size() >= MAX_OPEN) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_OPEN + " savepoints are open");
     }
     int buried = open.size() - KEPT_AT_EACH_END;
     if (buried >= KEPT_AT_EACH_END) {
-      Entry bare = new Entry(open.get(buried).name(), Savepoints::refuse, NAME_BYTES);
+      Entry full = open.get(buried);
+      Entry bare = new Entry(full.name(), Savepoints::refuse, full.onRelease(), NAME_BYTES);
       count(bare.bytes() - open.set(buried, bare).bytes());
     }
-    Entry entry = new Entry(name, undo, NAME_BYTES + STATE_BYTES + ownBytes);
+    Entry entry = new Entry(name, undo, onRelease, NAME_BYTES + STATE_BYTES + ownBytes);
     count(entry.bytes());
     open.add(entry);
   }
@@ -66,7 +67,9 @@ final class Savepoints {
 
   /** Forgets it, and all later ones. */
   void release(String name) {
-    forgetFrom(indexOf(name));
+    int index = indexOf(name);
+    open.get(index).onRelease().run();
+    forgetFrom(index);
   }
 
   /** Forgets all later ones, and returns what undoes the work since this one. */

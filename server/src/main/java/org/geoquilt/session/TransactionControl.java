@@ -114,7 +114,7 @@ final class TransactionControl {
     long bytes = settings.bytesOfSavepoint();
     List<Runnable> steps =
         List.of(cursors.savepoint(), transaction.savepoint(), settings.savepoint());
-    savepoints.add(name, () -> steps.forEach(Runnable::run), bytes);
+    savepoints.add(name, () -> steps.forEach(Runnable::run), settings.savepointOfMode(), bytes);
     transaction.setRecoverable(true);
   }
 

@@ -118,6 +118,19 @@ class LabelRetriesTest {
   }
 
   @Test
+  void aRetryIsAnsweredThoughItsChangesConflict() throws SQLException {
+    String start = labelled("BEGIN; DELETE FROM t WHERE n = 1; " + ONE);
+    ann.run(start + "; COMMIT");
+    ann.run(start);
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      bob.run("DELETE FROM t WHERE n = 5");
+    }
+    assertThat(ann.run("TABLE t")).containsExactly("1");
+    ann.run("COMMIT");
+    assertThat(ann.run("TABLE t")).containsExactly("1");
+  }
+
+  @Test
   void aDefinitionThatIsNoLoadFailsAsEverAndLeavesTheLabel() throws SQLException {
     for (int attempt = 0; attempt < 2; attempt++) {
       ann.run(label);

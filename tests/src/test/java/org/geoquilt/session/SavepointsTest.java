@@ -111,6 +111,19 @@ class SavepointsTest {
   }
 
   @Test
+  void aSavepointCanOnlyBeMadeReadOnlyAndOnlyWhileItLasts() throws SQLException {
+    assertThat(ann.failure("BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE"))
+        .isEqualTo("25001");
+    assertThat(
+            ann.failure(
+                "ROLLBACK; BEGIN; SAVEPOINT s; SET transaction_isolation = 'repeatable read'"))
+        .isEqualTo("25001");
+    ann.run(
+        "ROLLBACK TO s; SET TRANSACTION READ ONLY; RELEASE s; DELETE FROM t WHERE id = 1; COMMIT");
+    assertThat(bob.run(IDS)).containsExactly("2");
+  }
+
+  @Test
   void aCursorThatWasCancelledDoesNotSeemToHaveEnded() throws SQLException {
     ann.run("BEGIN; DECLARE early CURSOR FOR TABLE t; SAVEPOINT s; SET statement_timeout = 300");
     assertThat(ann.failure(ENDLESS)).isEqualTo("57014");

@@ -38,6 +38,9 @@ final class PartSorters implements AutoCloseable {
   /** Each part costs the commit a sync, and some drivers set a savepoint before every statement. */
   private static final int MAX_SEALS_FOR_SAVEPOINTS = 256;
 
+  /** Savepoints may hold on to the log of every sorter that has been sealed. */
+  private static final long MAX_LOGGED_BYTES = 32 << 20;
+
   private final Catalog catalog;
   private final long leaseId;
   private final SortSpace room;
@@ -53,6 +56,7 @@ final class PartSorters implements AutoCloseable {
   private final Map<Target, RedoLog> logs = new HashMap<>();
 
   private boolean logging;
+  private long loggedBytes;
   private int sealsForSavepoints;
   private Sampler sampler;
   private boolean leaseIdTaken;
@@ -74,7 +78,7 @@ final class PartSorters implements AutoCloseable {
     if (open.containsKey(target) && open.get(target).isFull(rows)) {
       seal(target);
     }
-    if (logging && !open.containsKey(target)) {
+    if (logging && loggedBytes < MAX_LOGGED_BYTES && !open.containsKey(target)) {
       logs.put(target, new RedoLog());
     }
     PartSorter sorter =
@@ -89,8 +93,10 @@ final class PartSorters implements AutoCloseable {
     boolean wasTorn = torn;
     torn = true;
     append.accept(sorter, rows);
-    logs.computeIfPresent(
-        target, (_, log) -> log.add(new RedoLog.Entry(schema, rows, append)) ? log : null);
+    if (logs.containsKey(target)
+        && !logs.get(target).add(new RedoLog.Entry(schema, rows, append))) {
+      endLog(target);
+    }
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
@@ -101,6 +107,11 @@ final class PartSorters implements AutoCloseable {
       }
     }
     torn = wasTorn;
+  }
+
+  private void endLog(Target target) {
+    RedoLog ended = logs.remove(target);
+    loggedBytes += ended == null ? 0 : ended.bytes();
   }
 
   /** The first part takes the lease's own id, which saves most loads a write to the catalog. */
@@ -152,7 +163,7 @@ final class PartSorters implements AutoCloseable {
     PartFacts facts = sorter.finish();
     sorter.cacheIf(this::tryCache);
     sealed.put(sorter.part(), open.remove(target));
-    logs.remove(target);
+    endLog(target);
     Part part = Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts);
     parts.put(part.id(), part);
     onSealed.accept(target.table, part);
@@ -220,8 +231,10 @@ final class PartSorters implements AutoCloseable {
 
   /** Throws away a table's rows that are not yet in a part. */
   void abandon(long table) {
-    discard(new Target(table, false));
-    discard(new Target(table, true));
+    for (Target target : List.of(new Target(table, false), new Target(table, true))) {
+      endLog(target);
+      discard(target);
+    }
   }
 
   /** A part that has no sorter was made by the workers. */

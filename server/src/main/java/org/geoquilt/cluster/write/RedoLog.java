@@ -27,6 +27,10 @@ final class RedoLog {
     return bytes <= MAX_BYTES && entries.add(entry);
   }
 
+  long bytes() {
+    return Math.min(bytes, MAX_BYTES);
+  }
+
   int length() {
     return entries.size();
   }

@@ -30,6 +30,7 @@ public final class Settings {
   private Map<String, String> lastSaved = Map.of();
   private String database;
   private boolean modesAreSettled;
+  private boolean hasSavepoint;
 
   /** The label, if it has named a drop since it was last set. */
   private String labelOfDrop;
@@ -113,6 +114,7 @@ public final class Settings {
   /** Gives a new transaction its modes, which later changes of their defaults do not touch. */
   void beginTransaction() {
     modesAreSettled = false;
+    hasSavepoint = false;
     Stream.of(Setting.READ_ONLY, Setting.ISOLATION).forEach(mode -> local.put(mode, get(mode)));
   }
 
@@ -121,13 +123,19 @@ public final class Settings {
     modesAreSettled = true;
   }
 
+  /** So it is while there is a savepoint. */
+  void setHasSavepoint(boolean has) {
+    hasSavepoint = has;
+  }
+
   private void requireChangeable(String mode, String value) {
     boolean changes =
         mode.equals(Setting.READ_ONLY)
             ? Setting.isOn(get(mode)) && !Setting.isOn(value)
             : !get(mode).equalsIgnoreCase(value);
-    if (changes && modesAreSettled) {
-      throw new SqlException(SqlState.ACTIVE_TRANSACTION, mode + " must be set before any query");
+    if (changes && (modesAreSettled || hasSavepoint)) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION, mode + " must be set before any query or savepoint");
     }
   }
 
@@ -176,18 +184,22 @@ public final class Settings {
     return SessionMemory.ofItems(local.size() + (current == lastSaved ? 0 : current.size()));
   }
 
-  /** Returns what takes back all later changes, but for that of the isolation level. */
+  /** Returns what takes back all later changes. */
   public Runnable savepoint() {
     Map<String, String> earlier = current;
     lastSaved = current;
     Map<String, String> earlierLocal = Map.copyOf(local);
     return () -> {
-      String level = get(Setting.ISOLATION);
       current = earlier;
       local.clear();
       local.putAll(earlierLocal);
-      local.put(Setting.ISOLATION, level);
     };
+  }
+
+  /** Returns what ends a later READ ONLY, which lasts only as long as its savepoint. */
+  public Runnable savepointOfMode() {
+    String readOnly = get(Setting.READ_ONLY);
+    return () -> local.put(Setting.READ_ONLY, readOnly);
   }
 
   public void commit() {

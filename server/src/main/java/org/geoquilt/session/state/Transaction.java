@@ -298,7 +298,7 @@ public final class Transaction implements AutoCloseable {
    * Throws a write's failure, unless the label has been committed, so that this may be a retry that
    * fails on its first attempt's effects. Then it goes on without its changes, and stores nothing.
    *
-   * @param write null if the lines of a COPY have failed
+   * @param write null if the lines of a COPY, or a query, have failed
    */
   public void excuse(SqlException failure, Statement write) {
     ownLabel.excuse(failure, write);
@@ -397,6 +397,7 @@ public final class Transaction implements AutoCloseable {
   /** Says whether the client can go back to a savepoint after an error. */
   public void setRecoverable(boolean hasSavepoint) {
     ownLabel.setRecoverable(hasSavepoint);
+    settings.setHasSavepoint(hasSavepoint);
   }
 
   /** Returns what undoes all that follows. A load that is undone still uses its label up. */

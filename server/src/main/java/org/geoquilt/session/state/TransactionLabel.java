@@ -166,7 +166,7 @@ public final class TransactionLabel {
   /**
    * Throws the failure, unless the commit can tell whether this is a retry.
    *
-   * @param write null if the lines of a COPY have failed
+   * @param write null if the lines of a COPY, or a query, have failed
    */
   void excuse(SqlException failure, Statement write) {
     boolean ofOwnValues =
