@@ -65,4 +65,25 @@ class RepeatedGiantsTest {
         .as("each park is searched for a few times")
         .containsPattern("tree search: \\d{1,3}\\b");
   }
+
+  @Test
+  void asTheSourceOfAComputedProbe() throws SQLException {
+    String query =
+        "SELECT count(d.n) FROM parks p LEFT JOIN dust d ON ST_DWithin(p.g, d.g, 0.001) LEFT JOIN huts h ON ST_Intersects(ST_Translate(p.g, 0.5, 0), h.g)";
+    assertThat(String.join("\n", analyst.run("EXPLAIN ANALYZE " + query)))
+        .as("each park is moved, and searched for, a few times")
+        .containsPattern("tree search: \\d{1,3}\\b");
+    assertThat(exchanged(query, "199000")).isLessThan(20 << 20);
+  }
+
+  @Test
+  void inTheRowsOfASort() throws SQLException {
+    String query =
+        "SELECT sum(ST_NumGeometries(g) * k) FROM (SELECT p.g, ntile(1) OVER (ORDER BY ST_X(d.g)) k FROM dust d JOIN parks p ON ST_Intersects(p.g, d.g)) ranked";
+    assertThat(exchanged(query, "39800")).isLessThan(20 << 20);
+    assertThat(
+            analyst.run(
+                "SELECT spilled_bytes < 20 << 20 FROM system.queries WHERE sql = '" + query + "'"))
+        .containsExactly("t");
+  }
 }

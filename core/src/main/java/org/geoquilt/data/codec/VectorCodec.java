@@ -2,18 +2,16 @@ package org.geoquilt.data.codec;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
-import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.SharedValues;
 import org.geoquilt.data.vector.Vector;
 
 /**
@@ -36,7 +34,6 @@ final class VectorCodec {
   private static final int REPEATS = 4;
 
   private static final int ROWS_SAMPLED = 64;
-  private static final int LARGE_BYTES = 16 << 10;
 
   private VectorCodec() {}
 
@@ -55,7 +52,7 @@ final class VectorCodec {
         writeNulls(doubles.nulls(), sink);
       }
       case ObjectVector objects
-          when repeatsObjects(objects.values()) || repeatsLarge(objects.values()) ->
+          when repeatsObjects(objects.values()) || SharedValues.anyLarge(objects.values()) ->
           writeRepeats(objects.values(), sink);
       case ObjectVector objects -> {
         sink.writeUnsigned(OBJECTS);
@@ -74,32 +71,11 @@ final class VectorCodec {
     return sample.size() <= ROWS_SAMPLED / 2;
   }
 
-  /** A giant must travel once, however few rows have it. */
-  private static boolean repeatsLarge(Object[] values) {
-    Set<Object> large = Collections.newSetFromMap(new IdentityHashMap<>(2));
-    for (Object value : values) {
-      if (HeapSize.ofValue(value) > LARGE_BYTES && !large.add(value)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private static void writeRepeats(Object[] values, ByteSink sink) {
-    IdentityHashMap<Object, Integer> idOfEntry = new IdentityHashMap<>();
-    List<Object> entries = new ArrayList<>();
-    int[] ids = new int[values.length];
-    for (int row = 0; row < ids.length; row++) {
-      Integer known = idOfEntry.get(values[row]);
-      ids[row] = known == null ? entries.size() : known;
-      if (known == null) {
-        idOfEntry.put(values[row], entries.size());
-        entries.add(values[row]);
-      }
-    }
+    DictionaryVector repeats = SharedValues.dictionaryOf(values);
     sink.writeUnsigned(REPEATS);
-    ValueCodec.writeAll(entries.toArray(), sink);
-    ArrayCodec.writeInts(ids, sink);
+    ValueCodec.writeAll(((ObjectVector) repeats.dictionary()).values(), sink);
+    ArrayCodec.writeInts(repeats.ids(), sink);
   }
 
   private static void writeDictionary(DictionaryVector vector, ByteSink sink) {

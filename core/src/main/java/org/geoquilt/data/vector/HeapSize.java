@@ -25,7 +25,11 @@ public final class HeapSize {
 
   /** The same, but a large value that many rows share counts once. */
   public static long retainedBy(Batch batch) {
-    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    return retainedBy(batch, Collections.newSetFromMap(new IdentityHashMap<>()));
+  }
+
+  /** The same, beside the large values in a set by identity, to which it adds its own. */
+  public static long retainedBy(Batch batch, Set<Object> seen) {
     return of(
         batch,
         value -> {

@@ -9,11 +9,13 @@ import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.SharedValues;
 import org.geoquilt.data.vector.Vector;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Dictionary-aware evaluation: an expression of one column that, when the column comes as a
- * dictionary or as numbers that lie close together, is evaluated once per entry. An entry is
+ * dictionary, as numbers that lie close together or as rows that share a giant, is evaluated once per entry. An entry is
  * evaluated when a row first uses it, so unused entries cost nothing and raise no error. Results
  * are kept for as long as batches bring the same dictionary.
  */
@@ -93,7 +95,22 @@ public final class DictionaryEvaluator extends Evaluator {
   }
 
   private Vector asEntries(Vector values) {
-    return values instanceof LongVector numbers ? window.present(numbers) : values;
+    return switch (values) {
+      case LongVector numbers -> window.present(numbers);
+      case ObjectVector objects when sharesGiant(objects.values()) ->
+          SharedValues.dictionaryOf(objects.values());
+      default -> values;
+    };
+  }
+
+  /** A result for each of its rows, such as a moved copy, would fill the heap. */
+  private static boolean sharesGiant(Object[] values) {
+    for (Object value : values) {
+      if (value != null) {
+        return value instanceof Geometry && SharedValues.anyLarge(values);
+      }
+    }
+    return false;
   }
 
   /** Evaluates the entries that these rows are the first to use; false if no table is kept. */

@@ -74,9 +74,14 @@ public final class ExternalSort extends ConcatenatedSource {
       held.add(best);
       cutoff = best.slice(best.size() - 1, best.size());
     }
-    if (!memory.tryResize(2 * (held.bytes() + Integer.BYTES * held.rows()))) {
+    // On disk, a giant that many rows share would be written once for each.
+    if (!hasRoomFor(held.bytes()) && !hasRoomFor(held.retainedBytes())) {
       spill();
     }
+  }
+
+  private boolean hasRoomFor(long bytes) {
+    return memory.tryResize(2 * (bytes + Integer.BYTES * held.rows()));
   }
 
   private BatchSource sortHeld(int batchRows) {
