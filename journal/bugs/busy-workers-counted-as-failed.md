@@ -8,4 +8,6 @@
 
 **Test.** `DispatchTest.replicasThatAreAllBusyAreWaitedFor`.
 
-**Cost.** A new outcome in the protocol between nodes. It was not run under real overload.
+**Cost.** A new outcome in the protocol between nodes.
+
+**Attacked.** Someone who did not write the fix sent 80 queries at once to seven workers whose limit was lowered to 16 tasks. There was no 58000, but [they held each other up](full-workers-hold-each-other-up.md).

@@ -10,3 +10,5 @@ that plan could later go to a worker as the lineage of a shuffle file.
 **Test** `ExchangesTest.whatTheGatewayDrewIsNotDrawnAgainForALostFile`.
 
 **Cost** The gateway holds those rows, as it does those of any plan with a gather.
+
+**Attacked.** Someone who did not write the fix found by reading that the test for chance did not look into a spatial join. A broadcast that runs in place now stays marked as one, and its rows are always collected. Joins with `random()` on either side, under unions and groupings, kept their counts while workers were killed.

@@ -10,4 +10,4 @@
 
 **Cost.** A message can be a few times as large as its giant. One more pass over each vector of objects that is sent, and over each batch of computed probes; not measured.
 
-**Attacked.** Someone who did not write the fix read it, and got the same answers as release 0.1 from joins of giants with points and polygons on five workers; bytes were not counted.
+**Attacked.** Someone who did not write the fix read it, and got the same answers as release 0.1 from joins of giants with points and polygons on five workers; bytes were not counted. A second attack counted the bytes of 18 joins, sorts, windows and groupings with a coast of 2.4 MB. Fourteen were answered, with at most 153 MB exchanged; the others showed [two more ways](giant-copied-once-for-each-row.md).

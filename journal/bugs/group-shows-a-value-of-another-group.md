@@ -17,4 +17,4 @@ by their text, and a window over values that can differ no longer counts its pee
 **Cost** Grouping by floats, numerics, intervals, `jsonb`, `char(n)` or records compares each row once more, and holds one more value for each group.
 Not measured. Other keys cost nothing more.
 
-**Attacked.** Numerics, zeros and intervals of several spellings were grouped, intersected and read from correlated subqueries, and 900,000 groups with keys of 150 bytes on workers of 1 GB kept their shortest spellings. Nothing broke.
+**Attacked.** Numerics, zeros and intervals of several spellings were grouped, intersected and read from correlated subqueries, and 900,000 groups with keys of 150 bytes on workers of 1 GB kept their shortest spellings. Nothing broke. Later, 104 groupings, windows and set operations over six such types gave the same bytes by four ways of moving and spilling rows. Of 219 shuffled and spilled queries under 13 kills of workers, five kinds of which were keyed by such values or their text, none gave other rows; 21 of one kind got 53200 for a single group's distinct values, under a limit of 16MB.

@@ -6,7 +6,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
-/** Dictionary encoding by identity: finds again what a join repeated, once it has been flattened. */
+/**
+ * Dictionary encoding by identity: finds again what a join repeated, once it has been flattened.
+ */
 public final class SharedValues {
   private static final int LARGE_BYTES = 16 << 10;
 

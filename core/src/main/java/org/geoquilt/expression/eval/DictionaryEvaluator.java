@@ -15,9 +15,9 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * Dictionary-aware evaluation: an expression of one column that, when the column comes as a
- * dictionary, as numbers that lie close together or as rows that share a giant, is evaluated once per entry. An entry is
- * evaluated when a row first uses it, so unused entries cost nothing and raise no error. Results
- * are kept for as long as batches bring the same dictionary.
+ * dictionary, as numbers that lie close together or as rows that share a giant, is evaluated once
+ * per entry. An entry is evaluated when a row first uses it, so unused entries cost nothing and
+ * raise no error. Results are kept for as long as batches bring the same dictionary.
  */
 public final class DictionaryEvaluator extends Evaluator {
   /** Results may be large objects, so only this many are kept. */

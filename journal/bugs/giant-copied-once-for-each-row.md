@@ -1,0 +1,11 @@
+# A giant was copied, or spilled, once for each row
+
+**Shown by** No case. 40,000 points were joined with a coast of 2.4 MB. After a distance join, `ST_Translate` of the coast as the next join's probe failed with 53200. A window or a sort over the pairs spilled over 20 GB in the 25 s until its timeout.
+
+**Cause.** A function was evaluated once for each entry of a dictionary, but a distance join, an exchange or a sort gives flat rows that share the object. And a sort counted the giant for each row, so it spilled at once, in batches of one row.
+
+**Fix.** `DictionaryEvaluator` finds the dictionary again when rows share a shape of over 16 KiB. Before `ExternalSort` spills, it counts shared values once.
+
+**Test.** `RepeatedGiantsTest.asTheSourceOfAComputedProbe` and `inTheRowsOfASort`.
+
+**Cost.** One more pass over a flat column of shapes for a function of it alone, and over the rows of a sort that may have to spill; not measured. A sort that does not fit even so still writes the giant with each small batch.
