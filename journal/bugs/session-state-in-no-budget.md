@@ -8,14 +8,19 @@
 | no role | 1,000 portals with an array of 14 kB; 3,000 with the number `1e130000` | 305; 158 |
 | no role | 1,000 uncommitted `ALTER ROLE ... RESET` of a long name | 175 |
 | no role | 3,000 suspended `SHOW ALL` | 57 |
+| no role | 40 failed blocks, each with an error that quotes 8 MB | 295 |
+| no role | 100 sessions with 2,200 settings | 43 |
+| loader | 110 uncommitted views, or 160 comments, of 1 MB | 121; 168 |
+| reader | cursors whose queries each hold a computed text of 5 MB, until the heap's guard refused | 287 |
 | reader | 660 described `SELECT $65535` | 169 |
 | reader | the warnings of `count(pg_cancel_backend(-n))`, after 8 s | 438 |
 
 **Cause.** As in [cursors-kill-gateway](cursors-kill-gateway.md), `SessionMemory` counted only some things, and some by their message. A `numeric` counted as 48 bytes in every budget, whatever its digits.
 By reading: a portal kept its statement after that was closed and no longer counted, and the rows of `RETURNING` and `EXPLAIN` were not counted.
 
-**Fix.** All of these count, and so do the names that a transaction notes for its label. At most 1,024 warnings wait for a result's next batch.
+**Fix.** All of these count, and so do the names that a transaction notes for its label. An idle cursor counts with the most that its functions made in one step at the gateway. An error's message is cut at 16,384 characters, and a session has about 500 settings of its own.
+At most 1,024 warnings wait for a result's next batch.
 
-**Test.** `SessionMemoryTest`; `HostileSqlTest.warningsDoNotPileUpWithoutBound`.
+**Test.** `SessionMemoryTest`; `HostileSqlTest.warningsDoNotPileUpWithoutBound` and `anErrorQuotesOnlyTheStartOfALongValue`.
 
 **Cost.** An open cursor or suspended portal counts 64 KiB more, and a savepoint under 1 kB unless settings change between them. Speed: not measured.

@@ -11,3 +11,4 @@
 **Cost.** A login with a switch such as `-e`, which did nothing, now fails with 0A000.
 
 **Attacked.** Someone who did not write the fix read the scanner and logged in with nine ordinary and malformed options: the ordinary ones worked, and the others were refused.
+Another found that lowering a name's case was [quadratic too](quadratic-calls-of-the-jdk.md), which is mended.

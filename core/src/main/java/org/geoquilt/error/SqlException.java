@@ -6,6 +6,9 @@ import java.util.Set;
 public final class SqlException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A message may quote a value of any size, and is kept in places that no budget counts. */
+  private static final int MAX_CHARACTERS = 16_384;
+
   private final SqlState state;
   private final String hint;
   private String context;
@@ -15,9 +18,18 @@ public final class SqlException extends RuntimeException {
   }
 
   public SqlException(SqlState state, String message, String hint, Throwable cause) {
-    super(message, cause);
+    super(shortened(message), cause);
     this.state = state;
     this.hint = hint;
+  }
+
+  private static String shortened(String message) {
+    if (message == null || message.length() <= MAX_CHARACTERS) {
+      return message;
+    }
+    int end = MAX_CHARACTERS - "...".length();
+    return message.substring(0, Character.isLowSurrogate(message.charAt(end)) ? end - 1 : end)
+        + "...";
   }
 
   public static SqlException unsupported(String what) {

@@ -65,6 +65,11 @@ public final class Checkpoint {
     return CURRENT.isBound() ? CURRENT.get().greedyBytes : 0;
   }
 
+  /** The most that functions have made between two checkpoints. The operators may still hold it. */
+  public static long largestStepBytes() {
+    return CURRENT.isBound() ? CURRENT.get().guard.largestStep() : 0;
+  }
+
   static Optional<Computation> current() {
     return CURRENT.isBound() ? Optional.of(CURRENT.get()) : Optional.empty();
   }

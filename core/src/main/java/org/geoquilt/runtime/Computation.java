@@ -42,7 +42,7 @@ final class Computation {
   }
 
   final Thread thread = Thread.currentThread();
-  private final HeapGuard guard = new HeapGuard();
+  final HeapGuard guard = new HeapGuard();
   private final Runnable checkpoint;
 
   /** Since it last passed. The watchdog counts and the thread resets; a lost update is harmless. */

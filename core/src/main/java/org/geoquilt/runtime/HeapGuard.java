@@ -59,6 +59,7 @@ public final class HeapGuard implements AutoCloseable {
   private long checked;
   private long promised;
   private long takenBeforeStep;
+  private long largestStep;
 
   /** Fails unless a value of this size may be made now. */
   public static void require(long bytes) {
@@ -107,7 +108,12 @@ public final class HeapGuard implements AutoCloseable {
 
   /** The computation has come to its checkpoint, as it does between batches. */
   void endStep() {
+    largestStep = largestStep();
     takenBeforeStep = taken;
+  }
+
+  long largestStep() {
+    return Math.max(largestStep, taken - takenBeforeStep);
   }
 
   /** Keeps this many bytes in all from other computations until this one is closed, or fails. */

@@ -1,6 +1,8 @@
 package org.geoquilt.runtime;
 
+import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,6 +16,9 @@ import java.util.regex.Pattern;
 public final class InterruptibleText {
   /** Up to this length, the JDK's own method takes linear time or little. */
   private static final int SHORT = 32;
+
+  /** No name or keyword is longer. */
+  private static final int LONGEST_NAME = 512;
 
   private record PolledText(CharSequence text) implements CharSequence {
     @Override
@@ -78,6 +83,29 @@ public final class InterruptibleText {
       from = at + sought.length();
     }
     return replaced.append(text, from, text.length()).toString();
+  }
+
+  /**
+   * The JDK's is quadratic in letters such as the sigma. A text too long for a name is changed
+   * letter by letter, which differs only for those.
+   */
+  public static String toLowerCase(String text, Locale locale) {
+    return text.length() <= LONGEST_NAME
+        ? text.toLowerCase(locale)
+        : map(text, Character::toLowerCase);
+  }
+
+  public static String toUpperCase(String text, Locale locale) {
+    return text.length() <= LONGEST_NAME
+        ? text.toUpperCase(locale)
+        : map(text, Character::toUpperCase);
+  }
+
+  private static String map(String text, IntUnaryOperator change) {
+    HeapGuard.require(2L * text.length());
+    StringBuilder changed = new StringBuilder(text.length());
+    text.codePoints().map(change).forEach(changed::appendCodePoint);
+    return changed.toString();
   }
 
   public static StringBuilder append(StringBuilder built, String more) {

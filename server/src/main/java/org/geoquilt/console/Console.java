@@ -113,9 +113,9 @@ public final class Console implements AutoCloseable {
       case "GET /api/system" -> request.answer(systemTable(request, access));
       case "GET /api/tile" -> tile(request, access, session);
       case "POST /api/stop" -> request.answer(stop(request, access));
-      case "POST /api/run" -> run(request, session.admitted());
-      case "POST /api/plan" -> request.answer(session.admitted().plan(request.text()));
-      case "POST /api/download" -> Download.send(session.admitted(), request);
+      case "POST /api/run" -> run(request, session.admitted(request));
+      case "POST /api/plan" -> request.answer(session.admitted(request).plan(request.text()));
+      case "POST /api/download" -> Download.send(session.admitted(request), request);
 
       default -> Assets.serve(request);
     }

@@ -86,6 +86,13 @@ record ConsoleRequest(HttpExchange exchange) {
     stream(mediaType).write(body);
   }
 
+  /** Makes the answer, which has not begun, one that can be cut off. */
+  SeverableOutput severable() {
+    SeverableOutput answer = new SeverableOutput(exchange.getResponseBody());
+    exchange.setStreams(null, answer);
+    return answer;
+  }
+
   /** Begins an answer of unknown length. The caller must not close it. */
   OutputStream stream(String mediaType) throws IOException {
     return begin(HttpURLConnection.HTTP_OK, mediaType);

@@ -32,6 +32,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   private final StatementObserver activity;
   private final Runnable whenClosed;
   private final List<String> notices = new ArrayList<>();
+  private volatile Runnable hangUpSoon = () -> {};
 
   ConsoleSession(
       GatewayServices services, AccessControl access, InetSocketAddress peer, Runnable whenClosed) {
@@ -119,14 +120,15 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   }
 
   /** Before the user's own SQL. The page's polls and map tiles do not count as connections. */
-  ConsoleSession admitted() {
+  ConsoleSession admitted(ConsoleRequest request) {
+    hangUpSoon = request.severable()::severSoon;
     session.admit();
     return this;
   }
 
   @Override
   public void terminated() {
-    // Its work has been stopped, and it ends with its request.
+    hangUpSoon.run();
   }
 
   void cancel() {

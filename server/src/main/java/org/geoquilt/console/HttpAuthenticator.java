@@ -34,6 +34,7 @@ final class HttpAuthenticator {
   private static final Pattern TOKEN = Pattern.compile("Bearer (\\d{1,18})\\.([\\w-]+)\\.[\\w-]+");
   private static final String BASIC = "Basic ";
 
+  private final WaitingLogins waiting = new WaitingLogins();
   private final Catalog catalog;
   private final LoginThrottle throttle;
   private final String key = Secrets.random();
@@ -60,21 +61,37 @@ final class HttpAuthenticator {
 
   private User byPassword(String credentials, InetAddress from) {
     String[] parts = credentials.split(":", 2);
-    User user = AccessControl.claimedBy(catalog, parts[0]);
-    if (!Uninterruptibles.tryAcquireUninterruptibly(turn, TURN_LIMIT)) {
-      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many are logging in; try again");
-    }
+    User user;
     boolean proved;
+    if (!waiting.enter(from)) {
+      throw tooMany();
+    }
     try {
-      proved = parts.length == 2 && user.verifier().matches(parts[1]);
+      user = AccessControl.claimedBy(catalog, parts[0]);
+      proved = parts.length == 2 && matchesInTurn(user, parts[1]);
     } finally {
-      turn.release();
+      waiting.leave(from);
     }
     throttle.settle(from, parts[0], proved);
     if (!proved) {
       throw AccessControl.refusal(parts[0]);
     }
     return user;
+  }
+
+  private boolean matchesInTurn(User user, String password) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(turn, TURN_LIMIT)) {
+      throw tooMany();
+    }
+    try {
+      return user.verifier().matches(password);
+    } finally {
+      turn.release();
+    }
+  }
+
+  private static SqlException tooMany() {
+    return new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many are logging in; try again");
   }
 
   private User byToken(String given) {

@@ -29,7 +29,8 @@ public record LoadScript(
   }
 
   public LoadScript naming(Collection<String> more) {
-    return new LoadScript(creations, statements, Sets.union(tables, Set.copyOf(more)), failures);
+    return new LoadScript(
+        creations, statements, Sets.union(tables, ImmutableSortedSet.copyOf(more)), failures);
   }
 
   /** With a statement that only adds rows and reads none, so that its place does not count. */

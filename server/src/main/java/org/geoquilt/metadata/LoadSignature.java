@@ -40,7 +40,10 @@ public record LoadSignature(
 
   public LoadSignature plusTables(Collection<String> more) {
     return new LoadSignature(
-        user, Sets.union(tables, Set.copyOf(more)), digest, script.map(own -> own.naming(more)));
+        user,
+        Sets.union(tables, ImmutableSortedSet.copyOf(more)),
+        digest,
+        script.map(own -> own.naming(more)));
   }
 
   public LoadSignature scripted(UnaryOperator<LoadScript> addition) {

@@ -162,9 +162,8 @@ final class Portal implements AutoCloseable {
       count += batch.size();
       session.checkpoint();
     }
-    boolean suspended = count == maxRows;
-    session.memory().resize(cursor, suspended ? SessionMemory.UNCOUNTED_ROWS_BYTES : 0);
-    return suspended ? null : rows.tag().apply(count);
+    cursor.countAsSuspended(session.memory());
+    return count == maxRows ? null : rows.tag().apply(count);
   }
 
   private static long receive(
@@ -193,7 +192,6 @@ final class Portal implements AutoCloseable {
   public void close() {
     session.memory().release(this);
     session.memory().release(parameters);
-    session.memory().release(cursor);
     if (origin != null) {
       origin.release();
     }

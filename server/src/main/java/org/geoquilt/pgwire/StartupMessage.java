@@ -1,12 +1,12 @@
 package org.geoquilt.pgwire;
 
+import com.google.common.base.Ascii;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /** What a new connection is for. */
@@ -49,7 +49,7 @@ sealed interface StartupMessage {
       } else if (name.equals("options")) {
         options = value;
       } else {
-        given.put(name.toLowerCase(Locale.ROOT), value);
+        given.put(Ascii.toLowerCase(name), value);
       }
     }
     Map<String, String> parameters = StartupOptions.parse(options);

@@ -1,10 +1,10 @@
 package org.geoquilt.pgwire;
 
+import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -12,7 +12,7 @@ import org.geoquilt.error.SqlState;
 /**
  * A scanner for the startup parameter {@code options}: words of {@code -c name=value} or {@code
  * --name=value}, in which a backslash keeps the next character. A stranger may have sent them, so
- * it takes linear time.
+ * it takes linear time, which the JDK's change of case does not.
  */
 final class StartupOptions {
   private StartupOptions() {}
@@ -31,7 +31,7 @@ final class StartupOptions {
         throw new SqlException(SqlState.SYNTAX_ERROR, "a startup option requires name=value");
       }
       settings.put(
-          setting.substring(0, equals).replace('-', '_').toLowerCase(Locale.ROOT),
+          Ascii.toLowerCase(setting.substring(0, equals).replace('-', '_')),
           setting.substring(equals + 1));
     }
     return settings;

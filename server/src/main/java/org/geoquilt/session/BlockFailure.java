@@ -1,7 +1,7 @@
 package org.geoquilt.session;
 
+import com.google.common.base.Ascii;
 import java.util.EnumSet;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -57,7 +57,9 @@ final class BlockFailure {
 
   private boolean writes;
   private String text = "";
-  private SqlException unlikePostgres;
+
+  /** Only its message, since its cause may quote any amount. */
+  private String unlikePostgres;
 
   /** The client has sent a statement that needs this role, whatever then comes of it. */
   void noteStatement(String sql, Optional<Role> needed) {
@@ -75,7 +77,7 @@ final class BlockFailure {
         && (!AS_IN_POSTGRES.contains(error.state())
             || CATALOG.matcher(error.getMessage()).find()
             || lacksColumnOfPostgres(error))) {
-      unlikePostgres = error;
+      unlikePostgres = error.getMessage();
     }
   }
 
@@ -83,7 +85,7 @@ final class BlockFailure {
   private boolean lacksColumnOfPostgres(SqlException error) {
     return error.state() == SqlState.UNDEFINED_COLUMN
         && (SYSTEM_COLUMN.matcher(error.getMessage()).find()
-            || CATALOG.matcher(text.toLowerCase(Locale.ROOT)).find());
+            || CATALOG.matcher(Ascii.toLowerCase(text)).find());
   }
 
   /** The block has gone back to before them. */
@@ -99,8 +101,7 @@ final class BlockFailure {
             error ->
                 new SqlException(
                     SqlState.TRANSACTION_ROLLBACK,
-                    "the transaction was rolled back, because of an earlier error: "
-                        + error.getMessage(),
+                    "the transaction was rolled back, because of an earlier error: " + error,
                     "Nothing was changed.",
                     null));
   }

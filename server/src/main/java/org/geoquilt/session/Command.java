@@ -1,8 +1,8 @@
 package org.geoquilt.session;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -68,7 +68,8 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
     return IntStream.range(2, tokens.size())
         .filter(i -> tokens.get(i - 1).is(".") && tokens.get(i - 2).names(TableName.PUBLIC))
         .mapToObj(i -> tokens.get(i).text())
-        .collect(Collectors.toUnmodifiableSet());
+        // The JDK's immutable set is quadratic in names whose hash codes collide.
+        .collect(ImmutableSet.toImmutableSet());
   }
 
   /** Whether it would make its transaction a load, in the sense of {@code geoquilt.load_label}. */

@@ -29,6 +29,7 @@ record RetriedStatements(Transaction transaction, Command command) {
     Statement statement = command.statement();
     transaction.noteSources(command.possibleSources());
     if (command.wording() != null) {
+      transaction.keep(command.wording().characters());
       transaction
           .label()
           .sign(signed -> signed.scripted(script -> withDefinition(script, statement)));

@@ -15,8 +15,9 @@ import org.geoquilt.sql.statement.Statement;
  * @param digest the same whatever the spaces, comments and case. It is stored with the label
  * @param retypes whether it gives a column another type
  * @param newNames the one that it gives a table by RENAME TO, if any
+ * @param characters about what a transaction keeps of it
  */
-public record Wording(String digest, boolean retypes, List<String> newNames) {
+public record Wording(String digest, boolean retypes, List<String> newNames, int characters) {
   private static final Pattern RETYPING =
       Pattern.compile(" alter (column )?(\"[^\"]*\"|\\S+) (set data )?type | updategeometrysrid ");
 
@@ -36,6 +37,16 @@ public record Wording(String digest, boolean retypes, List<String> newNames) {
         IntStream.range(2, tokens.size())
             .filter(i -> tokens.get(i - 2).is("rename") && tokens.get(i - 1).is("to"))
             .mapToObj(i -> tokens.get(i).text())
-            .toList());
+            .toList(),
+        isKept(statement) ? words.length() : 0);
+  }
+
+  /** A query that is only run is not. A restore is an administrator's, and has its own limit. */
+  private static boolean isKept(Statement statement) {
+    return switch (statement) {
+      case Statement.Temporary temporary -> isKept(temporary.creation());
+      case Statement.CreateTableAs _, Statement.Restoration _ -> false;
+      default -> true;
+    };
   }
 }

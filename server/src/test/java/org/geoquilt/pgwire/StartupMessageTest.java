@@ -47,11 +47,24 @@ class StartupMessageTest {
     assertThat(cpuNanos("-")).isLessThan(20 * cpuNanos("x") + 50_000_000);
   }
 
+  /** The JDK lowers a sigma by a search of its whole word. */
+  @Test
+  void norDoesAnyLetter() throws IOException {
+    String sigmas = "Σ".repeat(1500);
+    long limit = 20 * cpuNanos("x") + 50_000_000;
+    assertThat(cpuNanos(sigmas, "x")).isLessThan(limit);
+    assertThat(cpuNanos("options", "--" + sigmas + "=x")).isLessThan(limit);
+  }
+
   private static long cpuNanos(String filler) throws IOException {
+    return cpuNanos("options", filler.repeat(9900));
+  }
+
+  private static long cpuNanos(String name, String value) throws IOException {
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (int i = 0; i < 20; i++) {
       try {
-        parameters("options", filler.repeat(9900));
+        parameters(name, value);
       } catch (SqlException _) {
         // Only the cost matters here.
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -352,5 +354,33 @@ class ConsoleTest {
     run("ALTER USER locked NOLOGIN");
     run("ALTER USER locked LOGIN");
     assertThat(call(old, "run?" + id(), "SELECT 1").statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void aRequestWhoseClientDoesNotReadCanBeTerminated() throws IOException {
+    String sql = "SELECT repeat(md5(n::text), 99) AS unread FROM generate_series(1, 99999999) n";
+    String sessions = " FROM pg_stat_activity WHERE query LIKE 'SELECT repeat%AS unread%'";
+    String headers = "Host: localhost, " + OriginGuard.OWN_HEADER + ": 1";
+    try (Socket deaf = send("POST /api/download?format=csv&" + id(), headers, sql)) {
+      // Until the buffers between them are full.
+      int[] waiting = {0};
+      TestCluster.await(
+          () -> {
+            int before = waiting[0];
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            waiting[0] = available(deaf);
+            return before > 0 && waiting[0] == before;
+          });
+      assertThat(rows(run("SELECT pg_terminate_backend(pid)" + sessions))).hasSize(1);
+      TestCluster.await(() -> rows(run("SELECT pid" + sessions)).isEmpty());
+    }
+  }
+
+  private static int available(Socket socket) {
+    try {
+      return socket.getInputStream().available();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -128,6 +128,11 @@ class HostileSqlTest {
         Arguments.of("54000", "SELECT n FROM numbers ORDER BY n" + ", n + 1".repeat(2000)),
         Arguments.of("54000", "SELECT n FROM numbers GROUP BY n" + ", n + 1".repeat(2000)),
         Arguments.of("42704", "ALTER ROLE CURRENT_USER RESET a" + ".b".repeat(300)),
+        Arguments.of(
+            "54000",
+            IntStream.range(0, 600)
+                .mapToObj("SET a.b%d = '';"::formatted)
+                .collect(Collectors.joining())),
         Arguments.of("42704", "SET \"" + "a".repeat(60) + "\"" + ".b".repeat(300) + " = 1"),
         Arguments.of(
             "54000",
@@ -170,6 +175,38 @@ class HostileSqlTest {
       assertThat(client.failure("SELECT '" + marks + "'::int")).isEqualTo("22P02");
       assertThat(client.failure("SELECT +* /*" + tables + "*/")).isEqualTo("42601");
     }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLongTextChangesItsCaseInLinearTime() throws SQLException {
+    String sigmas = "'" + "Σ".repeat(500_000) + "'";
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      assertThat(client.failure("ALTER ROLE CURRENT_USER SET timezone = " + sigmas))
+          .isEqualTo("22023");
+      assertThat(client.failure("SELECT " + sigmas + "::boolean")).isEqualTo("22P02");
+      assertThat(client.failure("SELECT current_setting(" + sigmas + ")")).isEqualTo("42704");
+      assertThat(client.run("SELECT to_regclass(" + sigmas + ") IS NULL")).containsExactly("t");
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void namesWhoseHashCodesCollideCostNoMoreThanOthers() throws SQLException {
+    String names =
+        IntStream.range(1 << 18, 1 << 19)
+            .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Aa").replace("1", "BB"))
+            .collect(Collectors.joining("\", public.\"", "public.\"", "\""));
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      assertThat(client.failure("TRUNCATE " + names)).isEqualTo("42P01");
+    }
+  }
+
+  @Test
+  void anErrorQuotesOnlyTheStartOfALongValue() {
+    assertThatThrownBy(() -> analyst.run("SELECT now() AT TIME ZONE repeat('x', 1000000)"))
+        .message()
+        .hasSizeBetween(1000, 20_000);
   }
 
   @Test

@@ -12,11 +12,14 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.warmup.JitWarmUp;
 import org.geoquilt.cluster.worker.ThreadLimit;
@@ -86,7 +89,7 @@ public final class LocalCluster {
     Files.createDirectories(directory);
     StartupWatch startup = new StartupWatch(processes, out, request.only != null);
     ClusterTopology shape;
-    try (FileChannel file = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+    try (FileChannel file = openLock();
         FileLock _ = file.lock()) {
       shape = reshape(request);
       launch(shape, request, startup);
@@ -96,6 +99,16 @@ public final class LocalCluster {
       awaitPlacement(shape, request.minTiles);
     }
     return shape;
+  }
+
+  /** Whoever can read it can take a shared lock, and hold up every start. */
+  private FileChannel openLock() throws IOException {
+    Path lock = directory.resolve("lock");
+    Set<PosixFilePermission> own = PosixFilePermissions.fromString("rw-------");
+    if (Files.exists(lock)) {
+      Files.setPosixFilePermissions(lock, own);
+    }
+    return FileChannel.open(lock, Set.of(CREATE, WRITE), PosixFilePermissions.asFileAttribute(own));
   }
 
   private ClusterTopology reshape(Request request) throws IOException {

@@ -39,8 +39,20 @@ public record NodeProcesses(Path directory) {
         .flatMap(arguments -> Stream.of(arguments).limit(1))
         .filter(argument -> argument.startsWith(prefix))
         .map(argument -> argument.substring(prefix.length()))
-        .filter(name -> !name.contains("/"))
+        .filter(name -> !name.contains("/") && mayRunNodes(process))
         .findFirst();
+  }
+
+  /** Any account can give a process the mark. One without a name cannot be told. */
+  private boolean mayRunNodes(ProcessHandle process) {
+    Optional<String> account = process.info().user();
+    try {
+      return account.equals(ProcessHandle.current().info().user())
+          || account.orElse("root").equals("root")
+          || account.get().equals(Files.getOwner(directory).getName());
+    } catch (IOException noDirectory) {
+      return false;
+    }
   }
 
   Path log(String node) {

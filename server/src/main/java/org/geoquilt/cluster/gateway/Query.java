@@ -23,4 +23,7 @@ public interface Query extends BatchSource {
 
   /** The CPU time that each worker has reported so far, by name. */
   Map<String, Long> workerCpuNanos();
+
+  /** For its reader: an estimate of the functions' results that it holds at the gateway. */
+  long unbudgetedBytes();
 }

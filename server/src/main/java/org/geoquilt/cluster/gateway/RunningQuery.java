@@ -51,6 +51,7 @@ final class RunningQuery implements Query {
   private final ReentrantLock running = new ReentrantLock();
 
   private BatchSource rows;
+  private long largestStepBytes;
   private volatile QueryStatus finalStatus;
 
   RunningQuery(
@@ -100,7 +101,14 @@ final class RunningQuery implements Query {
     if (rows == null) {
       rows = scope.open(Optimizer.adaptQuery(plan, request.snapshot(), scope::open));
     }
-    return rows.next();
+    Batch batch = rows.next();
+    largestStepBytes = Math.max(largestStepBytes, Checkpoint.largestStepBytes());
+    return batch;
+  }
+
+  @Override
+  public long unbudgetedBytes() {
+    return finalStatus == null ? largestStepBytes : 0;
   }
 
   private SqlException fail(SqlException error) {

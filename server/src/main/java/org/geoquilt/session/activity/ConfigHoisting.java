@@ -21,6 +21,7 @@ import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Values;
+import org.geoquilt.runtime.InterruptibleText;
 
 /**
  * Loop-invariant code motion for {@code set_config} and {@code current_setting}. To set one value
@@ -94,7 +95,10 @@ public final class ConfigHoisting {
                 new Expr.Call(call.call().function(), values, call.call().type()))
             .evaluate(new Batch(1, List.of()))
             .get(0);
-    note(call, String.valueOf(arguments.column(NAME).get(0)).toLowerCase(Locale.ROOT), result);
+    note(
+        call,
+        InterruptibleText.toLowerCase(String.valueOf(arguments.column(NAME).get(0)), Locale.ROOT),
+        result);
     return result;
   }
 

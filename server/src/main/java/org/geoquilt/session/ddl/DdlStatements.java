@@ -23,6 +23,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
+import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -167,6 +168,7 @@ public final class DdlStatements {
 
   private Table copyOf(Statement.CreateTableLike like) {
     Table model = context.table(like.model());
+    context.transaction().keep(SessionMemory.ofItems(model.columns().size()));
     List<Column> plain =
         model.columns().stream()
             .map(c -> new Column(c.name(), c.type(), c.modifiers(), c.notNull()))

@@ -1,15 +1,19 @@
 package org.geoquilt.session.query;
 
 import java.util.List;
+import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.session.state.SessionMemory;
 
 /**
  * A forward-only cursor: a position in a result that is read in steps. It reads ahead by less than
  * one batch.
  */
 public final class Cursor implements AutoCloseable {
+  private final Object suspension = new Object();
+  private Runnable uncount = () -> {};
   private BatchSource source;
   private Batch batch;
   private int position;
@@ -34,6 +38,16 @@ public final class Cursor implements AutoCloseable {
         return rows;
       }
     };
+  }
+
+  /**
+   * Counts what it holds while nobody reads, until it is closed. Throws 53200 if that is too much.
+   */
+  public void countAsSuspended(SessionMemory memory) {
+    if (!exhausted) {
+      uncount = () -> memory.release(suspension);
+      memory.keepSuspended(suspension, source instanceof Query query ? query.unbudgetedBytes() : 0);
+    }
   }
 
   /** The row that was read last, unless the cursor has gone past the end. */
@@ -64,6 +78,7 @@ public final class Cursor implements AutoCloseable {
 
   @Override
   public void close() {
+    uncount.run();
     lastRead = null;
     batch = null;
     exhausted = true;

@@ -65,9 +65,8 @@ public final class Cursors {
 
   private void keep(Statement.Declare declare, Cursor cursor) {
     try {
-      memory.keep(
-          cursor,
-          SessionMemory.sizeOf(declare.query().tokens()) + SessionMemory.UNCOUNTED_ROWS_BYTES);
+      memory.keep(cursor, SessionMemory.sizeOf(declare.query().tokens()));
+      cursor.countAsSuspended(memory);
     } catch (SqlException refused) {
       close(declare.cursor());
       throw refused;
@@ -82,6 +81,7 @@ public final class Cursors {
         () -> {
           interrupted = fetch.cursor();
           Batch batch = wanted.next();
+          declared.cursor().countAsSuspended(memory);
           interrupted = batch == null ? null : interrupted;
           return batch;
         };

@@ -32,7 +32,7 @@ public final class SessionMemory implements AutoCloseable {
   private static final long KEEPING_BYTES = 256;
 
   /** Fewer are not counted batch by batch, so a result that is left open counts as so many. */
-  public static final long UNCOUNTED_ROWS_BYTES = 64 << 10;
+  private static final long UNCOUNTED_ROWS_BYTES = 64 << 10;
 
   /** Of the one row that is being written. */
   private static final long PRINTED_COPIES = 2;
@@ -54,7 +54,16 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Counts so many in place of what the thing had. If it throws, that stays. */
   public void resize(Object thing, long bytes) {
-    count(thing, bytes - kept.getOrDefault(thing, 0L));
+    count(thing, bytes - bytesOf(thing));
+  }
+
+  public long bytesOf(Object thing) {
+    return kept.getOrDefault(thing, 0L);
+  }
+
+  /** Counts a result that its client has left half read, and what its query holds meanwhile. */
+  public void keepSuspended(Object result, long queryBytes) {
+    resize(result, UNCOUNTED_ROWS_BYTES + Math.min(BYTES_OF_A_USER / 4, queryBytes));
   }
 
   private void count(Object thing, long counted) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.runtime.InterruptibleText;
 import org.geoquilt.security.Ceiling;
 
 /**
@@ -115,7 +116,7 @@ public record Setting(
   }
 
   static String key(String name) {
-    return name.toLowerCase(Locale.ROOT);
+    return InterruptibleText.toLowerCase(name, Locale.ROOT);
   }
 
   /** Whether it lasts for one transaction, and starts from the default of the same name. */

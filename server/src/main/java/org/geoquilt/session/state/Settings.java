@@ -22,6 +22,9 @@ public final class Settings {
   /** Of all names and values together. */
   private static final int MAX_CHARACTERS = 16_384;
 
+  /** Besides the known ones. No budget counts them, and a user has hundreds of sessions. */
+  private static final int MAX_OTHERS = 500;
+
   private final Map<String, String> initial = new HashMap<>();
   private final Map<String, String> local = new HashMap<>();
   private final Map<String, String> reported = new HashMap<>();
@@ -44,6 +47,7 @@ public final class Settings {
     startup.forEach(this::initialize);
     initial.put(Setting.USER, access.name());
     initial.put(Setting.SUPERUSER, access.holds(Role.ADMINISTRATOR) ? "on" : "off");
+    requireFew(initial.size());
     current = Map.copyOf(initial);
     committed = current;
   }
@@ -95,6 +99,12 @@ public final class Settings {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session's parameters can have " + MAX_CHARACTERS + " characters in all");
     }
+    if (!Setting.isMode(key)
+        && !Setting.KNOWN.containsKey(key)
+        && !current.containsKey(key)
+        && !local.containsKey(key)) {
+      requireFew(current.size() + local.size() + 1);
+    }
     String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
     if (key.equals(Setting.LOAD_LABEL) && accepted.equals(labelOfDrop)) {
       labelOfDrop = null;
@@ -136,6 +146,14 @@ public final class Settings {
     if (changes && (modesAreSettled || hasSavepoint)) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, mode + " must be set before any query or savepoint");
+    }
+  }
+
+  private static void requireFew(int parameters) {
+    if (parameters > Setting.KNOWN.size() + MAX_OTHERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can have about " + MAX_OTHERS + " parameters of its own");
     }
   }
 

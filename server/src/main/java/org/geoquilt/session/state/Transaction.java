@@ -217,6 +217,11 @@ public final class Transaction implements AutoCloseable {
     return load;
   }
 
+  /** Counts something that it holds until its end against its user, or throws 53200. */
+  public void keep(long bytes) {
+    memory.keep(this, bytes);
+  }
+
   /** Returns the command's tag. */
   public String changeUsers(Statement.UserManagement change, Consumer<String> warnings) {
     requireWritable("a change of users");
@@ -224,7 +229,7 @@ public final class Transaction implements AutoCloseable {
     if (userChanges == null) {
       userChanges = new UserChanges(services.catalog().users(), access);
     }
-    memory.keep(this, USER_CHANGE_BYTES);
+    keep(USER_CHANGE_BYTES);
     return userChanges.add(change, warnings);
   }
 

@@ -1,8 +1,8 @@
 package org.geoquilt.session.state;
 
+import com.google.common.base.Ascii;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,7 +36,7 @@ record ZoneSetting(String shown, ZoneId zone) {
 
   static ZoneSetting parse(String value) {
     String key = Setting.key(value);
-    String upper = value.toUpperCase(Locale.ROOT);
+    String upper = Ascii.toUpperCase(value);
     Matcher posix = POSIX.matcher(key);
     if (UTC.matcher(key).matches()) {
       return new ZoneSetting("UTC", ZoneOffset.UTC);

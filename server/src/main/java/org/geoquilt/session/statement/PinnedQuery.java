@@ -60,6 +60,12 @@ final class PinnedQuery implements Query {
     query.cancel(reason);
   }
 
+  /** Less the rows that are counted already, which are often those very results. */
+  @Override
+  public long unbudgetedBytes() {
+    return Math.max(0, query.unbudgetedBytes() - (unread == null ? 0 : unread.bytesOf(this)));
+  }
+
   @Override
   public void profile() {
     query.profile();

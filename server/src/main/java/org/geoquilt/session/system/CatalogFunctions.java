@@ -2,9 +2,9 @@ package org.geoquilt.session.system;
 
 import static org.geoquilt.session.system.SystemView.row;
 
+import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -257,7 +257,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
         .map(
             part ->
                 part.group(1) == null
-                    ? part.group(2).toLowerCase(Locale.ROOT)
+                    ? Ascii.toLowerCase(part.group(2))
                     : part.group(1).replace("\"\"", "\""))
         .toList();
   }

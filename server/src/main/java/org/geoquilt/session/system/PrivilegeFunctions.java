@@ -1,7 +1,7 @@
 package org.geoquilt.session.system;
 
+import com.google.common.base.Ascii;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
@@ -42,7 +42,7 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
   Expr hasPrivilege(int objectArguments) {
     User user = user(objectArguments + 1);
     return truth(
-        Stream.of(text(arguments.getLast()).toLowerCase(Locale.ROOT).split(","))
+        Stream.of(Ascii.toLowerCase(text(arguments.getLast())).split(","))
             .map(privilege -> PRIVILEGES.get(privilege.strip()))
             .anyMatch(role -> role != null && user.holds(role)));
   }

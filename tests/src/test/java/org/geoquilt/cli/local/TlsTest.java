@@ -178,6 +178,7 @@ class TlsTest {
         List.of(
             cluster.keys().passwordFile(),
             cluster.keys().environmentFile(),
+            cluster.keys().passwordFile().resolveSibling("lock"),
             member.member(),
             directory.resolve("certificates/authority.pem"))) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))

@@ -74,11 +74,11 @@ class SessionMemoryTest {
   @Test
   void savepointsCountWithTheSettingsThatTheyKeep() throws SQLException {
     client.run("BEGIN; SAVEPOINT first");
-    client.run(numbered("SET a.b%d = '';", 1000));
+    client.run(numbered("SET a.b%d = '';", 450));
     client.run("SAVEPOINT same;".repeat(50));
     assertThat(SessionMemory.usedBy(USER)).isLessThan(300_000);
     client.run("SET a.b = 1; SAVEPOINT other;".repeat(50));
-    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(2_000_000);
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(1_000_000);
     client.run("RELEASE first");
     assertThat(SessionMemory.usedBy(USER)).isLessThan(10_000);
   }
@@ -89,6 +89,29 @@ class SessionMemoryTest {
     assertThat(SessionMemory.usedBy(USER)).isGreaterThan(100_000);
     client.run("ROLLBACK");
     assertThat(SessionMemory.usedBy(USER)).isLessThan(10_000);
+  }
+
+  @Test
+  void soDoDefinitions() throws SQLException {
+    client.run("BEGIN; CREATE VIEW long_one AS SELECT '" + "x".repeat(500_000) + "' AS text");
+    client.run("SHOW timezone");
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(500_000);
+    client.run("ROLLBACK");
+    assertThat(SessionMemory.usedBy(USER)).isLessThan(10_000);
+  }
+
+  @Test
+  void aCursorCountsWithTheValuesThatItsQueryHolds() throws SQLException {
+    client.run(
+        """
+        DECLARE c CURSOR WITH HOLD FOR SELECT length(t) + n
+        FROM (SELECT repeat('x', 2000000 + i) AS t FROM generate_series(1, 1) i OFFSET 0) held,
+          generate_series(1, length(t)) n
+        """);
+    client.run("FETCH c");
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(2_000_000);
+    client.run("MOVE ALL c");
+    assertThat(SessionMemory.usedBy(USER)).isLessThan(100_000);
   }
 
   @Test
