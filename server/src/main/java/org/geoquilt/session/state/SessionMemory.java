@@ -13,7 +13,6 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
-import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -108,7 +107,17 @@ public final class SessionMemory implements AutoCloseable {
   public BatchSource holding(List<Batch> rows) {
     BatchSource all = BatchSource.of(rows);
     keepInPassing(all, rows.stream().mapToLong(HeapSize::retainedBy).sum());
-    return new LazySource(() -> all, () -> release(all));
+    return new BatchSource() {
+      @Override
+      public Batch next() {
+        return all.next();
+      }
+
+      @Override
+      public void close() {
+        release(all);
+      }
+    };
   }
 
   /** Of so many words, values or columns, besides their text. */
