@@ -8,6 +8,6 @@
 
 **Test** `EarlierBackupTest`, `FaithfulRestoreTest.generatedColumnsAreNotComputedAgain`.
 
-**Cost** Backups have format 2. Format 1 lacks generated columns, so they are still computed, and are NULL where that fails.
+**Cost** Backups have format 2. Format 1 lacks generated columns, so they are still computed, and are NULL where that fails. Nor has it the order of rows or the types of views. What a backup never held, no restore can bring back; an upgrade in place keeps all three.
 
 **Attacked.** Someone who did not write the fix restored backups that the real b587c5f and 2ac506ec wrote, with extreme values of most types, odd names, keys and views; every stored value came back the same.

@@ -9,3 +9,5 @@
 **Test** `EarlierBackupTest.aMaterialisedViewMayHaveSeveralFiles`, `FaithfulRestoreTest.oddTablesComeBack`, `RandomBackupTest`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix restored large, empty and unfilled materialised views, and views on them, from backups of b587c5f, 2ac506ec and this release; the rows were the same.

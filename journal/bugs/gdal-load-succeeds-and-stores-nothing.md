@@ -9,3 +9,5 @@
 **Test** `CatalogForToolsTest.setvalTakesAnyName`, `ToolsTest.gdalKeepsDefaultsAndSerialValuesInATableOfAnyName`.
 
 **Cost** None in format or protocol. Speed: not measured.
+
+**Attacked.** Someone who did not write the fix ran `ogr2ogr` 52 times beside PostGIS, with odd names, extreme feature ids and most layer options; wherever both exited with 0 the rows were the same, and none exited with 0 without its rows.

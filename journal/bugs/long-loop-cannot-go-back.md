@@ -9,3 +9,5 @@
 **Test** `SavepointsTest.aLongLoopOfSmallWritesCanGoBack`. The tests of the limit now send large rows.
 
 **Cost** Up to 256 KiB of heap for each table and savepoint, to about 32 MiB in all, and as much sorted again at each `ROLLBACK TO`. Such loops commit far fewer parts. Not measured.
+
+**Attacked.** Someone who did not write the fix ran 74 random transactions of nested savepoints, small and large writes, `COPY`, `TRUNCATE`, `ALTER` and `DROP` beside PostGIS; all 2,799 statements agreed.

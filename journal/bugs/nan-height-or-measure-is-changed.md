@@ -9,3 +9,5 @@
 **Test** `LoadedValuesTest.aHeightOrMeasureOfNanIsRefused`.
 
 **Cost** Such shapes, which PostGIS takes, are refused. No release stored one. Speed: one more pass over Z and M, not measured.
+
+**Attacked.** Someone who did not write the fix passed the results of overlays and other functions of shapes with Z and M through 15 more functions and into a table, 1,456 statements in all; none was refused for a NaN.

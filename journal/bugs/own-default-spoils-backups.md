@@ -9,3 +9,5 @@
 **Test** `FaithfulRestoreTest.anyParameterOfAnyUserComesBack`.
 
 **Cost** A restore that is killed may have made only some of the users; the next makes the rest.
+
+**Attacked.** Someone who did not write the fix restored parameters with quotes, dots, line ends and empty values, and time zones for all roles; they came back the same.

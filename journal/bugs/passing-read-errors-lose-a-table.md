@@ -10,4 +10,4 @@
 
 **Cost.** A corrupt file keeps its room while a replica of its part is down, and salvage needs room for a copy of it. Inventories and discards have a new field. A segment of 0.1 that can never be read must be moved away before its worker starts.
 
-**Attacked.** Someone who did not write the fix read when corrupt files are deleted, and saw them stay while their parts lacked rows; passing read errors were not injected again.
+**Attacked.** Someone who did not write the fix read when corrupt files are deleted, and saw them stay while their parts lacked rows; passing read errors were not injected again. Later, five workers were started while all their reads failed, and they failed for 130 s: no answer was wrong, no load was acknowledged, and all rows came back. Files that 0.1 had set aside [did not](corrupt-files-of-release-0.1.md), and now do.

@@ -9,3 +9,5 @@
 **Test** `FaithfulRestoreTest.aBoxKeepsAllItsDigitsAndItsCorners`.
 
 **Cost** Earlier releases read the longer text. Boxes that were stored rounded stay so.
+
+**Attacked.** Someone who did not write the fix took 50,000 boxes through the workers' writes, `UPDATE`, `ALTER TABLE`, a materialised view and a restore; none was rounded.

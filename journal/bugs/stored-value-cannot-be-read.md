@@ -9,3 +9,5 @@
 **Test** `FaithfulRestoreTest.oddTablesComeBack` and `updatesCannotNestAShapeWithoutEnd`, `EarlierBackupTest.valuesComeBackAsTheyWereStored`.
 
 **Cost** No format changed. Speed not measured.
+
+**Attacked.** Someone who did not write the fix took extreme values of every type through upgrades and restores, and none changed. But `query` [could not write some](export-refuses-stored-values.md).

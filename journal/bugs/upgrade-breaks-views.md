@@ -9,3 +9,5 @@
 **Test** `FaithfulRestoreTest.aViewKeepsTheTypesThatAnEarlierReleaseGaveIt`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix upgraded real directories of b587c5f and 2ac506ec with 46 tables and views, some of whose queries have other types now, and then backed them up and restored them; all kept their types.

@@ -46,6 +46,18 @@ class ExportEffectsTest {
   }
 
   @Test
+  void valuesThatNoClientCouldSendAreWrittenAsTheyAre() throws Exception {
+    Workspace workspace = new Workspace(CLUSTER, directory);
+    assertThat(workspace.csv("SELECT to_json(1e1001)")).containsExactly("1" + "0".repeat(1001));
+    assertThat(workspace.csv("SELECT json_build_object(repeat('k', 60000), 1)"))
+        .singleElement()
+        .asString()
+        .contains("k".repeat(60000));
+    String nested = "ST_Collect(ARRAY[".repeat(70) + "ST_Point(1, 2)" + "])".repeat(70);
+    assertThat(workspace.csv("SELECT " + nested)).singleElement().asString().contains("1 2");
+  }
+
+  @Test
   void ifOneFileCannotTakeItsPlaceNoneDoes() throws Exception {
     Path name = directory.resolve("rows.csv");
     Path first = Files.writeString(Export.numbered(name, 1, 3), "before");

@@ -1,5 +1,7 @@
 package org.geoquilt.client.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Strings;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
@@ -19,7 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
-import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.export.RowWriter;
@@ -120,13 +122,19 @@ public record Export(String sql, ExportFormat format) {
       List<Object> values = new ArrayList<>(columns.size());
       for (Column column : columns) {
         String text = result.getString(values.size() + 1);
-        values.add(text == null ? null : TextFormat.parse(column.type(), text));
+        values.add(text == null ? null : stored(column.type(), text));
       }
       writer.row(values);
       progress.row();
     }
     writer.finish();
     return rows;
+  }
+
+  /** A result may hold what the rules for input would refuse or change. */
+  private static Object stored(Type type, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return StoredValues.parse(type, bytes, 0, bytes.length);
   }
 
   private static List<Column> columns(ResultSet result) throws SQLException {
