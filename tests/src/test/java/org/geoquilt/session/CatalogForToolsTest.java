@@ -126,6 +126,21 @@ class CatalogForToolsTest {
   }
 
   @Test
+  void sequencesLengthsAndMaterialisedViewsAreShownAsInPostgresql() throws SQLException {
+    client.run("CREATE TABLE t (id serial, code char(3)); COMMENT ON TABLE t IS 'note'");
+    client.run("CREATE MATERIALIZED VIEW later AS TABLE t WITH NO DATA");
+    assertThat(
+            client.run(
+                """
+                SELECT pg_get_serial_sequence('t', 'id'), to_regclass('t_id_seq'),
+                  obj_description('t'::regclass, 'pg_type') IS NULL,
+                  (SELECT relispopulated FROM pg_class WHERE relname = 'later'),
+                  (SELECT array_agg(character_maximum_length) FROM information_schema.columns
+                   WHERE table_name IN ('t', 'later') AND column_name = 'code')"""))
+        .containsExactly("public.t_id_seq|t_id_seq|t|f|{3}");
+  }
+
+  @Test
   void setvalTakesAnyName() throws SQLException {
     client.run(
         """

@@ -53,6 +53,16 @@ class TimeZonesTest {
   }
 
   @Test
+  void aZoneThatIsNamedForItsRulesIsNoCity() throws SQLException {
+    west.run("SET TIME ZONE 'WET'");
+    assertThat(west.run("SELECT '1995-01-01 12:00Z'::timestamptz::text"))
+        .containsExactly("1995-01-01 12:00:00+00");
+    west.run("SET TIME ZONE 'EST5EDT'");
+    assertThat(west.run("SELECT '1960-06-01 12:00Z'::timestamptz::text"))
+        .containsExactly("1960-06-01 07:00:00-05");
+  }
+
+  @Test
   void aFrameOfDaysFollowsTheClocks() throws SQLException {
     west.run(
         """

@@ -30,3 +30,5 @@ SELECT '1 hour30'::interval
   -- error 22007
 SELECT '5 ago'::interval
   -- error 22007
+SELECT (1 / 7.0 || ' months')::interval a, '0.123456789 weeks'::interval b, '-2.0000005 days'::interval c, '1.3 years'::interval d
+  -- (a interval, b interval, c interval, d interval) [4 days 06:51:25.714286|20:44:26.665987|-2 days -00:00:00.0432|1 year 4 mons]

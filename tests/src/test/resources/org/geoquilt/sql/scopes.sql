@@ -154,3 +154,5 @@ WITH w AS (SELECT 1 AS n UNION SELECT 2) SELECT (SELECT n + w.n + x.m) FROM w, w
   -- (?column? int4) [3, 4, 5, 6]
 SELECT (SELECT n + m) FROM (SELECT 1 AS n INTERSECT SELECT 1) t FULL JOIN LATERAL (WITH w AS (SELECT 1 AS m) TABLE w) u ON n = m
   -- (?column? int4) [2]
+SELECT ROW(x, y) r, count(*) n FROM (VALUES (1, 2)) v(x, y) GROUP BY ROLLUP (ROW(x, y)) ORDER BY 1
+  -- (r record, n int8) [(1,2)|1, null|1]

@@ -44,3 +44,5 @@ SELECT nullif(s::char(3), 'x'::name), concat_ws(NULL::char(2), 'a') FROM b
   -- (nullif text, concat_ws text) [null|null, null|null, q|null, y|null, z|null]
 DROP TABLE permit
   -- changed 0
+SELECT format('%s'::char(4), 1) || '|' a
+  -- (a text) [1|]

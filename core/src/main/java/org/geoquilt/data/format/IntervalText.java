@@ -124,10 +124,23 @@ final class IntervalText {
     if (unit.micros() != 0) {
       return micros(decimal(number).multiply(BigDecimal.valueOf(unit.micros())));
     }
-    double count = Double.parseDouble(number);
-    return unit.months() >= 12
-        ? new Interval(1, 0, 0).times(Math.rint(count * unit.months()))
-        : unit.times(count);
+    BigDecimal count = decimal(number);
+    BigDecimal whole = count.setScale(0, RoundingMode.DOWN);
+    double fraction = count.subtract(whole).doubleValue();
+    return unit.times(whole.doubleValue()).plus(part(fraction, unit));
+  }
+
+  /**
+   * Less than one of a unit of days or months. Multiplying an interval would round it to millionths
+   * of a day, which input does not.
+   */
+  private static Interval part(double fraction, Interval unit) {
+    if (unit.months() >= 12) {
+      return new Interval((int) Math.rint(fraction * (unit.months() / 12.0) * 12), 0, 0);
+    }
+    double days = fraction * (unit.months() * Times.DAYS_PER_MONTH + unit.days());
+    return micros(new BigDecimal(days % 1 * Times.MICROS_PER_DAY))
+        .plus(new Interval(0, (int) days, 0));
   }
 
   /** Within a numeric's limits, which bound the time that arithmetic on it takes. */

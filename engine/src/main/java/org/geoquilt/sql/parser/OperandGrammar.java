@@ -63,7 +63,7 @@ final class OperandGrammar {
       case NUMBER -> nodes.number(tokens.next().text());
       case STRING -> nodes.untyped(tokens.next().text());
       case PARAMETER ->
-          nodes.call(new CallMeaning.Parameter(Integer.parseInt(tokens.next().text())), List.of());
+          nodes.parameter(Integer.parseInt(tokens.next().text()));
       case WORD -> keyword();
       case QUOTED_NAME -> named();
       case PUNCTUATION -> atSubquery() ? scalarSubquery() : bracketed();

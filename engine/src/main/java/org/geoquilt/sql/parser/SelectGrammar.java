@@ -53,12 +53,15 @@ final class SelectGrammar {
             ? tokens.bracketed(() -> tokens.list(this::distinctKey))
             : List.of();
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+    int listStart = nodes.parameters().count();
     List<SqlNode> items = items();
+    int listEnd = nodes.parameters().count();
     if (items.isEmpty() && (distinct || !distinctOn.isEmpty())) {
       throw tokens.unexpected();
     }
 
     SqlSelect select = NodeFactory.select(items, tokens.accept("from") ? relations.from() : null);
+    nodes.parameters().postpone(listStart, listEnd);
     if (distinct) {
       select.setOperand(0, NodeFactory.list(List.of(SqlSelectKeyword.DISTINCT.symbol(NOWHERE))));
     }
@@ -68,6 +71,7 @@ final class SelectGrammar {
     select.setHaving(tokens.accept("having") ? queries.expression() : null);
     queries.windows().definitions();
     select.setOrderBy(distinctOn.isEmpty() ? null : NodeFactory.list(distinctOn));
+    nodes.parameters().noteList(listStart, listEnd);
     return select;
   }
 
@@ -117,8 +121,10 @@ final class SelectGrammar {
       return groups(
           tokens.next().is("cube") ? SqlStdOperatorTable.CUBE : SqlStdOperatorTable.ROLLUP);
     }
+    // Only brackets without the word ROW make a list of keys.
+    boolean isValue = tokens.at("row", "(");
     SqlNode key = queries.expression();
-    return OpaqueOperator.meaningOf(key) instanceof CallMeaning.Row
+    return !isValue && OpaqueOperator.meaningOf(key) instanceof CallMeaning.Row
         ? SqlStdOperatorTable.ROW.createCall(NOWHERE, ((SqlCall) key).getOperandList())
         : key;
   }

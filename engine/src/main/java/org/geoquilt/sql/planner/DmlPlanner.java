@@ -38,7 +38,7 @@ record DmlPlanner(QueryPlanner queries) {
     List<Column> selected =
         PlanBuilder.concat(
             PlanBuilder.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
-    RelationalAlgebra algebra = queries.algebra(update.query());
+    RelationalAlgebra algebra = queries.algebra(update);
     if (RelationTranslator.selectsSets(algebra.root())) {
       throw SqlException.unsupported("a set-returning function in UPDATE");
     }

@@ -1,7 +1,9 @@
 package org.geoquilt.sql.planner;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -20,9 +22,16 @@ final class Parameters {
   private final List<? extends Expr> values;
   private final List<Type> types = new ArrayList<>();
 
+  /** Of the use from which each type was inferred. */
+  private final Map<Integer, Long> ranks = new HashMap<>();
+
+  private final boolean infers;
+  private long queries;
+
   Parameters(List<? extends Expr> values) {
     this.values = values;
     values.forEach(value -> types.add(value.type()));
+    infers = values.stream().anyMatch(value -> value.type() == Type.UNKNOWN && indexOf(value) >= 0);
   }
 
   static Parameters placeholders(int count, List<Type> declared) {
@@ -34,26 +43,49 @@ final class Parameters {
     return new Parameters(placeholders);
   }
 
-  Expr get(int number) {
+  /** A placeholder says the rank of its use in the {@code ParameterOrder}. */
+  Expr get(int number, int rank) {
     if (number > values.size()) {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
     }
-    return values.get(number - 1);
+    Expr value = values.get(number - 1);
+    return indexOf(value) < 0
+        ? value
+        : new Expr.Call(
+            PLACEHOLDER,
+            List.of(PlanBuilder.bigint(number - 1L), PlanBuilder.bigint((queries << Integer.SIZE) + rank)),
+            value.type());
   }
 
   static boolean occurIn(Expr expression) {
     return ExpressionExtractor.parts(expression).anyMatch(part -> indexOf(part) >= 0);
   }
 
+  /** The parts of a recursive statement are parsed one by one, each with ranks of its own. */
+  void beginQuery() {
+    queries++;
+  }
+
   void inferFrom(Expr expression) {
+    if (!infers) {
+      return;
+    }
     for (Expr part : ExpressionExtractor.parts(expression).toList()) {
       if (part instanceof Expr.Call cast && cast.function().equals("cast")) {
-        int index = indexOf(cast.arguments().getFirst());
-        if (index >= 0 && types.get(index) == Type.UNKNOWN) {
+        Expr use = cast.arguments().getFirst();
+        int index = indexOf(use);
+        if (index >= 0
+            && use.type() == Type.UNKNOWN
+            && argument(use, 1) < ranks.getOrDefault(index, Long.MAX_VALUE)) {
           types.set(index, cast.type());
+          ranks.put(index, argument(use, 1));
         }
       }
     }
+  }
+
+  boolean hasInferred() {
+    return !ranks.isEmpty();
   }
 
   List<Type> types() {
@@ -62,7 +94,12 @@ final class Parameters {
 
   private static int indexOf(Expr expression) {
     return expression instanceof Expr.Call call && call.function().equals(PLACEHOLDER)
-        ? ((Long) ((Expr.Constant) call.arguments().getFirst()).value()).intValue()
+        ? (int) argument(call, 0)
         : -1;
+  }
+
+  private static long argument(Expr placeholder, int position) {
+    Expr number = ((Expr.Call) placeholder).arguments().get(position);
+    return (Long) ((Expr.Constant) number).value();
   }
 }

@@ -1,6 +1,7 @@
 package org.geoquilt.sql.planner;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -59,7 +60,14 @@ public final class Planner {
     Parameters parameters = Parameters.placeholders(statement.query().parameterCount(), declared);
     PlannedQuery query = run(statement, environment, parameters, false);
     ExpressionExtractor.expressions(query.plan()).forEach(parameters::inferFrom);
-    return new StatementDescription(parameters.types(), query.columns());
+    List<Token> uses =
+        statement.query().tokens().stream()
+            .filter(token -> token.kind() == Token.Kind.PARAMETER)
+            .toList();
+    // The other uses of a parameter may have given the columns types that they will not have.
+    return parameters.hasInferred() && Set.copyOf(uses).size() < uses.size()
+        ? describe(statement, environment, parameters.types())
+        : new StatementDescription(parameters.types(), query.columns());
   }
 
   /** The rows that a materialised view should hold. */

@@ -54,9 +54,21 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   RelationalAlgebra algebra(Statement.Query query) {
+    return algebra(query, false);
+  }
+
+  RelationalAlgebra algebra(Statement.Update update) {
+    return algebra(update.query(), true);
+  }
+
+  private RelationalAlgebra algebra(Statement.Query query, boolean updates) {
     NodeFactory nodes = new NodeFactory();
     SqlNode tree =
         new QueryGrammar(new Tokens(RecursiveQuery.resolve(query, this).tokens()), nodes).query();
+    bindings.parameters().beginQuery();
+    if (updates) {
+      nodes.parameters().postponeOutermostList();
+    }
     Map<TableName, SourceTable> tables = new HashMap<>();
     for (TableName table : nodes.tables()) {
       if (bindings.find(table)) {

@@ -19,6 +19,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
@@ -177,6 +178,9 @@ final class RecursiveQuery {
 
   /** With no set of the rows seen before, all of them. No batch is empty. */
   private List<Batch> newRows(Plan plan, Set<Object> seen) {
+    if (!queries.bindings().withRows()) {
+      ExpressionExtractor.expressions(plan).forEach(queries.bindings()::inferFrom);
+    }
     List<Batch> kept = new ArrayList<>();
     try (BatchSource source = runs ? queries.environment().run(plan) : BatchSource.of(List.of())) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {

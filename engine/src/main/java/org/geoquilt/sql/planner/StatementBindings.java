@@ -92,6 +92,10 @@ final class StatementBindings implements Bindings {
     return rows(table);
   }
 
+  Parameters parameters() {
+    return parameters;
+  }
+
   void noteIteration() {
     iterates = true;
   }
@@ -202,8 +206,13 @@ final class StatementBindings implements Bindings {
   }
 
   @Override
-  public Expr parameter(int number) {
-    return parameters.get(number);
+  public Expr parameter(int number, int rank) {
+    return parameters.get(number, rank);
+  }
+
+  @Override
+  public void inferFrom(Expr expression) {
+    parameters.inferFrom(expression);
   }
 
   @Override

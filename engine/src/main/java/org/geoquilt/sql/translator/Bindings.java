@@ -22,7 +22,10 @@ public interface Bindings {
   boolean iterates();
 
   /** A constant; or a placeholder, if the statement is only being described. */
-  Expr parameter(int number);
+  Expr parameter(int number, int rank);
+
+  /** Notes the types that an expression gives to placeholders. It may never reach the plan. */
+  void inferFrom(Expr expression);
 
   Optional<Expr> call(String function, List<Expr> arguments);
 

@@ -77,14 +77,16 @@ record ExpressionTranslator(
       return Expr.TRUE;
     }
     Expr known = row.remembered(node);
-    return known != null ? known : PlanLimits.checked(translateCall(node));
+    Expr value = known != null ? known : PlanLimits.checked(translateCall(node));
+    bindings().inferFrom(value);
+    return value;
   }
 
   private Expr translateCall(RexNode node) {
     List<RexNode> operands = OpaqueCalls.operands(node);
     return switch (OpaqueCalls.meaning(node)) {
       case CallMeaning.Literal literal -> literal.value();
-      case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number());
+      case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number(), parameter.rank().getAsInt());
       case CallMeaning.Captured captured -> row.captured(captured.index());
       case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
           Expressions.call(name, withNamesLookedUp(branches(node)));
@@ -245,7 +247,7 @@ record ExpressionTranslator(
     return values.stream()
         .map(
             value ->
-                value.type() == Type.UNKNOWN || value.type().isInteger()
+                value.type() == Type.UNKNOWN || value.type() == Type.TEXT || value.type().isInteger()
                     ? bindings().call(named.sqlName(), List.of(value)).orElse(value)
                     : value)
         .toList();

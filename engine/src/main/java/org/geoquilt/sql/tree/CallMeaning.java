@@ -2,6 +2,7 @@ package org.geoquilt.sql.tree;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.type.Type;
@@ -17,7 +18,7 @@ public sealed interface CallMeaning {
 
   record Literal(Expr.Constant value) implements CallMeaning {}
 
-  record Parameter(int number) implements CallMeaning {}
+  record Parameter(int number, IntSupplier rank) implements CallMeaning {}
 
   /** A function, operator or special form, by the name that the expression layer knows. */
   record Function(String name) implements CallMeaning {

@@ -38,6 +38,7 @@ public final class NodeFactory {
   private final List<String> withNames = new ArrayList<>();
   private final Set<String> freeNames = new HashSet<>();
   private final Collations collations = new Collations();
+  private final ParameterOrder parameters = new ParameterOrder();
   private int aliases;
   private boolean takesAllColumns;
 
@@ -70,6 +71,16 @@ public final class NodeFactory {
       return literal(new Expr.Constant("regtype", Type.TEXT));
     }
     return call(function, operands);
+  }
+
+  /** All uses of a parameter have one name, and so are the same to GROUP BY. */
+  public SqlNode parameter(int number) {
+    return new OpaqueOperator.Scalar("$" + number, new CallMeaning.Parameter(number, parameters.add()))
+        .createCall(NOWHERE);
+  }
+
+  public ParameterOrder parameters() {
+    return parameters;
   }
 
   public Collations collations() {

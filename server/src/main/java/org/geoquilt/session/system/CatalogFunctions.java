@@ -49,9 +49,9 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
                               .map(each -> row(table.oid(), each.getKey(), each.getValue()))));
       case "shobj_description",
           "pg_get_viewdef",
-          "pg_get_serial_sequence",
           "pg_get_statisticsobjdef_columns" ->
           text(null);
+      case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
           new Constant(null, Type.BIGINT);
       // Only its result: the statement has moved the counter, if there was any need.
@@ -135,10 +135,31 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   private Expr relationComment() {
     return lookUp(
         Type.TEXT,
-        1,
+        Math.clamp(arguments.size(), 1, 2),
         database.tables().stream()
             .filter(table -> table.comments().containsKey(0L))
-            .map(table -> row(table.oid(), table.comments().get(0L))));
+            .map(
+                table ->
+                    arguments.size() > 1
+                        ? row(table.oid(), "pg_class", table.comments().get(0L))
+                        : row(table.oid(), table.comments().get(0L))));
+  }
+
+  private Expr serialSequence() {
+    Expr table = new OidAliases(database).toRegclass(argument(0));
+    return new CatalogFunctions(database, List.of(table, argument(1)))
+        .lookUp(
+            Type.TEXT,
+            2,
+            database
+                .storedAttributes()
+                .filter(each -> each.column().serial())
+                .map(
+                    each ->
+                        row(
+                            each.relation().oid(),
+                            each.column().name(),
+                            each.relation().sequence().orElseThrow().qualifiedName())));
   }
 
   /** Of a primary key: the whole, or the column of some number. */
@@ -148,11 +169,10 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       for (TableRule.Key key : table.primaryKey().stream().toList()) {
         List<String> names = key.columns().stream().map(Quoting::nameIfNeeded).toList();
         String whole =
-            "CREATE UNIQUE INDEX %s ON %s.%s USING btree (%s)"
+            "CREATE UNIQUE INDEX %s ON %s USING btree (%s)"
                 .formatted(
                     Quoting.nameIfNeeded(key.name()),
-                    table.isTemporary() ? "pg_temp" : table.schema(),
-                    Quoting.nameIfNeeded(table.name()),
+                    table.qualifiedName(),
                     String.join(", ", names));
         for (int number = 0; number <= names.size(); number++) {
           rows.add(row(table.indexOid(), number, number == 0 ? whole : names.get(number - 1)));

@@ -3,9 +3,11 @@ package org.geoquilt.session.system;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.session.system.PgRelation.Attribute;
 
@@ -24,7 +26,7 @@ record InformationSchema(SystemCatalog database) {
             SCHEMA,
             "tables",
             "table_catalog name, table_schema name, table_name name, table_type varchar",
-            () -> database.relations().stream().map(this::table)),
+            () -> relations().map(this::table)),
         new SystemView(
             SCHEMA,
             "columns",
@@ -33,7 +35,12 @@ record InformationSchema(SystemCatalog database) {
             ordinal_position int4, column_default varchar, is_nullable varchar,
             data_type varchar, character_maximum_length int4, udt_name name
             """,
-            () -> database.attributes().map(this::column)));
+            () -> relations().flatMap(PgRelation::attributes).map(this::column)));
+  }
+
+  /** The standard has no materialised views. */
+  private Stream<PgRelation> relations() {
+    return database.relations().stream().filter(each -> !each.kind().equals("m"));
   }
 
   private Object[] table(PgRelation table) {
@@ -59,10 +66,12 @@ record InformationSchema(SystemCatalog database) {
             ? null
             : PgConstraints.expression(attribute),
         column.notNull() ? "NO" : "YES",
-        column.type().isSpatial() ? "USER-DEFINED" : type,
-        TypeModifierText.parse(column) instanceof TypeModifiers.Length length
-            ? length.characters()
-            : null,
+        column.type().isSpatial() || column.type() == Type.BOX2D ? "USER-DEFINED" : type,
+        switch (TypeModifierText.parse(column)) {
+          case TypeModifiers.Length length -> length.characters();
+          case TypeModifiers.Padded padded -> padded.length().characters();
+          default -> null;
+        },
         CatalogType.name(column.type()));
   }
 }

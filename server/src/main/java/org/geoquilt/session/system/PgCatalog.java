@@ -29,7 +29,7 @@ record PgCatalog(SystemCatalog database) {
             reltoastrelid oid=0, relhasindex bool, relisshared bool=f, relpersistence char,
             relkind char, relnatts int2, relchecks int2, relhasrules bool=f,
             relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
-            relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d,
+            relforcerowsecurity bool=f, relispopulated bool, relreplident char=d,
             relispartition bool=f, relacl _text=null, reloptions _text=null, relpartbound text=null
             """,
             () ->
@@ -131,7 +131,8 @@ record PgCatalog(SystemCatalog database) {
         relation.isTemporary() ? "t" : "p",
         relation.kind(),
         relation.columns().size(),
-        relation.rules().stream().filter(TableRule.Check.class::isInstance).count());
+        relation.rules().stream().filter(TableRule.Check.class::isInstance).count(),
+        relation.isPopulated());
   }
 
   private static Stream<Object[]> index(PgRelation table) {
@@ -148,7 +149,8 @@ record PgCatalog(SystemCatalog database) {
                     table.isTemporary() ? "t" : "p",
                     "i",
                     key.columns().size(),
-                    0));
+                    0,
+                    true));
   }
 
   private static Object[] attribute(Attribute attribute) {

@@ -10,6 +10,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.sql.parser.TableBuilder;
 
 /** A stored table or a view, as {@code pg_class} lists it. The kind is its {@code relkind}. */
 record PgRelation(
@@ -27,6 +28,7 @@ record PgRelation(
   private static final long FIRST_TABLE_OID = 20_000;
 
   private static final long FIRST_INDEX_OID = 1L << 31;
+  private static final long FIRST_SEQUENCE_OID = 3L << 30;
 
   /** One of a relation's columns, numbered from 1. */
   record Attribute(PgRelation relation, int number, Column column) {}
@@ -50,6 +52,10 @@ record PgRelation(
   /** As a {@code regclass} prints, so that SQL can be made of it. */
   String sqlName() {
     return (isVisible() ? "" : schema + ".") + Quoting.nameIfNeeded(name);
+  }
+
+  String qualifiedName() {
+    return (isTemporary() ? "pg_temp" : schema) + "." + Quoting.nameIfNeeded(name);
   }
 
   /** The usual ways to write its name. */
@@ -83,6 +89,21 @@ record PgRelation(
     return primaryKey()
         .map(
             key -> new PgRelation(indexOid(), schema, key.name(), "i", List.of(), rows, List.of()));
+  }
+
+  /** The one that PostgreSQL would have for the serial column. */
+  Optional<PgRelation> sequence() {
+    return columns.stream()
+        .filter(Column::serial)
+        .findAny()
+        .map(column -> TableBuilder.sequenceName(name, column.name()))
+        .map(it -> new PgRelation(FIRST_SEQUENCE_OID + oid, schema, it, "S", List.of(), 1, List.of()));
+  }
+
+  /** False for a materialised view that has yet to be refreshed. */
+  boolean isPopulated() {
+    return !kind.equals("m")
+        || rules.stream().anyMatch(rule -> rule instanceof TableRule.View view && view.readable());
   }
 
   /** Tools take its values for feature ids, and neither load nor export them as a field. */

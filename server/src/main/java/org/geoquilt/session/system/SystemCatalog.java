@@ -101,10 +101,11 @@ public final class SystemCatalog {
     return relations;
   }
 
-  /** The relations and their indexes. */
+  /** The relations with their indexes and sequences. */
   Stream<PgRelation> classes() {
     return relations().stream()
-        .flatMap(each -> Stream.concat(Stream.of(each), each.index().stream()));
+        .flatMap(each -> Stream.of(Optional.of(each), each.index(), each.sequence()))
+        .flatMap(Optional::stream);
   }
 
   /** That of {@code pg_class} itself. */
