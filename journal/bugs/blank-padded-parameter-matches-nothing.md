@@ -9,3 +9,5 @@
 **Test.** `MessageOrderTest.theBlanksThatPadAParameterMeanNothing`.
 
 **Cost.** None.
+
+**Attacked.** Parameters of six kinds of string, and arrays of three, gave PostgreSQL's answers in comparisons, patterns and inserts.

@@ -9,3 +9,5 @@
 **Test** The transcript `clocks.sql`.
 
 **Cost** None.
+
+**Attacked.** Ten units, at 15 instants of which most lie beside a change of the clocks, drawn at random in 22 zones: no difference but that of [the zones' past](time-zones-before-1970.md).

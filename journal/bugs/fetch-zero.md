@@ -9,3 +9,5 @@
 **Test.** `CursorsTest.fetchingZeroGivesTheCurrentRowAgain`.
 
 **Cost.** A cursor may hold one batch longer.
+
+**Attacked.** `FETCH 0` before the first row, after the last, at the edge of a batch and after `MOVE` gave PostgreSQL's rows.

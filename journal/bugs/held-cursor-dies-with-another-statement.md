@@ -9,3 +9,5 @@
 **Test.** `CursorsTest`.
 
 **Cost.** None.
+
+**Attacked.** A held cursor outlived another statement's error and timeout, and kept its place.

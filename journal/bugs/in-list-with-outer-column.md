@@ -9,3 +9,5 @@
 **Test** The transcript `scopes.sql`.
 
 **Cost** None.
+
+**Attacked.** Outer columns in rows, arrays, `CASE`, `FILTER`, windows, laterals, aggregates and an `UPDATE` gave PostgreSQL's answers.

@@ -11,3 +11,5 @@ hours.
 **Test** The transcript `clocks.sql`, and `TranscriptsTest.aRangeOfNumbersIsNoInterval`.
 
 **Cost** None known. Text that PostgreSQL rejects, and that was loaded as something else, now fails with 22007.
+
+**Attacked.** Of 5,000 random texts, those with a fraction of a month or a week were off by up to 43 ms, so `(1 / 7.0 || ' months')::interval` was wrong: the fraction was rounded as in multiplication. That is mended, with a case in `clocks.sql`.

@@ -9,3 +9,5 @@
 **Test.** `MessageOrderTest.anUntypedParameterHasOneTypeWhereverItIsUsed`.
 
 **Cost.** Such a statement is planned once more. Not measured.
+
+**Attacked.** Someone who did not write the fix compared about 300 statements, with and without Describe: [the wrong use could give the type](parameter-takes-the-type-of-a-later-use.md).

@@ -9,3 +9,5 @@
 **Test** `CatalogForToolsTest`.
 
 **Cost** None in format or protocol. Speed: not measured.
+
+**Attacked.** A key of two columns was listed rightly, but [`indkey[0]` was NULL](small-answers-of-the-catalogs.md).

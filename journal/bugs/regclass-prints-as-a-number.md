@@ -8,7 +8,7 @@ passed through a subquery, a view, `CASE` or an array. One that was made from an
 **Fix** `regclass`, `regtype` and `regnamespace` are types. A value carries its OID and its name (`NamedOid`), so it prints on any node, and is compared as an `oid`. A table keeps only the name,
 as text. A view of an earlier build keeps the types that it was made with.
 
-**Test** `OidAliasesTest`, and `CatalogForToolsTest.aRegclassPrintsAsAName`.
+**Test** `OidAliasesTest`, and `CatalogForToolsTest.aRegclassPrintsAsAName`. `CommentsTest` had relied on the order by name, and now asks for it.
 
 **Cost** Such a result column has PostgreSQL's type, and was `oid` or `text`. A new view can have such a column, which an earlier build cannot read. `oid::regclass = 'name'`, which PostgreSQL
 rejects, is now rejected too, also in an old view. Speed: not measured.

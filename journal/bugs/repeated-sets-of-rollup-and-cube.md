@@ -12,3 +12,5 @@
 
 **Attacked.** Nested and repeated sets agreed with PostgreSQL. But the fix had merged `SELECT s, s::text AS label ... GROUP BY ROLLUP (s, label)` into one key, where an output that is named
 or numbered is a key of its own. `SelectNames` now marks such casts; `scopes.sql` has the cases.
+
+`ROLLUP (ROW(a, b))` was taken for `ROLLUP ((a, b))`, so its total showed a row of NULLs for NULL. That is mended, with a case in `scopes.sql`.

@@ -6,8 +6,8 @@ rows, `current_setting` saw the value of another row, so a counter in a paramete
 **Cause** [An earlier fix](console-plan-acts-as-its-viewer.md) made the call act when it is computed, and refused every place where the engine might compute it too often, too seldom or on a worker. Projections compute a column at a time.
 
 **Fix** To set one value many times is to set it once. So `ConfigHoisting` makes such a call just before the query starts, if a row would reach it, and puts its result, and that of each `current_setting`, into the plan.
-Planning, `EXPLAIN` and Describe still have no effect. A projection that sets a parameter takes one row at a time.
+Planning, `EXPLAIN` and Describe still have no effect. A projection that sets a parameter takes one row at a time. A statement is planned in one time zone, so one that has an instant may not change it (0A000).
 
 **Test** `EffectsTest`. Four statements that it expected to be refused now must act as in PostgreSQL.
 
-**Cost** To learn whether a row reaches the call, a query for one row may run first. Not measured.
+**Cost** To learn whether a row reaches the call, a query for one row may run first. A query with `set_config` takes its snapshot at Execute, not at Bind. Not measured.

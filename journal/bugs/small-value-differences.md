@@ -10,3 +10,5 @@ Its -0 is in [another file](group-shows-a-value-of-another-group.md).
 **Test** The transcript `spellings.sql`.
 
 **Cost** None.
+
+**Attacked.** Of 26 other uses of a `char(n)`, `format` kept the padding of its format. That is mended, with a case in `spellings.sql`.

@@ -11,3 +11,5 @@ that were right.
 **Test** The transcript `clocks.sql`.
 
 **Cost** A small table in the jar, read when a time before 1971 first meets a named zone.
+
+**Attacked.** Someone who did not write the fix compared all of PostgreSQL's zones at 1,351 instants from 1839 to 2035. `CET`, `EET`, `MET`, `WET`, `EST5EDT` and its three kin had a city's offsets, `WET` until 1996; they are now in the table (`TimeZonesTest.aZoneThatIsNamedForItsRulesIsNoCity`). Tijuana still differs, as said above.

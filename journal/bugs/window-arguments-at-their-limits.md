@@ -10,3 +10,5 @@ wrong frame.
 **Test** The transcript `scopes.sql`, and `TranscriptsTest.refusesWhatItMightAnswerOtherwise`.
 
 **Cost** None.
+
+**Attacked.** The greatest offsets in `ROWS`, `GROUPS` and `RANGE`, in both directions, and NULL or extreme arguments of `ntile`, `lag` and `nth_value`, gave PostgreSQL's answers.

@@ -103,13 +103,15 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
         .toList();
   }
 
-  /** Whether it is a query that can be planned without any effect. A recursion is run for that. */
+  /**
+   * Whether it is a query that can be started without any effect. A recursion is run for that, and
+   * a {@code set_config} may be moved ahead of the query.
+   */
   public boolean plansWithoutEffect() {
     return statement instanceof Statement.Query query
+        && query.tokens().stream().noneMatch(token -> token.names("set_config"))
         && (query.tokens().stream().noneMatch(token -> token.is("recursive"))
-            || query.tokens().stream()
-                .noneMatch(
-                    token -> token.names("set_config") || SignalFunctions.isOne(token.text())));
+            || query.tokens().stream().noneMatch(token -> SignalFunctions.isOne(token.text())));
   }
 
   /** Words among which are the names of the tables that a load's query reads. */

@@ -61,6 +61,7 @@ class MessageOrderTest {
         List.of(
             "SELECT setval('nests_id_seq', 50)",
             "SELECT AddGeometryColumn('nests', 'geom', 4326, 'POINT', 2)",
+            "SELECT (SELECT set_config('app.mark', 'new', false))",
             "SELECT set_config('app.mark', 'new', false)")) {
       assertThat(client.open("", sql).message('D', "P").message('D', "S").sync()).isEmpty();
     }

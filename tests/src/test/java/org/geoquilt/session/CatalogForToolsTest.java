@@ -141,6 +141,14 @@ class CatalogForToolsTest {
   }
 
   @Test
+  void theColumnsOfAnIndexAreCountedFromZero() throws SQLException {
+    client.run("CREATE TABLE t (a int, b int, PRIMARY KEY (b, a))");
+    assertThat(
+            client.run("SELECT indkey[0], i.indkey[1] FROM pg_index i WHERE indrelid = 't'::regclass"))
+        .containsExactly("2|1");
+  }
+
+  @Test
   void setvalTakesAnyName() throws SQLException {
     client.run(
         """

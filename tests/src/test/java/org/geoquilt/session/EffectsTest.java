@@ -124,6 +124,7 @@ class EffectsTest {
         "SELECT set_config('app.tenant', current_setting('app.tenant') || 'x', false) FROM two",
         "SELECT CASE WHEN n = 3 THEN (SELECT " + SET + ") END FROM generate_series(1, 2) n",
         "SELECT CASE WHEN random() > 2 THEN (SELECT " + SET + ") END",
+        "SELECT set_config('timezone', 'Asia/Tokyo', false), to_timestamp(0)::text",
         "SELECT 'a' UNION ALL SELECT " + SET + " LIMIT 1",
         "DECLARE c CURSOR WITH HOLD FOR SELECT (SELECT " + SET + ")"
       })

@@ -218,6 +218,11 @@ public final class Tokens {
     return tokens.subList(at, tokens.size());
   }
 
+  /** Whether the name is anywhere in the text, before or after this place. */
+  public boolean mentions(String name) {
+    return tokens.stream().anyMatch(token -> token.names(name));
+  }
+
   public int position() {
     return at;
   }

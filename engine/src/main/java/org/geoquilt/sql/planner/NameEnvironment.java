@@ -33,6 +33,9 @@ public interface NameEnvironment {
    */
   default void requireNoEffect(String function) {}
 
+  /** Says that the statement has a {@code timestamptz}, for which the present zone is planned. */
+  default void noteInstant() {}
+
   /**
    * Runs a plan at {@link #snapshot}. A recursive query needs the rows of each step for the next.
    */

@@ -179,7 +179,7 @@ final class RecursiveQuery {
   /** With no set of the rows seen before, all of them. No batch is empty. */
   private List<Batch> newRows(Plan plan, Set<Object> seen) {
     if (!queries.bindings().withRows()) {
-      ExpressionExtractor.expressions(plan).forEach(queries.bindings()::inferFrom);
+      ExpressionExtractor.expressions(plan).forEach(queries.bindings()::note);
     }
     List<Batch> kept = new ArrayList<>();
     try (BatchSource source = runs ? queries.environment().run(plan) : BatchSource.of(List.of())) {

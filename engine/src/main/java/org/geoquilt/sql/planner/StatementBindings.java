@@ -211,8 +211,11 @@ final class StatementBindings implements Bindings {
   }
 
   @Override
-  public void inferFrom(Expr expression) {
+  public void note(Expr expression) {
     parameters.inferFrom(expression);
+    if (expression.type() == Type.TIMESTAMPTZ || expression.type() == Type.TIMESTAMPTZ_ARRAY) {
+      environment.noteInstant();
+    }
   }
 
   @Override

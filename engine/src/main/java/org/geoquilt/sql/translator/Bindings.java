@@ -24,8 +24,8 @@ public interface Bindings {
   /** A constant; or a placeholder, if the statement is only being described. */
   Expr parameter(int number, int rank);
 
-  /** Notes the types that an expression gives to placeholders. It may never reach the plan. */
-  void inferFrom(Expr expression);
+  /** Is shown each expression as it is typed, also one that will never reach the plan. */
+  void note(Expr expression);
 
   Optional<Expr> call(String function, List<Expr> arguments);
 

@@ -69,6 +69,12 @@ record ExpressionTranslator(
   }
 
   Expr translate(RexNode node) {
+    Expr value = valueOf(node);
+    bindings().note(value);
+    return value;
+  }
+
+  private Expr valueOf(RexNode node) {
     if (node instanceof RexInputRef input) {
       return row.input(input.getIndex());
     }
@@ -77,9 +83,7 @@ record ExpressionTranslator(
       return Expr.TRUE;
     }
     Expr known = row.remembered(node);
-    Expr value = known != null ? known : PlanLimits.checked(translateCall(node));
-    bindings().inferFrom(value);
-    return value;
+    return known != null ? known : PlanLimits.checked(translateCall(node));
   }
 
   private Expr translateCall(RexNode node) {

@@ -190,6 +190,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   @Override
+  public void noteInstant() {
+    config.noteInstant();
+  }
+
+  @Override
   public void requireNoEffect(String function) {
     if (function.equals("set_config") || SignalFunctions.isOne(function)) {
       throw new SqlException(

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -29,12 +30,17 @@ public final class ConfigFunctions {
   private final Callbacks callbacks;
   private final List<Token> query;
   private boolean sets;
+  private boolean hasInstants;
   private long calls;
 
   public ConfigFunctions(Settings settings, Callbacks callbacks, List<Token> query) {
     this.settings = settings;
     this.callbacks = callbacks;
     this.query = query;
+  }
+
+  public void noteInstant() {
+    hasInstants = true;
   }
 
   /** Whether the statement has any such call. */
@@ -89,7 +95,13 @@ public final class ConfigFunctions {
     if (!(arguments.get(NAME) instanceof String name)) {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
+    ZoneId planned = settings.zone();
     settings.set(name, (String) arguments.get(VALUE), isTrue(arguments.get(OPTION)));
+    if (hasInstants && !settings.zone().equals(planned)) {
+      throw SqlException.unsupported(
+          "changing the time zone in a statement that has a timestamp with time zone",
+          "Change it in a statement of its own.");
+    }
     return settings.get(name);
   }
 
