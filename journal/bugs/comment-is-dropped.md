@@ -11,3 +11,5 @@
 **Cost** The catalog's `Rule` has a new kind, which only a table with a comment uses; what earlier releases wrote reads as before. `COMMENT` now needs the role `loader`, and a commit.
 
 **Attacked.** Someone who did not write the fix ran `COMMENT` before and after nine kinds of concurrent change, during `load --writers`, through GDAL and through a restore; no row or comment was lost.
+
+`COMMENT ON CONSTRAINT`, which `pg_dump` writes, had become an error; like a comment on an index, it does nothing again.

@@ -11,5 +11,3 @@ An exported snapshot has its own pin.
 **Test.** `IsolationLevelsTest`.
 
 **Cost.** In a `REPEATABLE READ` block, `SELECT 1` needs the catalog.
-
-**Attacked.** After a first query, `RESET`, a second `BEGIN` and `set_config` in a subquery did not let a read-only transaction write. Before it, `SET TRANSACTION READ WRITE` is accepted also after a savepoint, where PostgreSQL refuses it.

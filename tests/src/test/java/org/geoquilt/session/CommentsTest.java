@@ -58,6 +58,7 @@ class CommentsTest {
         ann.connection().getMetaData().getColumns(null, "public", "nests", "clutch");
     assertThat(columns.next()).isTrue();
     assertThat(columns.getString("REMARKS")).isEqualTo("in May");
+    ann.run("COMMENT ON CONSTRAINT nests_pkey ON nests IS 'as in a dump'");
     ann.run("COMMENT ON TABLE nests IS NULL");
     assertThat(ann.run(ALL)).containsExactly("nests|1|in May");
   }

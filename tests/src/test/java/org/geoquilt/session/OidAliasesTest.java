@@ -42,6 +42,10 @@ class OidAliasesTest {
           SELECT r, count(*) FROM v GROUP BY r; z|2
           SELECT array_agg(oid::regclass ORDER BY oid::regclass) FROM pg_class WHERE oid::regclass IN ('a', 'z'); {z,a}
           SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'z'::regclass; z_pkey
+          SELECT coalesce(to_regclass('none'), oid) FROM pg_class WHERE relname = 'a'; a
+          SELECT to_regclass('none') WHERE false UNION SELECT oid FROM pg_class WHERE relname = 'a'; a
+          WITH RECURSIVE r(c) AS (SELECT 'z'::regclass UNION SELECT indexrelid FROM pg_index, r WHERE indrelid = c) SELECT array_agg(c) FROM r; {z,z_pkey}
+          SELECT (SELECT relname::regclass FROM pg_class b WHERE b.oid = c.oid) FROM pg_class c WHERE relname = 'a'; a
           SELECT 0::regclass, 999999::regclass, '23'::regtype; -|999999|integer
           SELECT * FROM (SELECT 'int4'::regtype, 'public'::regnamespace) s; integer|public
           """)

@@ -15,7 +15,6 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -154,7 +153,7 @@ final class RecursiveQuery {
               queries.converted(
                   inScope(step.rest()),
                   columns,
-                  (value, column) -> Expressions.coerce(value, column.type())),
+                  (value, column) -> queries.bindings().coerce(value, column.type())),
               seen);
     }
     queries.bindings().bind(name, described(columns, inScope(step.rest())), all);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.sql.tree.TableName;
@@ -28,6 +29,13 @@ public interface Bindings {
   void note(Expr expression);
 
   Optional<Expr> call(String function, List<Expr> arguments);
+
+  /** An implicit cast. One to a {@code regclass} or its like needs the session's names. */
+  default Expr coerce(Expr value, Type type) {
+    return type.isNamedOid() && value.type() != type
+        ? call(type.sqlName(), List.of(value)).orElseThrow()
+        : Expressions.coerce(value, type);
+  }
 
   /** The types of the columns of USING, by number, filled in as their joins are translated. */
   Map<Integer, Type> usingTypes();

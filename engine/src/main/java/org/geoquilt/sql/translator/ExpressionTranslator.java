@@ -29,6 +29,7 @@ import org.geoquilt.sql.tree.TypeName;
 record ExpressionTranslator(
     RelationTranslator relations, RowScope row, Expr guard, boolean guardIsWhole) {
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
+  private static final Set<Type> CAN_NAME = Set.of(Type.UNKNOWN, Type.TEXT, Type.OID);
   private static final Set<String> LISTS = Set.of("in", "array", "greatest", "least");
 
   ExpressionTranslator(RelationTranslator relations, RowScope row) {
@@ -93,7 +94,7 @@ record ExpressionTranslator(
       case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number(), parameter.rank().getAsInt());
       case CallMeaning.Captured captured -> row.captured(captured.index());
       case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
-          Expressions.call(name, withNamesLookedUp(branches(node)));
+          Expressions.call(name, withNamesLookedUp(name, branches(node)));
       case CallMeaning.Function function -> function(function.name(), operands);
       case CallMeaning.Cast cast -> cast(operands.getFirst(), cast);
       case CallMeaning.Between between ->
@@ -233,7 +234,7 @@ record ExpressionTranslator(
       return ComparisonTranslator.ofRows(name, operands.stream().map(this::fields).toList());
     }
     List<Expr> arguments =
-        LISTS.contains(name) ? withNamesLookedUp(translate(operands)) : translate(operands);
+        LISTS.contains(name) ? withNamesLookedUp(name, translate(operands)) : translate(operands);
     if (SetFunctionTranslator.isOne(new CallMeaning.Function(name))) {
       throw SqlException.unsupported("a set-returning function in this place");
     }
@@ -242,19 +243,27 @@ record ExpressionTranslator(
         .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
   }
 
-  /** A literal that takes the type of a {@code regclass} or its like is the session's to read. */
-  private List<Expr> withNamesLookedUp(List<Expr> values) {
-    Type named = values.stream().map(Expr::type).filter(Type::isNamedOid).findAny().orElse(null);
-    if (named == null || values.stream().anyMatch(value -> value.type() == Type.OID)) {
-      return values;
-    }
-    return values.stream()
-        .map(
-            value ->
-                value.type() == Type.UNKNOWN || value.type() == Type.TEXT || value.type().isInteger()
-                    ? bindings().call(named.sqlName(), List.of(value)).orElse(value)
-                    : value)
-        .toList();
+  /**
+   * What takes the type of a {@code regclass} or its like is the session's to look up. Beside an
+   * {@code oid}, the first of the two decides, and in a CASE the last result is the first.
+   */
+  private List<Expr> withNamesLookedUp(String form, List<Expr> values) {
+    Type first =
+        (form.equals("case") ? values.reversed() : values)
+            .stream()
+                .map(Expr::type)
+                .filter(type -> type.isNamedOid() || type == Type.OID)
+                .findFirst()
+                .orElse(Type.OID);
+    return first == Type.OID
+        ? values
+        : values.stream()
+            .map(
+                value ->
+                    value.type().isInteger() || CAN_NAME.contains(value.type())
+                        ? bindings().coerce(value, first)
+                        : value)
+            .toList();
   }
 
   /**
@@ -292,9 +301,7 @@ record ExpressionTranslator(
         translate(OpaqueCalls.operands(operand)).stream()
             .map(
                 e ->
-                    element.isNamedOid()
-                        ? bindings().call(element.sqlName(), List.of(e)).orElseThrow()
-                        : Expressions.cast(e, element))
+                    element.isNamedOid() ? bindings().coerce(e, element) : Expressions.cast(e, element))
             .toList();
     return elements.isEmpty()
         ? new Expr.Constant(List.of(), cast.type())

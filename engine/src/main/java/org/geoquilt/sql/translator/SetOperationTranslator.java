@@ -30,10 +30,12 @@ final class SetOperationTranslator {
     List<Type> types = new ArrayList<>();
     for (int i = 0; i < first.width(); i++) {
       List<Type> both = List.of(first.plan().types().get(i), second.plan().types().get(i));
-      types.add(Expressions.commonType(node.kind.name(), both));
+      Type common = Expressions.commonType(node.kind.name(), both);
+      // An oid and its aliases convert both ways, so the first decides.
+      types.add(common == Type.OID && both.getFirst().isNamedOid() ? both.getFirst() : common);
     }
     BiFunction<Integer, Expr, Expr> conversion =
-        (i, value) -> i < types.size() ? Expressions.coerce(value, types.get(i)) : value;
+        (i, value) -> i < types.size() ? relations.bindings().coerce(value, types.get(i)) : value;
     Plan left = RelationTranslator.convert(first.plan(), conversion);
     Plan right = RelationTranslator.convert(second.plan(), conversion);
     if (ordered && appends) {
