@@ -6,3 +6,11 @@ Each was judged by someone who did not change it.
 - `ManyWritersTest`: as strict; only added to.
 - `RandomRows`: a method is public; nothing else.
 - `faults/blackbox/saving.py`: stricter. Its retried `CREATE TABLE AS` has no `IF NOT EXISTS` to lean on.
+
+## The translation of SQL
+
+- `conformance/smith`: stricter. It no longer excuses a difference in the order of shapes.
+- `sql/RandomQueries`: as strict. A third of one kind of scalar subquery now shows which of equal values a group has.
+- `differential/Conditions`: as strict, with points that have a NaN and parts that overlap. Beside PostGIS those two are left out, which they were before.
+- `differential/Outputs`: as strict, and also counts shapes.
+- `differential/GeneratedTable`: as strict, with NULLs in the second column.

@@ -11,3 +11,14 @@
 - A bad block in every replica, with five workers: five tables of points, polygons, giants, tombstones and no shapes came back from four rounds of flipped bits and zeroed pages in every file.
 - Tables of earlier releases: 46 tables and views with extreme values and odd definitions, made by the real b587c5f and 2ac506ec, were upgraded, and restored from backups of before and after. No stored value changed. From 0.1's backup, two views had this release's types.
 - Not tried: a real loss of power, `load --machines`, and upgrades of large directories.
+
+## The translation of SQL, and clients
+
+- Which of equal values stands for a group depends on arrival: true, and [mended](bugs/group-shows-a-value-of-another-group.md).
+- A side that the gateway drew is drawn again for a lost file: true, and [mended](bugs/draw-at-the-gateway-is-made-again.md).
+- Cleaning up after a commit could report a stored load as failed: by reading, `Transaction.close` now only logs such a failure.
+- QGIS's second edit by `oid` could match no row: no. `UPDATE` and `DELETE` do not know that column (42703), so the first edit fails.
+- Tiles that move under a cursor: two cursors over 200,000 rows, one of them a grouped spatial join, were read while a delete committed and two workers joined. Both gave their snapshot's rows once.
+- Shards of an imported snapshot in other sessions: three, read before, during and after that move, made up the whole result.
+- `ALTER ROLE SET`: a role's time zone holds at login and after `DISCARD ALL`.
+- Not tried: a cursor that is idle for five minutes, QGIS itself, and connection poolers.

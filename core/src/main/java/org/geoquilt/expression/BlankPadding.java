@@ -35,7 +35,8 @@ final class BlankPadding {
     List<Expr> arguments = new ArrayList<>(given);
     if (COMPARING.contains(function)) {
       arguments.replaceAll(BlankPadding::unpadded);
-    } else if (Set.of("concat_ws", "format").contains(function) && given.getFirst().type() == BPCHAR) {
+    } else if (Set.of("concat_ws", "format").contains(function)
+        && given.getFirst().type() == BPCHAR) {
       // The separator or the format is text, though the values are printed as they are.
       arguments.set(0, Expressions.coerce(given.getFirst(), TEXT));
     } else if (SEEING.contains(function) && given.getFirst().type() == BPCHAR) {

@@ -135,7 +135,9 @@ class MessageOrderTest {
 
   @Test
   void theUseThatPostgresqlMeetsFirstGivesTheType() throws IOException {
-    client.open("", "SELECT $1::timestamp FROM (SELECT $1::date) d", "2020-01-02 12:00").execute("");
+    client
+        .open("", "SELECT $1::timestamp FROM (SELECT $1::date) d", "2020-01-02 12:00")
+        .execute("");
     client.open("", "UPDATE nests SET note = $1 WHERE id = $1", "01").execute("");
     client.open("", "SELECT note || '!' FROM nests WHERE id = 1").execute("");
     assertThat(client.sync()).contains("2020-01-02 00:00:00", "1!");
@@ -152,7 +154,9 @@ class MessageOrderTest {
   void aUseThatIsNotInTheLastPlanGivesATypeToo() throws IOException {
     String steps = "SELECT id FROM nests WHERE id = $1 UNION SELECT n + 1 FROM r WHERE n <= $1";
     client.open("", "WITH RECURSIVE r(n) AS (" + steps + ") SELECT sum(n) FROM r", "1").execute("");
-    client.open("", "SELECT count(*) FROM nests WHERE false AND id IN ($1, -$1::int)", "1").execute("");
+    client
+        .open("", "SELECT count(*) FROM nests WHERE false AND id IN ($1, -$1::int)", "1")
+        .execute("");
     assertThat(client.sync()).contains("3", "0");
   }
 

@@ -144,7 +144,8 @@ class CatalogForToolsTest {
   void theColumnsOfAnIndexAreCountedFromZero() throws SQLException {
     client.run("CREATE TABLE t (a int, b int, PRIMARY KEY (b, a))");
     assertThat(
-            client.run("SELECT indkey[0], i.indkey[1] FROM pg_index i WHERE indrelid = 't'::regclass"))
+            client.run(
+                "SELECT indkey[0], i.indkey[1] FROM pg_index i WHERE indrelid = 't'::regclass"))
         .containsExactly("2|1");
   }
 

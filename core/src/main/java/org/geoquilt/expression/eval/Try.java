@@ -27,7 +27,8 @@ public final class Try extends Evaluator {
   }
 
   public static boolean catches(SqlState state) {
-    return state.code().startsWith(DATA_EXCEPTIONS) || state == SqlState.CARDINALITY_VIOLATION
+    return state.code().startsWith(DATA_EXCEPTIONS)
+        || state == SqlState.CARDINALITY_VIOLATION
         || state == SqlState.FEATURE_NOT_SUPPORTED;
   }
 

@@ -194,7 +194,8 @@ final class DdlGrammar {
   /** Dumps also comment on things that are not kept themselves, or are the same in all clusters. */
   static Statement comment(Tokens tokens) {
     tokens.expect("comment", "on");
-    if (tokens.atAny("extension", "index", "sequence", "constraint") || tokens.at("schema", "public")) {
+    if (tokens.atAny("extension", "index", "sequence", "constraint")
+        || tokens.at("schema", "public")) {
       return withoutEffect("COMMENT", List.of(), tokens);
     }
     if (tokens.accept("column")) {

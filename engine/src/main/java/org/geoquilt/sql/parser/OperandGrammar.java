@@ -8,8 +8,8 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Use;
@@ -73,8 +73,7 @@ final class OperandGrammar {
     return switch (tokens.peek().kind()) {
       case NUMBER -> nodes.number(tokens.next().text());
       case STRING -> nodes.untyped(tokens.next().text());
-      case PARAMETER ->
-          nodes.parameter(Integer.parseInt(tokens.next().text()));
+      case PARAMETER -> nodes.parameter(Integer.parseInt(tokens.next().text()));
       case WORD -> keyword();
       case QUOTED_NAME -> named();
       case PUNCTUATION -> atSubquery() ? scalarSubquery() : bracketed();

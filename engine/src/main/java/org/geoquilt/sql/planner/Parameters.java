@@ -53,7 +53,9 @@ final class Parameters {
         ? value
         : new Expr.Call(
             PLACEHOLDER,
-            List.of(PlanBuilder.bigint(number - 1L), PlanBuilder.bigint((queries << Integer.SIZE) + rank)),
+            List.of(
+                PlanBuilder.bigint(number - 1L),
+                PlanBuilder.bigint((queries << Integer.SIZE) + rank)),
             value.type());
   }
 

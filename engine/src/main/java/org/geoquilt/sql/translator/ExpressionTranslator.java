@@ -91,7 +91,8 @@ record ExpressionTranslator(
     List<RexNode> operands = OpaqueCalls.operands(node);
     return switch (OpaqueCalls.meaning(node)) {
       case CallMeaning.Literal literal -> literal.value();
-      case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number(), parameter.rank().getAsInt());
+      case CallMeaning.Parameter parameter ->
+          bindings().parameter(parameter.number(), parameter.rank().getAsInt());
       case CallMeaning.Captured captured -> row.captured(captured.index());
       case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
           Expressions.call(name, withNamesLookedUp(name, branches(node)));
@@ -301,7 +302,9 @@ record ExpressionTranslator(
         translate(OpaqueCalls.operands(operand)).stream()
             .map(
                 e ->
-                    element.isNamedOid() ? bindings().coerce(e, element) : Expressions.cast(e, element))
+                    element.isNamedOid()
+                        ? bindings().coerce(e, element)
+                        : Expressions.cast(e, element))
             .toList();
     return elements.isEmpty()
         ? new Expr.Constant(List.of(), cast.type())

@@ -75,7 +75,8 @@ public final class NodeFactory {
 
   /** All uses of a parameter have one name, and so are the same to GROUP BY. */
   public SqlNode parameter(int number) {
-    return new OpaqueOperator.Scalar("$" + number, new CallMeaning.Parameter(number, parameters.add()))
+    return new OpaqueOperator.Scalar(
+            "$" + number, new CallMeaning.Parameter(number, parameters.add()))
         .createCall(NOWHERE);
   }
 

@@ -47,10 +47,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
                       table ->
                           table.comments().entrySet().stream()
                               .map(each -> row(table.oid(), each.getKey(), each.getValue()))));
-      case "shobj_description",
-          "pg_get_viewdef",
-          "pg_get_statisticsobjdef_columns" ->
-          text(null);
+      case "shobj_description", "pg_get_viewdef", "pg_get_statisticsobjdef_columns" -> text(null);
       case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
           new Constant(null, Type.BIGINT);

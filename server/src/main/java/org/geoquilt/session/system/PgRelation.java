@@ -97,7 +97,9 @@ record PgRelation(
         .filter(Column::serial)
         .findAny()
         .map(column -> TableBuilder.sequenceName(name, column.name()))
-        .map(it -> new PgRelation(FIRST_SEQUENCE_OID + oid, schema, it, "S", List.of(), 1, List.of()));
+        .map(
+            it ->
+                new PgRelation(FIRST_SEQUENCE_OID + oid, schema, it, "S", List.of(), 1, List.of()));
   }
 
   /** False for a materialised view that has yet to be refreshed. */
