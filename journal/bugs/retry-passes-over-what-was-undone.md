@@ -4,9 +4,9 @@
 
 **Cause** The record did not say which writes had failed.
 
-**Fix** `FailedWrites` stores their places and SQLSTATEs with the label. In a retry just those fail. Rows with bad values fail by themselves, and are not stored.
+**Fix** `FailedWrites` stores their places and SQLSTATEs with the label. In a retry just those fail. Rows with bad values fail by themselves, unless their statement meets a conflict or no table first, so a few are stored too.
 
-**Test** `LabelRetriesTest.aRetryFailsAfterASavepointJustWhereItsFirstAttemptDid`.
+**Test** `LabelRetriesTest.aRetryFailsAfterASavepointJustWhereItsFirstAttemptDid` and the test after it.
 
 **Cost** A new optional field in a load's record, of at most 16 entries; one more read of the catalog in a labelled transaction with savepoints.
 

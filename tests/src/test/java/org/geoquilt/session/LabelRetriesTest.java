@@ -221,6 +221,15 @@ class LabelRetriesTest {
   }
 
   @Test
+  void soDoesABadRowWhoseStatementFailsForAnotherReasonNow() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(ann.failure(labelled("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (-1)"))).isEqualTo("23514");
+      ann.run("ROLLBACK TO s; INSERT INTO u TABLE t; DROP TABLE t; COMMIT");
+    }
+    assertThat(ann.run("TABLE u")).containsExactly("5");
+  }
+
+  @Test
   void aLoadOfOnlyTemporaryTablesIsNoRetryInAnotherSession() throws SQLException {
     String create = "CREATE TEMP TABLE own (n int)";
     String fill = labelled("INSERT INTO own VALUES (1)");

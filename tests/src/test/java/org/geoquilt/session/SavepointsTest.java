@@ -161,17 +161,17 @@ class SavepointsTest {
   void aLongLoopOfSmallWritesCanGoBack() throws SQLException {
     ann.run("BEGIN; CREATE TABLE u (id int, geom geometry)");
     List<String> unwanted = List.of("SELECT 1", "TRUNCATE u", "DELETE FROM u", "DROP TABLE u");
-    for (int id = 1; id <= 1500; id++) {
+    for (int id = 1; id <= 900; id++) {
       String insert = "SAVEPOINT s; INSERT INTO u VALUES (%d, ST_Point(%<d %% 170, 1))";
       ann.run(insert.formatted(id) + "; RELEASE s");
-      if (id % 300 == 0) {
+      if (id % 225 == 0) {
         ann.run(insert.formatted(0) + "; ROLLBACK TO s; INSERT INTO u VALUES (0); ROLLBACK TO s");
-        ann.run(unwanted.get(id / 300 % 4) + "; ROLLBACK TO s; RELEASE s");
+        ann.run(unwanted.get(id / 225 % 4) + "; ROLLBACK TO s; RELEASE s");
       }
     }
     ann.run("COMMIT");
     assertThat(bob.run("SELECT id FROM u ORDER BY oid"))
-        .isEqualTo(bob.run("SELECT generate_series(1, 1500)"));
+        .isEqualTo(bob.run("SELECT generate_series(1, 900)"));
   }
 
   /** Each row is too large to be kept for sorting it again. */

@@ -26,6 +26,13 @@ final class FailedWrites {
     }
   }
 
+  /** Such a row mostly fails by itself, so it leaves room for the other failures. */
+  void noteBadRow(long position, SqlException failure) {
+    if (states.size() < MOST / 2) {
+      note(position, failure);
+    }
+  }
+
   void forget(long position) {
     states.remove(position);
   }

@@ -172,6 +172,9 @@ public final class TransactionLabel {
     boolean ofOwnValues =
         is(OF_VALUES, failure)
             && (write == null || StatementKinds.appendsValuesTo(write).isPresent());
+    if (recoverable && ofOwnValues && write != null) {
+      failedWrites.noteBadRow(position(write), failure);
+    }
     if (is(NEVER_EXCUSED, failure) || (recoverable && ofOwnValues)) {
       throw failure;
     }
