@@ -14,3 +14,4 @@ Each was judged by someone who did not change it.
 - `differential/Conditions`: as strict, with points that have a NaN and parts that overlap. Beside PostGIS those two are left out, which they were before.
 - `differential/Outputs`: as strict, and also counts shapes.
 - `differential/GeneratedTable`: as strict, with NULLs in the second column.
+- `TransactionsTest`: rightly changed. `ROLLBACK TO` and time zones now work, and a late `TRUNCATE` removes what it sees or fails; each asserts its exact rows or SQLSTATE. The truncation after a compaction runs under `REPEATABLE READ`, the only level that still has an old snapshot there.

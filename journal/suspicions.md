@@ -22,3 +22,13 @@
 - Shards of an imported snapshot in other sessions: three, read before, during and after that move, made up the whole result.
 - `ALTER ROLE SET`: a role's time zone holds at login and after `DISCARD ALL`.
 - Not tried: a cursor that is idle for five minutes, QGIS itself, and connection poolers.
+
+## Transactions, labels and clients
+
+- A failure to clean up after a commit reports a saved load as failed: it could, and is [mended](bugs/commit-reported-failed-but-saved.md). By reading, the wait for merges after the commit point passes over its errors too.
+- QGIS's second edit by `oid` matches no row: no. In QGIS itself, changing a feature of a table without a key fails aloud; with a serial column or a primary key, two edits in a row were stored.
+- A held cursor skips the batch of a failed `FETCH`: no longer, since it is closed (34000).
+- A retry of a load that undid a failed write gets 42710: it did, and is [mended](bugs/retry-passes-over-what-was-undone.md).
+- A duplicate key in psycopg 3.1.7's `executemany` under autocommit still comes at the Sync, as an `OperationalError` that leaves the connection unusable. Nothing is stored.
+- A duplicate key cannot be caught in a nested block, as documented: the commit fails aloud with 23505.
+- Not tried: connection poolers, TLS with drivers, and pgJDBC's updatable result sets.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Attacked.** A held cursor outlived another statement's error and timeout, and kept its place.
+Held cursors were fetched into an error, and fetched and closed inside savepoints that were rolled back, beside PostgreSQL. No row was skipped.

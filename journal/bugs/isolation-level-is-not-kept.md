@@ -11,3 +11,5 @@ An exported snapshot has its own pin.
 **Test.** `IsolationLevelsTest`.
 
 **Cost.** In a `REPEATABLE READ` block, `SELECT 1` needs the catalog.
+
+**Attacked.** A savepoint was another way to change them: see [savepoint-changes-the-modes](savepoint-changes-the-modes.md).

@@ -13,3 +13,4 @@ No fix can be complete. Once all of the first load's rows are deleted or rewritt
 **Cost** A new optional field in a user's entry. A retry under such a label stores its rows for a moment and runs queries, at worst over the ids of every table; not measured. A true retry that computes other values, as `SET n = n + 1` does, now gets 55000.
 
 **Attacked.** What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
+Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.

@@ -9,3 +9,5 @@
 **Test.** `ReservationTest`.
 
 **Cost.** Such a statement checks the load's edits once more.
+
+**Attacked.** By reading only: a `COPY` on the old snapshot cannot outlive the conflict by a `ROLLBACK TO`, and the commit still checks its table.

@@ -16,3 +16,4 @@ A sorter cannot give up rows, so a savepoint seals the open ones, 256 times at m
 A transaction that sets savepoints between writes commits more parts, each with its own sync; not measured. Outside a block `SAVEPOINT` now fails, as in PostgreSQL.
 
 **Attacked.** `COMMIT` was still quiet after 42703 for `ctid`, `xmin` or a column that a catalog lacks here. It now fails (`CommitAnswersTest`). The list of states remains a judgement by kind of error.
+Then some 3,000 random statements with savepoints, of rows, `COPY` and definitions, answered as on PostgreSQL, and six clients with savepoints kept their rows, their order and distinct serial numbers beside three kills of workers. That found no lost row, but [retries](retry-passes-over-what-was-undone.md) and [modes](savepoint-changes-the-modes.md) that were wrong.

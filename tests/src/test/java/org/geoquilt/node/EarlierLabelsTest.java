@@ -93,6 +93,10 @@ class EarlierLabelsTest {
       loader.run("INSERT INTO notes VALUES (4, 'four'); DELETE FROM notes WHERE n = 1");
       loader.run(LABEL + NOTES);
       assertThat(loader.run("SELECT n FROM notes ORDER BY n")).containsExactly("2", "3", "4");
+
+      // None of these rows has the label's id, as after an UPDATE whose tombstones took that.
+      loader.run("UPDATE notes SET note = 'new'; INSERT INTO notes VALUES (5, 'five')");
+      assertThat(loader.failure(LABEL + "UPDATE notes SET note = 'newer' WHERE n < 5")).isEqualTo(refusal);
     }
   }
 

@@ -81,16 +81,21 @@ record StoredEffects(
 
   /** Returns whether the table shows that the earlier load wrote to it. */
   private boolean requireRows(Table stored, TableEdit edit, String columns) {
-    long left = count("SELECT count(1) FROM " + earlierRows(), stored);
+    // Tombstones may have been its first part. The next id is then its own, on a quiet cluster.
+    boolean deletes = edit.added().stream().anyMatch(Part::tombstones);
+    String earlierRows = rowsOfParts(deletes ? 2 : 1);
+    long left = count("SELECT count(1) FROM " + earlierRows, stored);
     // A copy keeps the ids, but maybe not the values.
     if (left > 0 && stored.id() == RetryCheck.first(stored)) {
       requireThat(
-          areAmong(earlierRows(), "sent", columns, stored, edit),
+          areAmong(earlierRows, "sent", columns, stored, edit),
           stored,
           "got other rows from the first attempt");
     }
     boolean hasLostNone = stored.id() < earlier.id() && stored.deletions() == 0;
-    if (hasLostNone && left < edit.addedRows()) {
+    // Unlike a replacement of all rows, such a change is seldom sent again after the next one.
+    boolean changesSome = deletes && own.table(stored.id()).orElseThrow().rows() > edit.addedRows();
+    if ((hasLostNone || changesSome) && left < edit.addedRows()) {
       requireThat(hasAll(stored, edit, columns), stored, "lacks rows of this load");
     }
     return left > 0;
@@ -102,18 +107,19 @@ record StoredEffects(
           && edits.stream().noneMatch(edit -> edit.table().id() == table.id())
           && RetryCheck.lasts(table)) {
         requireThat(
-            count("SELECT count(1) FROM " + earlierRows(), table) == 0,
+            count("SELECT count(1) FROM " + rowsOfParts(1), table) == 0,
             table,
             "got the rows of the first attempt");
       }
     }
   }
 
-  private String earlierRows() {
+  /** Those of so many parts, from the earlier load's first on. */
+  private String rowsOfParts(int count) {
     return "stored WHERE oid >= "
         + firstId(earlier.id())
         + " AND oid < "
-        + firstId(earlier.id() + 1);
+        + firstId(earlier.id() + count);
   }
 
   private static long firstId(long part) {
