@@ -16,3 +16,6 @@ With only 1 and 4, `different-bad-blocks-in-unequal-files` remained: with more t
 
 **Cost.** Two new calls between workers. Nothing while a sound copy exists; the time of a salvage was not measured. A wrong vote passes a block's checksum once in 2^32 times, as any damage does.
 A file whose footer is bad has no checksums to vouch for its values, so it gives only whole blocks to an equal file.
+
+**Attacked.** Someone who did not write the fix damaged every file of five workers, with points, polygons, giants, NULLs and tombstones: by one and three flipped bits, zeroed and random pages, after a drain, and with a kill during the salvage. In six rounds every row came back, and no answer was wrong.
+With one worker's files also cut in half, one table of four stayed at 58000. Presumably its two other copies had bad blocks for the same values, which two cannot outvote.

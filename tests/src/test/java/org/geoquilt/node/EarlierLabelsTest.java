@@ -96,7 +96,8 @@ class EarlierLabelsTest {
 
       // None of these rows has the label's id, as after an UPDATE whose tombstones took that.
       loader.run("UPDATE notes SET note = 'new'; INSERT INTO notes VALUES (5, 'five')");
-      assertThat(loader.failure(LABEL + "UPDATE notes SET note = 'newer' WHERE n < 5")).isEqualTo(refusal);
+      assertThat(loader.failure(LABEL + "UPDATE notes SET note = 'newer' WHERE n < 5"))
+          .isEqualTo(refusal);
     }
   }
 

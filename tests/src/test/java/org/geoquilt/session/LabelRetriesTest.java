@@ -223,7 +223,8 @@ class LabelRetriesTest {
   @Test
   void soDoesABadRowWhoseStatementFailsForAnotherReasonNow() throws SQLException {
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(ann.failure(labelled("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (-1)"))).isEqualTo("23514");
+      assertThat(ann.failure(labelled("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (-1)")))
+          .isEqualTo("23514");
       ann.run("ROLLBACK TO s; INSERT INTO u TABLE t; DROP TABLE t; COMMIT");
     }
     assertThat(ann.run("TABLE u")).containsExactly("5");
