@@ -7,10 +7,9 @@
 **Fix.** `Salvage` reads the peers' files, sound or corrupt, and tries in turn:
 1. their blocks by position and checksum, which mends equal files;
 2. each value of a bad block from any file that has it in a good one (`SegmentMender`). Rows are matched by id, and a file's bad ids are inferred from the rows that the others show in its keys. A giant is put together from several files' fragments;
-3. a vote among the bad blocks, most of whose bytes are still right. The file is written again, and counts only if every block has its first checksum. That mends files of one block, too;
-4. the key ranges that need no lost value, which repair joins.
+3. for the key ranges that still lack a value, a vote among the bad blocks, most of whose bytes are still right. The file is written again, and counts only if every block has its first checksum. That mends files of one block, too.
 
-With only 1 and 4, `different-bad-blocks-in-unequal-files` remained: with more than three workers a part's files differ, and one flipped bit in each lost tables of points, polygons and giants.
+Repair joins the key ranges that the replicas got back. With only 1, and the ranges that need no bad block, `different-bad-blocks-in-unequal-files` remained: with more than three workers a part's files differ, and one flipped bit in each lost tables of points, polygons and giants.
 
 **Test.** `DamageTest.replicasWithDifferentBadBlocksMendEachOther`, `UnequalReplicasTest`, `SalvageTest`, `RandomSalvageTest`.
 

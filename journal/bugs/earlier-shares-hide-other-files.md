@@ -9,3 +9,5 @@
 **Test** `ManyWritersTest.butOtherFilesOfThoseNamesAndSizesAreNoRetryOfThem` and the test after it.
 
 **Cost** Those files are sent once more, by one writer, and compared with the whole table; not measured. If their rows were deleted or changed since, or are read differently now, the command fails, and says that the label is stored.
+
+**Attacked.** Someone who did not write the fix repeated a `load --writers` of the real b587c5f and 2ac506ec after the upgrade; it was taken for a retry.

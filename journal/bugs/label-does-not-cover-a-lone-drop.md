@@ -9,3 +9,5 @@
 **Test** `LabelRetriesTest.soDoesThatOfADropWithoutALoad` and the two after it.
 
 **Cost** Up to two more rows in `system.loads` for a label, which itself shows no row for a drop. Another drop under the same label is carried out and not recorded, as before.
+
+**Attacked.** Someone who did not write the fix sent scripts of `DROP`, `CREATE` and `INSERT` again, with the same and with other rows; no stored row was lost. A second `DROP` under one `SET` has no label, as described.

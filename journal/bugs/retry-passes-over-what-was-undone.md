@@ -10,4 +10,4 @@
 
 **Cost** A new optional field in a load's record, of at most 16 entries; one more read of the catalog in a labelled transaction with savepoints.
 
-**Attacked.** Someone who did not write the fix sent random labelled transactions with savepoints and failing writes twice; each retry committed, and changed nothing.
+**Attacked.** Someone who did not write the fix sent random labelled transactions with savepoints and failing writes twice; no retry changed anything, and no `COMMIT` failed.

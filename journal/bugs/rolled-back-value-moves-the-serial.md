@@ -9,3 +9,5 @@
 **Test** `GivenSerialsTest`. `SessionValuesTest` asserted 22003 for a number beside the greatest value, and now asserts PostgreSQL's number.
 
 **Cost** A task's receipt has one more field. A rollback can still leave a gap, up to the end of the power of two that the counter is in or near.
+
+**Attacked.** Someone who did not write the fix drew 220,000 numbers, by both ways of writing, in a transaction that had given two values in their way; none was repeated.

@@ -127,16 +127,21 @@ public final class Salvage implements SegmentShelf {
       }
     }
     Volume scratch = directory.scratch();
-    SegmentStore.Content guessed =
-        out -> SegmentMender.reconstruct(segment, witnesses, unchecked, scratch, out);
+    KeyRanges readable;
     try (SegmentMender mender = new SegmentMender(segment, witnesses, scratch)) {
       int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
-      KeyRanges readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
-      boolean all = readable.equals(wanted);
-      if ((all || !replace(file, segment.part(), guessed)) && !readable.isEmpty()) {
+      readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
+      if (!readable.isEmpty()) {
         store.add(segment.part(), out -> mender.write(readable, out));
-        LOG.warn("salvaged {} missing rows from {}", all ? "the" : "some", file.name());
+        LOG.warn("salvaged {} rows of {}", readable.equals(wanted) ? "the" : "some", file.name());
       }
+    }
+    // Only now, since a wild guess can fail in any way, such as by a length that fits in no heap.
+    if (!readable.equals(wanted)) {
+      replace(
+          file,
+          segment.part(),
+          out -> SegmentMender.reconstruct(segment, witnesses, unchecked, scratch, out));
     }
   }
 

@@ -94,7 +94,10 @@ public final class SegmentMender implements AutoCloseable {
       throws IOException {
     try (SegmentMender mender = new SegmentMender(damaged, others, unchecked, scratch)) {
       mender.write(damaged.coverage(), BlockOutput.repeating(damaged.blocks(), out));
-    } catch (IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException e) {
+    } catch (IllegalArgumentException
+        | IllegalStateException
+        | IndexOutOfBoundsException
+        | ArithmeticException e) {
       throw damaged.blocks().corruption("a guess at a bad block makes no sense: " + e);
     }
   }
