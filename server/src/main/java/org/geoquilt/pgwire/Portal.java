@@ -55,7 +55,9 @@ final class Portal implements AutoCloseable {
   void count(long messageBytes) {
     SessionMemory memory = session.memory();
     memory.keep(this, messageBytes);
-    memory.keepInPassing(parameters, parameters.stream().mapToLong(SessionMemory::partBytes).sum());
+    long decoded = parameters.stream().mapToLong(SessionMemory::partBytes).sum();
+    // The message itself is not kept, so its bytes stand for as many of the values'.
+    memory.keepInPassing(parameters, Math.max(0, decoded - messageBytes));
   }
 
   /** As in PostgreSQL, a query reads the snapshot of its Bind. It computes no row yet. */

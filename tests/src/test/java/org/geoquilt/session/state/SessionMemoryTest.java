@@ -143,6 +143,17 @@ class SessionMemoryTest {
   }
 
   @Test
+  void butAValueThatIsNoLargerThanItWasSentCountsOnce() throws Exception {
+    int text = 25;
+    assertThat(
+            keptAfter(
+                bare ->
+                    bare.message('P', "s", "SET timezone = 'UTC'", (short) 1, text)
+                        .bind("p", "s", "a".repeat(50_000))))
+        .isBetween(50_000L, 75_000L);
+  }
+
+  @Test
   void aClosedStatementCountsWhileAPortalHasIt() throws Exception {
     String view = "CREATE VIEW v AS SELECT 1" + ",1".repeat(1000);
     assertThat(keptAfter(bare -> bare.parse("s", view).bind("p", "s").message('C', "Ss")))
