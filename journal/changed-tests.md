@@ -15,3 +15,10 @@ Each was judged by someone who did not change it.
 - `differential/Outputs`: as strict, and also counts shapes.
 - `differential/GeneratedTable`: as strict, with NULLs in the second column.
 - `TransactionsTest`: rightly changed. `ROLLBACK TO` and time zones now work, and a late `TRUNCATE` removes what it sees or fails; each asserts its exact rows or SQLSTATE. The truncation after a compaction runs under `REPEATABLE READ`, the only level that still has an old snapshot there.
+- `ImbalanceTest`: rightly deleted, with the reweighing by measured work that it tested.
+- `SimulatedController`: stricter. It collects garbage in mid-move, and trims beside moves.
+- `SlowWorkersTest`, `SmallLoadsTest`: as strict; they follow constructors, and the second is added to.
+- `ControllerTest`: rightly changed. It expected a `READ COMMITTED` transaction to miss a `TRUNCATE`, and now asks the same of a `REPEATABLE READ` one.
+- `MemoryEnsemble`: stricter. It has ZooKeeper's limit on a transaction's size, and sessions that linger.
+- `simulation/Run` and `World`: stricter. One run in eight must also heal beside a worker that can fetch nothing.
+- `faults/planted/simulation`: `collect-open-load`, `collect-under-pin` and `obey-old-discard` plant the same bugs, and seeds 0, 1 and 4236 caught them at 7d0f4b72.

@@ -32,3 +32,17 @@
 - A duplicate key in psycopg 3.1.7's `executemany` under autocommit still comes at the Sync, as an `OperationalError` that leaves the connection unusable. Nothing is stored.
 - A duplicate key cannot be caught in a nested block, as documented: the commit fails aloud with 23505.
 - Not tried: connection poolers, TLS with drivers, and pgJDBC's updatable result sets.
+
+## Coordinators and the controller
+
+- `Members.named` keeps a member down: it did, and is [mended](bugs/member-stays-listed-as-down.md).
+- An `Error` ends a thread of the controller: by reading, the node now stops, or the step is tried again.
+- An expired snapshot is imported while an idle gateway pins: true by reading. A missing part is never taken for empty, so that gives 58000 in place of 22023, and no wrong answer.
+- Row ids end at part id 2^35: true by reading, and a load then fails rather than reuse one.
+- A recovery that only its own coordinator has logged supersedes the others: it did, and is [mended](bugs/proposed-recovery-undoes-later-loads.md).
+- A last log without any good record is deleted as torn: true. It holds nothing that can be read, and the copy then counts as old.
+- A torn record before whole ones that were never synced: it stops the start, since it cannot be told from damage to an acknowledged one. `--force-recover` keeps all before it.
+- Steady loading with a coordinator down: the catalog grew with each layout, which is [mended](bugs/absent-coordinator-keeps-every-layout.md). What is pinned now is the versions of about five seconds. Loads get 53400 only if those
+  take a sixth of the heap, of which statistics can be about half. On the workers, 55 tables that were loaded and dropped meanwhile left nothing behind but those of the first seconds.
+- One slow worker holds up every table's merges: true by reading, while it answers and its disk does not hang. Not tried.
+- Five coordinators, network cuts, and a coordinator's disk that is full or read-only: 2,899 loads under 18 such faults were all there, and only a stop of all five failed any.

@@ -10,3 +10,5 @@ target gives to a worker. So nothing is thrown away between being copied and bei
 **Test.** `ChangingWorkersTest.oldVersionsAreForgottenDuringAMove`, `HealingTest.garbageIsCollectedDuringAMoveButNotWhatItHasCopied`.
 
 **Cost.** One more thread on each coordinator.
+
+**Attacked.** Someone who did not write the fix read the collection of garbage beside a move, and ran a throttled drain under loads, a wiped worker and a paused one: no row was lost. With a coordinator down the catalog [still grew](absent-coordinator-keeps-every-layout.md), which is mended.

@@ -10,3 +10,5 @@ others five seconds' start in each election. If it wins all the same, it stays w
 **Test.** `ChangingWorkersTest.aControllerThatReachesNoWorkerGivesWay`, `CandidacyTest`.
 
 **Cost.** When most workers are out of reach of every coordinator, each holds the office once before their 90 s begin.
+
+**Attacked.** Someone who did not write the fix read it, also for a cut in mid-move, and found nothing; no controller was cut off from the workers alone.

@@ -9,3 +9,5 @@
 **Test.** `HungLogTest`. In the case, the four queries got 58000 after 18 to 20 s.
 
 **Cost.** One more round trip after a connection is lost under a write.
+
+**Attacked.** Someone who did not write the fix read the probe's races with lost sessions, and cut and paused coordinators under loads: none waited 25 s. No disk was frozen.

@@ -9,7 +9,7 @@ the coordinator is back or replaced. A limit of time would only have put the los
 
 A recovery also records the ids that it skips, and parts with those are never deleted.
 
-A coordinator that starts again [pins before it catches up](copy-that-caught-up-is-not-pinned.md). Not covered: one that catches up after a pause or a cut, or in a start of all, or takes over five seconds for it, and dies within the second before it has moved its pin; and a directory restored from a backup, of which the cluster knows nothing.
+A coordinator that starts again [pins before it catches up](copy-that-caught-up-is-not-pinned.md). Not covered: one that catches up otherwise, or takes over five seconds for it, and dies within the second before it has moved its pin; and a directory restored from a backup, of which the cluster knows nothing.
 
 **Test.** `ForcedRecoveryTest`, `CopyPinsTest`.
 

@@ -29,3 +29,4 @@ Changes of users make no version, so a history that differs only by those is not
 `Identity` has a new field. A directory `superseded-N` is never deleted.
 
 **Attacked.** Someone who did not write the fix killed all three coordinators three times under writes: each start succeeded, no copy was superseded, and no acknowledged row was lost. Another found that [a recovery that was only proposed counted as made](proposed-recovery-undoes-later-loads.md).
+With five coordinators under loads, 18 rounds of cuts, kills, pauses, and empty, full and read-only disks lost none of 2,899 loads and superseded no copy.

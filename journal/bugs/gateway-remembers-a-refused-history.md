@@ -9,3 +9,5 @@
 **Test.** That test, which showed it only by chance.
 
 **Cost.** Such a gateway does not start while its own coordinator is out of the quorum.
+
+**Attacked.** Someone who did not write the fix read it, also for an outside ensemble and a first start, and found nothing.

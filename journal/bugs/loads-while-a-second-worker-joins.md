@@ -10,3 +10,5 @@ Acknowledging after one replica until the move ends lost, since it weakens what 
 **Test.** `ChangingWorkersTest.oneWorkerTakesLoadsWhileOthersJoinSlowly`, `HealingTest.aSecondWorkerIsAReplicaBeforeItHasAnyRows`.
 
 **Cost.** That first copy is not throttled, and the move and the repair may both make it.
+
+**Attacked.** Someone who did not write the fix read it beside the cutover and the collection of garbage, and found nothing.

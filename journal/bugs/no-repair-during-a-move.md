@@ -11,3 +11,5 @@ that is cancelled, which would otherwise keep its threads from the repair. Copyi
 **Test.** `HealingTest.aDeadWorkerIsRebuiltDuringAMoveThatNeverEnds` and `theTilesOfAWorkerThatDiesWhileItIsDrainedAreNotThrottled`.
 
 **Cost.** A move that gives way may have to copy everything again. A rebuild ignores the throttle and the limit on how many workers fetch, so queries feel it more; not measured.
+
+**Attacked.** During a drain at 1 MiB/s under loads, someone who did not write the fix wiped one worker, which was whole after 7 s, and paused another, whose tiles were rebuilt after 101 s. The drain then ended, and no load failed.

@@ -10,3 +10,5 @@ And 65,536 names after `public.` with one hash code kept a core for over 25 s af
 **Test.** `StartupMessageTest.norDoesAnyLetter`; `HostileSqlTest.aLongTextChangesItsCaseInLinearTime` and `namesWhoseHashCodesCollideCostNoMoreThanOthers`.
 
 **Cost.** None. `to_regclass` now lowers only ASCII letters, as the parser does.
+
+**Attacked.** Someone who did not write the fix compared `upper`, `lower` and `ILIKE` of short and long texts with ß, Σ and İ: they agree.

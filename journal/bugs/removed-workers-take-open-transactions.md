@@ -10,3 +10,5 @@ A commit whose own replicas were drained asks the other workers for its rows. Le
 **Test.** `ChangingWorkersTest.openTransactionsOutliveAllTheWorkersThatTheyBeganWith`.
 
 **Cost.** A drain copies more while transactions are open, and every move reads the pinned versions; not measured.
+
+**Attacked.** Someone who did not write the fix kept a snapshot of a truncated table and an open write through a drain that gave way to a repair, and then killed the drained worker and another: both read their rows, and the write committed.

@@ -10,3 +10,5 @@ For `/ready` and the alerts, each also watches itself (`VoteWatch`), and is sick
 **Test.** `CoordinatorHealthTest`, `VoteWatchTest`.
 
 **Cost.** Reading that view takes a write and a call to each coordinator, and 5 s beside a silent one. A gateway that cannot reach a coordinator shows it as down. Protocol: `control/Vote`.
+
+**Attacked.** Someone who did not write the fix killed, paused, cut off and filled one or two of five coordinators. `settle` refused 14 s into each of 17 such faults and named just those, and agreed within 5 s of their return.

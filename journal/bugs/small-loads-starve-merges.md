@@ -9,3 +9,5 @@
 **Test.** `HealingTest.aMergeGetsPastLoadsThatAlwaysCommitFirst`, and the like for a move and for a slow load.
 
 **Cost.** Under such a stream, loads pause for each merge.
+
+**Attacked.** Someone who did not write the fix read it, and found nothing: a claim that is never released ends at the controller's next look.

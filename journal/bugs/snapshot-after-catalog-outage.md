@@ -9,3 +9,5 @@
 **Test.** `PinsAcrossSessionsTest`.
 
 **Cost.** None.
+
+**Attacked.** Someone who did not write the fix read it beside the other entries that end with a session, and found nothing. A transaction that has written still loses its lease in such an outage, and fails with 58000.

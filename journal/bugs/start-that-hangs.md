@@ -3,6 +3,8 @@
 **Shown by** one run of `faults/check`, in which a coordinator never logged a status; see [guarantees](../../docs/guarantees.md#what-it-found). It did not recur in 1,297 starts, so no test shows it.
 
 **Cause.** Not found. One guess: the coordinator asked the others on virtual threads, and waited for them without a limit. A virtual thread that initialises a class, or waits for that, keeps its carrier, and there were two.
+A second look, at the jars of 2ac506ec, left that guess standing and unproved. The JVM's log shows those two threads waiting for each other's classes up to ten times in a start. But the static initialisers of the 956 classes that other threads than
+the main one initialise call each other in no circle, anonymous subclasses aside, so two threads alone should not deadlock; it would take a third that holds a lock and has no carrier. Over 300 fresh processes that only asked, on two to eight virtual threads, did not hang.
 
 **Fix.** Not a fix, but a net. Those questions are asked on platform threads, with a limit, and a coordinator gives a status at once. `StartWatchdog` looks at the start of every node: if its thread has used no processor time for a minute,
 or no virtual thread has run, the node prints all threads and exits with 1. Waiting for other nodes is polling, so it has no limit.

@@ -12,3 +12,4 @@ If the others cannot replace such a copy, `--force-recover` now keeps it up to t
 **Cost.** A start reads the last log once more. Damage to the very last record cannot be told from a tear; with a single coordinator, that commit is then missed only if a node remembers it.
 
 **Attacked.** Someone who did not write the fix read it, and restarted killed coordinators; no log was torn on purpose. By the code, a last log without any good record is deleted as torn, whatever destroyed it.
+Another found that a [forced start that failed half way](failed-salvage-loses-the-damaged-copy.md) lost the damaged copy, which is mended.

@@ -18,3 +18,6 @@ fixed set of such nodes. That is what a coordinator is; and with five, a cold st
 **Test.** `PowerLossTest.twoOfThreeServe`, an expected failure.
 
 **Cost.** No service until the third is back, or an operator acts.
+
+**Attacked.** Someone who did not write this checked the argument, and looked for a way round it. Both runs stay within the promised faults. A mark of a clean stop, or of who was in the quorum, is the same in both.
+A file's inode or times give a copied directory away, but not a snapshot of a disk. `QuorumRejoinTest.withoutTheRuleAnOldDiskLosesACommit` shows the loss with real servers.

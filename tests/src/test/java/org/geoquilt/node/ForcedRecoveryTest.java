@@ -14,7 +14,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
@@ -102,19 +104,39 @@ class ForcedRecoveryTest {
 
   @Test
   void aCopyIsPinnedThoughItsCoordinatorStopsJustAfterCatchingUp() {
+    assertPinnedAfter(
+        copies -> {
+          new LineageFile(copies.directory(1))
+              .write(new Lineage("another", 0, 0, List.of(new Lineage.Start(0, 0, 0))));
+          assertThatThrownBy(() -> copies.start(1)).hasMessageContaining("another cluster");
+          copies.kill(1);
+        });
+  }
+
+  /** A server without a coordinator stands for one that was paused, and dies as it resumes. */
+  @Test
+  @KnownBug(name = "resumed-copy-is-not-pinned", failsWith = "the version on its disk")
+  void andSoIsOneThatCatchesUpWithoutAStart() {
+    assertPinnedAfter(
+        copies -> {
+          try (EmbeddedZooKeeper _ = copies.withoutRule(1)) {
+            copies.commit(1);
+          }
+        });
+  }
+
+  private static void assertPinnedAfter(Consumer<CatalogCopies> briefReturnOfTheFirst) {
     try (TestCluster cluster = new TestCluster(3, 0)) {
       CatalogCopies copies = new CatalogCopies(cluster);
       copies.kill(1);
       copies.commit(2);
       try (Catalog catalog = new Catalog(copies.connect(2))) {
         awaitTrimming(catalog);
-        new LineageFile(copies.directory(1))
-            .write(new Lineage("another", 0, 0, List.of(new Lineage.Start(0, 0, 0))));
-        assertThatThrownBy(() -> copies.start(1)).hasMessageContaining("another cluster");
-        copies.kill(1);
+        briefReturnOfTheFirst.accept(copies);
         awaitTrimming(catalog);
         assertThat(catalog.retention().snapshots())
             .extracting(Snapshot::version)
+            .as("the version on its disk")
             .contains(CopyHistory.of(copies.disk(1).examine().orElseThrow()).version());
       }
     }
