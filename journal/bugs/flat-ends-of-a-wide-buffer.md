@@ -14,3 +14,6 @@ The last was 0.2% off, before gentle corners got their mitres.
 **Test.** `ExtremeShapesTest.aWideBufferOfAJaggedShapeIsWithinItsTolerance`.
 
 **Cost.** Such a buffer is now as far from the ideal shape as PostGIS's is. Speed not measured.
+
+**Attacked.** Someone who did not write the fix compared 1,500 buffers in eleven styles, of lines that double back, polygons with holes and collections. One area was over 0.1% off: 1.5%, for one side of a collection with a polygon in it.
+That stays as it is. A one-sided buffer of a line with Z is flat here, and has Z in PostGIS.

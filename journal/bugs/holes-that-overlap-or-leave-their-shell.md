@@ -12,3 +12,5 @@ a hole beyond the shell's box gives the shape an unbounded bulge, so that every 
 
 **Cost.** A polygon with holes is checked for validity when a function or a search of computed shapes prepares it, and a distance join on the globe decodes stored shapes that may have holes. Not measured.
 The catalog does not know of such a geography that an earlier build stored, so searches of its table can miss it until the table is copied. `SELECT count(*) FROM t WHERE NOT ST_IsValid(g::geometry)` finds the candidates.
+
+**Attacked.** Holes that overlap, nest or cross the shell held PostGIS's points, in joins and row by row. Distances to the first and last kind differ from PostGIS's: here they are to the shell without its holes, as the documents say.

@@ -13,3 +13,6 @@ Planning anew after the error lost: rows may have been sent by then.
 
 **Cost.** A join with an equality, by a second column without a declared SRID or by shapes whose SRID comes from the row, now has the guard: it reads its sides twice
 and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums.
+
+**Attacked.** Someone who did not write the fix compared about 460 random joins of zoned and second columns with PostGIS: inner, outer, semi and nearest joins, chains, `UPDATE` and `DELETE`. None gave other rows.
+A nearest join still failed (22023) if its condition compared shapes that were computed from the two; such a term now waits for the equalities (`theNearestRowOfAZoneIsFoundInIt`).

@@ -48,6 +48,22 @@ final class SridGuard {
     return !guard.equalities.isEmpty() && guard.bySide(shapes) != null;
   }
 
+  /**
+   * A term of the join's condition, asked only of pairs that pass its equalities if it compares
+   * shapes of both sides.
+   */
+  static Expr afterKeys(Join join, Expr term) {
+    SridGuard guard = new SridGuard(join);
+    boolean compares =
+        term.inputs().intersects(guard.left)
+            && term.inputs().intersects(guard.right)
+            && term.inputs().stream().anyMatch(column -> join.types().get(column).isSpatial());
+    List<Expr> keys = guard.equalities.stream().map(sides -> Expressions.call("=", sides)).toList();
+    return compares && !(term instanceof Expr.Call call && call.function().equals("="))
+        ? Expressions.call("case", Expr.and(keys), term)
+        : term;
+  }
+
   /** None unless each side gives one of the shapes. */
   static List<Plan> of(Join join, List<Expr> shapes) {
     SridGuard guard = new SridGuard(join);

@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.rule;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,12 +37,17 @@ record ZonedNearestJoin(CardinalityEstimator estimates) {
       return nearest;
     }
     Map<Expr, Expr> alike = inOneSrid(pairs, shapes);
+    List<Expr> terms = new ArrayList<>();
+    for (Expr term : nearest.condition().conjuncts()) {
+      Expr changed = comparing(alike, term);
+      terms.add(changed.equals(term) ? SridGuard.afterKeys(pairs, term) : changed);
+    }
     Plan search =
         new NearestJoin(
             nearest.kind(),
             nearest.left(),
             nearest.right(),
-            comparing(alike, nearest.condition()),
+            Expr.and(terms),
             comparing(alike, nearest.distance()),
             nearest.tieBreaks(),
             nearest.count());

@@ -33,6 +33,11 @@ public interface NameEnvironment {
    */
   default void requireNoEffect(String function) {}
 
+  /** Whether making one of its volatile calls twice is the same as making it once. */
+  default boolean isIdempotent(Expr.Call call) {
+    return false;
+  }
+
   /** Says that the statement has a {@code timestamptz}, for which the present zone is planned. */
   default void noteInstant() {}
 

@@ -227,6 +227,11 @@ final class StatementBindings implements Bindings {
   }
 
   @Override
+  public boolean isIdempotent(Expr.Call call) {
+    return environment.isIdempotent(call);
+  }
+
+  @Override
   public Map<Integer, Type> usingTypes() {
     return usingTypes;
   }

@@ -30,6 +30,9 @@ public interface Bindings {
 
   Optional<Expr> call(String function, List<Expr> arguments);
 
+  /** Whether making one of the session's volatile calls twice is the same as making it once. */
+  boolean isIdempotent(Expr.Call call);
+
   /** An implicit cast. One to a {@code regclass} or its like needs the session's names. */
   default Expr coerce(Expr value, Type type) {
     return type.isNamedOid() && value.type() != type

@@ -26,6 +26,7 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.GroupingSets;
 import org.geoquilt.sql.decorrelation.Correlation;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.decorrelation.UnrepeatableOuterException;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
@@ -150,11 +151,21 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
             .repeatableIf(usedAgain || bindings.iterates())
             .typed(query, ordered);
     Plan plan = PlanLimits.checked(rows.plan());
-    if (usedAgain && !Determinism.isDeterministic(plan)) {
+    if (usedAgain && !Determinism.isDeterministic(plan) && !isIdempotent(plan)) {
       throw SqlException.unsupported(
           "using twice a WITH query that calls a function like random()");
     }
     return rows.with(plan);
+  }
+
+  private boolean isIdempotent(Plan plan) {
+    return ExpressionExtractor.expressions(plan)
+        .flatMap(ExpressionExtractor::parts)
+        .allMatch(
+            part ->
+                !(part instanceof Expr.Call call)
+                    || !new CallMeaning.Function(call.function()).isVolatile()
+                    || bindings.isIdempotent(call));
   }
 
   /** A lateral relation may fail for a row that WHERE drops, so it is never given one. */

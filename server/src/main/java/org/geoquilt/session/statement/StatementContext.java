@@ -190,6 +190,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   @Override
+  public boolean isIdempotent(Expr.Call call) {
+    return config.isIdempotent(call);
+  }
+
+  @Override
   public void noteInstant() {
     config.noteInstant();
   }

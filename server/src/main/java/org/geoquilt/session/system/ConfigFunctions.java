@@ -1,8 +1,10 @@
 package org.geoquilt.session.system;
 
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -29,6 +31,7 @@ public final class ConfigFunctions {
   private final Settings settings;
   private final Callbacks callbacks;
   private final List<Token> query;
+  private final Set<Expr> setToConstants = new HashSet<>();
   private boolean sets;
   private boolean hasInstants;
   private long calls;
@@ -51,10 +54,14 @@ public final class ConfigFunctions {
   public Optional<Expr> call(String function, List<Expr> given) {
     if (function.equals("set_config") && given.size() == 3) {
       sets = true;
+      if (given.stream().allMatch(Expr.Constant.class::isInstance)) {
+        setToConstants.add(Expressions.coerce(given.getFirst(), Type.TEXT));
+      }
       return Optional.of(callback(function, this::set, given.get(0), given.get(1), given.get(2)));
     } else if (function.equals("current_setting")
         && List.of(1, 2).contains(given.size())
-        && (sets || maySetLater(given.getFirst()))) {
+        && (sets || setters(given.getFirst()) > 0)) {
+      // What is set for one row is read for the next, even by a call that is written earlier.
       Expr mayLack = given.size() == 2 ? given.get(1) : new Expr.Constant(0L, Type.BOOLEAN);
       Expr noValue = new Expr.Constant(null, Type.TEXT);
       return Optional.of(callback(function, this::get, given.get(0), noValue, mayLack));
@@ -62,16 +69,29 @@ public final class ConfigFunctions {
     return Optional.empty();
   }
 
-  /** What is set for one row is read for the next, even by a call that is written earlier. */
-  private boolean maySetLater(Expr name) {
+  /** How many calls in the text may set a parameter of this name. */
+  private long setters(Expr name) {
     return IntStream.range(2, query.size())
         .filter(i -> query.get(i - 2).names("set_config") && query.get(i - 1).is("("))
         .mapToObj(query::get)
-        .anyMatch(
+        .filter(
             set ->
                 set.kind() != Token.Kind.STRING
                     || !(name instanceof Expr.Constant(String read, Type _))
-                    || set.text().equalsIgnoreCase(read));
+                    || set.text().equalsIgnoreCase(read))
+        .count();
+  }
+
+  /** So is the only call that sets a parameter, to a constant, and a reading that follows it. */
+  public boolean isIdempotent(Expr.Call call) {
+    if (!SessionCallback.isCallOf("set_config", call)
+        && !SessionCallback.isCallOf("current_setting", call)) {
+      return false;
+    }
+    Expr name = call.arguments().get(NAME);
+    long setters = setters(name);
+    return call.arguments().stream().allMatch(Expr.Constant.class::isInstance)
+        && (setters == 0 || (setters == 1 && setToConstants.contains(name)));
   }
 
   /** The settings belong to the session's thread, which is the one that plans. */
