@@ -239,7 +239,13 @@ class MixedSridsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TRUE", "ST_DWithin(b.g, a.g, 3)", "a.g <-> b.g < 3", "ST_DWithin(ST_Centroid(a.g), b.g, 3)"})
+  @ValueSource(
+      strings = {
+        "TRUE",
+        "ST_DWithin(b.g, a.g, 3)",
+        "a.g <-> b.g < 3",
+        "ST_DWithin(ST_Centroid(a.g), b.g, 3)"
+      })
   void theNearestRowOfAZoneIsFoundInIt(String bound) throws SQLException {
     String nearest =
         """

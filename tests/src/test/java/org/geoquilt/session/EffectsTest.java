@@ -101,7 +101,11 @@ class EffectsTest {
         "SELECT " + SET + " FROM two",
         "SELECT (SELECT " + SET + ")",
         "WITH s AS (SELECT " + SET + " AS v) SELECT a.v FROM s a JOIN s b USING (v)",
-        "WITH s AS (SELECT " + SET + "), c AS (SELECT tenant FROM s, two WHERE tenant = " + GET + ") TABLE c INTERSECT TABLE c",
+        "WITH s AS (SELECT "
+            + SET
+            + "), c AS (SELECT tenant FROM s, two WHERE tenant = "
+            + GET
+            + ") TABLE c INTERSECT TABLE c",
         "SELECT (SELECT set_config('app.tenant', min(tenant), false) FROM two)",
         "SELECT " + GET + " FROM (SELECT " + SET + ") t",
         "SELECT tenant FROM two WHERE tenant = (SELECT " + SET + ")",
