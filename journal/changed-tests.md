@@ -22,3 +22,7 @@ Each was judged by someone who did not change it.
 - `MemoryEnsemble`: stricter. It has ZooKeeper's limit on a transaction's size, and sessions that linger.
 - `simulation/Run` and `World`: stricter. One run in eight must also heal beside a worker that can fetch nothing.
 - `faults/planted/simulation`: `collect-open-load`, `collect-under-pin` and `obey-old-discard` plant the same bugs, and seeds 0, 1 and 4236 caught them at 7d0f4b72.
+
+## Security
+
+- `ConsoleTest`, `HostileSqlTest` and `UsersTest`: as strict; only added to.

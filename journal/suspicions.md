@@ -46,3 +46,13 @@
   take a sixth of the heap, of which statistics can be about half. On the workers, 55 tables that were loaded and dropped meanwhile left nothing behind but those of the first seconds.
 - One slow worker holds up every table's merges: true by reading, while it answers and its disk does not hang. Not tried.
 - Five coordinators, network cuts, and a coordinator's disk that is full or read-only: 2,899 loads under 18 such faults were all there, and only a stop of all five failed any.
+
+## Security, crashes and hangs
+
+- Another account can lock a cluster's `lock`, or pass for a node: the second was shown, the first is plain from the file's mode. Both are [mended](bugs/another-account-holds-up-a-start.md).
+- Guesses under many names keep real logins out of the console: they did. The queue is now [bounded for each address](bugs/console-keeps-what-it-should-drop.md); a flood from a user's own address still can.
+- A console request that is not read outlives `pg_terminate_backend`: it did, and is [mended](bugs/console-keeps-what-it-should-drop.md).
+- A held cursor goes on after a `FETCH` that failed while a row was printed: by reading, it is now closed with the transaction or savepoint (`Cursors.interrupted`).
+- Descriptions and decoded parameters are not counted: they still were not, and [now are](bugs/session-state-in-no-budget.md).
+- Poisoning through views or on workers: 36 deep statements and values overflowed no stack on any node. Floods of startup packets, and resident sizes under a cgroup, are in [the second attack](second-attack.md).
+- Nodes started by hand without certificates, crafted input files and huge stored rows: not tried here.
