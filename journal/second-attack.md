@@ -1,6 +1,6 @@
 # A second attack
 
-**Problem.** The fixes of rights, hangs and full heaps had mostly been read, not tried. So somebody who had written none of them attacked a cluster for an hour, mending as they went.
+**Problem.** The fixes of rights, hangs and full heaps had mostly been read, not tried. So somebody who had written none of them attacked a cluster for about an hour, mending as they went.
 A coordinator, a gateway and two workers each had a cgroup of 1 GiB and sized themselves by it; the gateway's heap was 512 MiB. They shared three cores of a machine at a load of 90 to 160 on 32.
 Another user repeated a small join beside the attempts on memory and the floods, and the gateway's live heap was read after a full collection. Each figure is one run.
 
@@ -19,6 +19,8 @@ Another user repeated a small join beside the attempts on memory and the floods,
 | | texts held on workers of 256 MiB: large, small and through nested subqueries | [mended](bugs/held-values-overflow-workers.md); the worst waits are now 0.9, 0.8 and 0.5 s |
 | a loader | uncommitted views, comments, tables and rows; 100 open `COPY`s; huge definitions | rows and `COPY` were bounded, [definitions were not](bugs/session-state-in-no-budget.md) |
 | an administrator | 46 statements about rights | [two did nothing, silently](bugs/revoke-leaves-the-rights.md); `OWNER TO` is accepted, since nothing has an owner |
+
+A gateway and a worker from whose jars a class had been taken each stopped at its first use, and logged why.
 
 After the fixes an array parameter of a million numbers, a line of 500,000 vertices, 3,000 savepoints, 300 tables in one transaction and 100 open cursors still worked on that gateway.
 

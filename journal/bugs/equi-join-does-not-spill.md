@@ -11,3 +11,5 @@
 **Cost.** One more pass over the keys of a join that spills. A broadcast of over 4 MiB takes a request for each piece. A join at the gateway uses one core and needs both sides on its disk, so for a very large left side it is slow, or fails with 53100; saving the other side as a table first avoids that. Not measured.
 
 **Attacked.** The NULL keys were tried by someone who did not write that part, in full, semi, anti and correlated joins and with two keys, on workers of 192 MiB and under a `memory_limit` of 48MB. Nothing broke.
+Another ran 32 joins and writes with sorted, limited, generated and random sides beside PostGIS, under a `memory_limit` of 24MB, and killed a worker during or just after four. No answer differed, though PostGIS timed out on two.
+A `NOT IN` of two columns, which has no plain equality, got 53200.

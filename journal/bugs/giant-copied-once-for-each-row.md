@@ -9,3 +9,5 @@
 **Test.** `RepeatedGiantsTest.asTheSourceOfAComputedProbe` and `inTheRowsOfASort`.
 
 **Cost.** One more pass over a flat column of shapes for a function of it alone, and over the rows of a sort that may have to spill; not measured. A sort that does not fit even so still writes the giant with each small batch.
+
+**Attacked.** Someone who did not write the fix computed with a shared line of 1,601 vertices beside NULLs of an outer join, with a random offset, and after a window. The answers were PostGIS's.

@@ -14,5 +14,5 @@ with all its time. A drop of the caches that freed nothing is not repeated for 2
 
 **Attacked.** Someone who did not write the first fix found three faults in it, and mended them as above. The other user still waited 9.7 s, on three cores of a machine at a load of 150; it is now 0.9 s at a load of 110.
 Many computations that each held less than the guard's grain still ran a heap out. And all that a task had ever made counted as held, so an ordinary one got 53200 with a fifth of the heap free.
-That had not made a spilling grouping of 720,000 keys of 1 kB slower, on workers of 256 MiB: 12 to 21 s with 15 forced collections in three runs, against 24 to 29 s and 33 on 2ac506ec, both on a busy machine.
-A third ran five groupings, sorts and joins over 200 MB of texts on workers of 192 MiB, alone and at once: none got 53200, and no heap ran out.
+That had forced no more collections in spilling groupings of 1 kB keys on a worker of 256 MiB. Two in turn took 39 s on 2ac506ec, 40 s with the first fix and 38 s now, with 18 forced collections each time;
+three at once took 38, 43 and 44 s, with 29 to 31. Each is one run, side by side on a core of its own.

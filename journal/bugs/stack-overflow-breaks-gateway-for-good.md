@@ -11,3 +11,4 @@
 **Cost.** Views whose levels add up to over 1,000 get 54001. A node that would have lingered half alive now exits, and needs `up` or systemd to start it.
 
 **Attacked.** Someone who did not write the fix found [one more recursion without a bound](chained-expressions-overflow-a-worker.md), which is mended. No node was made to stop. Collections that a query builds and does not store have no bound on their depth; 5,400 levels overflowed nothing.
+Another took a class out of a gateway's jar and one out of a worker's: each node stopped at its first use.
