@@ -180,4 +180,12 @@ These runs were not independent. The machine lost 30 to 60% of its processor tim
 Without a fault the query costs the two builds about the same processor time (18 to 21 s, and 16 to 21 s). So starvation is the likely cause, but the one pass does not exclude
 that the fixes made this query slower while a disk hangs. The first run also showed a reservation that failed with 40001, which 10158eb7 mends.
 
-`faults/check --seed 4401 --upgrade-from` failed once, with 55000 in place of 40001. d3df2ed7 mends that, and the run was not repeated.
+`faults/check --seed 4401 --upgrade-from` failed once, with 55000 in place of 40001. d3df2ed7 mends that. It was run again from b587c5f, on three cores that builds and other clusters used too:
+
+| build | how far | outcome |
+|---|---|---|
+| 7d0f4b72 | stopped after 49 minutes, in the 15th episode | the upgrade passed, and no answer or load was wrong. But it **failed**: four requests were silent for 180 s, and `system.rebalance()` was stuck as long in `controller_is_cut_off` |
+| 64c0cf2c | stopped after the upgrade | no violation |
+
+In the first, moves went on finishing, in 57 to 103 s each, while up to three other clusters shared the cores; and one of the four was a restarted gateway's first listing of `system.loads`, which reads the records one by one.
+So starvation is the likely cause, but that is not shown. No run has played all the episodes.

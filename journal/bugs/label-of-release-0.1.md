@@ -14,3 +14,4 @@ No fix can be complete. Once all of the first load's rows are deleted or rewritt
 
 **Attacked.** What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
 Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.
+That was tried again on a real 0.1, with 17 true retries of all kinds: those succeeded, and of 14 other loads only one passed, whose table had been rewritten by `ALTER TABLE`.
