@@ -4,7 +4,7 @@
 
 **Cause** Only a transaction that adds or removes rows was recorded.
 
-**Fix** `LabelledDrop` records the first dropping transaction after the `SET` under a key that is derived from the label. Using the label up would have been simpler, but a script of `SET`, `DROP`, `CREATE` and `COPY` would then load without one. Such a script can still start again after its load has failed: its drop is repeated if no rows go.
+**Fix** `LabelledDrop` records the first dropping transaction after the `SET` under a key that is derived from the label. Using the label up would have been simpler, but a script of `SET`, `DROP`, `CREATE` and `COPY` would then load without one. Such a script can still start again after its load has failed: its drop is repeated if no rows go. After its load has committed, its `CREATE TABLE` is passed over too.
 
 **Test** `LabelRetriesTest.soDoesThatOfADropWithoutALoad` and the two after it.
 

@@ -26,7 +26,7 @@ import org.geoquilt.sql.statement.Statement;
  */
 final class TransactionControl {
   private static final Notice REPEATED_DROP =
-      Notice.of("this drop is already committed under its label, and was not repeated");
+      Notice.of("this definition is already committed under its label, and was not repeated");
 
   private final GatewayServices services;
   private final Settings settings;

@@ -193,7 +193,7 @@ class LabelRetriesTest {
       ann.run(sql);
     }
     assertThat(fate()).containsExactly("committed");
-    for (String sql : Splitter.on('|').split(prepare.replaceFirst("\\|CREATE.*", "") + "|" + ONE)) {
+    for (String sql : Splitter.on('|').split(prepare + "|" + ONE)) {
       ann.run(sql);
     }
     assertThat(ann.run("TABLE t")).containsExactly("1");

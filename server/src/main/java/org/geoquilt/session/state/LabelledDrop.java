@@ -34,6 +34,11 @@ record LabelledDrop(Catalog catalog, Settings settings) {
     return covers(List.of()) ? record(DROP) : Optional.empty();
   }
 
+  /** The definition that followed it, if the next one may be a retry of that. */
+  Optional<LoadRecord> follower() {
+    return settings.isAfterLabelledDrop() ? record(AFTER) : Optional.empty();
+  }
+
   /**
    * Whether it is a script's fresh start, and no retry: the load that it made room for has not been
    * committed, and no rows would go.

@@ -225,7 +225,7 @@ public final class TransactionLabel {
   Load.Outcome endDefinitions(List<Table> dropped, Function<String, Load.Outcome> commit) {
     boolean covered = drops && drop.covers(dropped);
     Optional<LoadRecord> first =
-        (covered ? drop.earlier() : Optional.<LoadRecord>empty())
+        (covered ? drop.earlier() : drop.follower().filter(_ -> hasExcused()))
             .filter(found -> found.signature().filter(signature::repeats).isPresent())
             .filter(_ -> hasExcused() || !drop.startsAgain(signature, dropped));
     if (first.isEmpty() && hasExcused()) {
