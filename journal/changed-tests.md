@@ -26,3 +26,11 @@ Each was judged by someone who did not change it.
 ## Security
 
 - `ConsoleTest`, `HostileSqlTest` and `UsersTest`: as strict; only added to.
+
+- `PlacementTest`: rightly changed. The two tests that went were of reweighing and of regions, which are gone. The rest has release 0.1's samples and limits, and two more tests.
+- `PlacementBenchmarkTest`: release 0.1's again. It asks gain-loss to cut fewer shapes than one Hilbert range a worker does, where 2ac506ec compared it with several.
+- `KeyProfilerTest`: rightly gone, with its class.
+- `faults/blackbox/fieldwork.py`: strict again. Both systems get the same stored buffers, and whole numbers must be equal.
+- `KnownDifferences`: strict again. The excuses for any line that is not simple are replaced by single calls, each of which must still occur.
+- `differential/Predicates`: stricter. Planar predicates and distances are judged by `RationalReferee`, and no longer by the engine's own code.
+- As at 2ac506ec, though looser than once: `FairQueueTest`'s 200 ms, which is the policy's own bound; the check's updates that always find a row, since one that finds none has no order; and `conformance/verdict.py`, which cannot compare two clocks.

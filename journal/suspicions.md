@@ -56,3 +56,13 @@
 - Descriptions and decoded parameters are not counted: they still were not, and [now are](bugs/session-state-in-no-budget.md).
 - Poisoning through views or on workers: 36 deep statements and values overflowed no stack on any node. Floods of startup packets, and resident sizes under a cgroup, are in [the second attack](second-attack.md).
 - Nodes started by hand without certificates, crafted input files and huge stored rows: not tried here.
+
+## Exchanges, spilling and dispatch
+
+- Which equal value stands for a group depends on arrival: it did, and is [mended](bugs/group-shows-a-value-of-another-group.md), also under spills and kills.
+- A broadcast with `random()` runs again for a lost file: it did, and is [mended](bugs/draw-at-the-gateway-is-made-again.md).
+- Full workers fail a query: they did, and then [held each other up](bugs/full-workers-hold-each-other-up.md). Both are mended; the real limit of 4,096 tasks was not reached in the trial.
+- A cursor that is idle beyond the five minutes of a shuffle file: five, over a grouping, a sort and three joins, gave their rows after 320 s, a `DELETE`, a drain and two kills.
+- Writes and shards over a join that spills at the gateway: `CREATE TABLE AS`, `INSERT`, `UPDATE`, `DELETE` and three shards had the right counts.
+- A kept delete vector serves another snapshot: by reading it does not. It is used only by one that has all its segments of tombstones.
+- Not tried: a union of unions, which [large groups](../docs/large-groups.md) limits; a half-connected worker, which costs only time; `query --files` with a gateway lost; more than seven workers.

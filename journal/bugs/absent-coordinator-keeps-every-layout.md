@@ -10,3 +10,5 @@ coordinator's copy counted too. So the catalog grew for as long as it was away, 
 **Test.** `CopyPinsTest.aCopyThatIsAwayKeepsNoLayoutThatCameAfterIt`.
 
 **Cost.** None.
+
+**Attacked.** Someone who did not write the fix killed a coordinator, and kept two transactions writing through two drains, their undoing and 480 other commits. Both committed, and all their rows were read with either of two workers killed.

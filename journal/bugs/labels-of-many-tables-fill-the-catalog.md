@@ -10,3 +10,5 @@
 **Test.** `CatalogSpaceTest.theRecordOfALabelDoesNotGrowWithTheNamesOfItsTables`.
 
 **Cost.** That message names three tables at most. A record still has a few bytes for each table's id.
+
+**Attacked.** Someone who did not write the fix retried a load into five tables, which changed nothing. Loads that differed only in the fifth table, lacked the last two, or met a fifth that was made anew got 42710.
