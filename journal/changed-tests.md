@@ -27,6 +27,8 @@ Each was judged by someone who did not change it.
 
 - `ConsoleTest`, `HostileSqlTest` and `UsersTest`: as strict; only added to.
 
+## Placement, and the checks that had been weakened
+
 - `PlacementTest`: rightly changed. The two tests that went were of reweighing and of regions, which are gone. The rest has release 0.1's samples and limits, and two more tests.
 - `PlacementBenchmarkTest`: release 0.1's again. It asks gain-loss to cut fewer shapes than one Hilbert range a worker does, where 2ac506ec compared it with several.
 - `KeyProfilerTest`: rightly gone, with its class.

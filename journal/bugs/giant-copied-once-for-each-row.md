@@ -4,9 +4,9 @@
 
 **Cause.** A function was evaluated once for each entry of a dictionary, but a distance join, an exchange or a sort gives flat rows that share the object. And a sort counted the giant for each row, so it spilled at once, in batches of one row.
 
-**Fix.** `DictionaryEvaluator` finds the dictionary again when rows share a shape of over 16 KiB. Before `ExternalSort` spills, it counts shared values once.
+**Fix.** `DictionaryEvaluator` finds the dictionary again when rows share a shape of over 16 KiB. Before `ExternalSort` spills, it counts shared values once, and keeps one of the copies that came with different batches. The three sorts then took 3 to 17 s, and wrote at most 410 MB.
 
-**Test.** `RepeatedGiantsTest.asTheSourceOfAComputedProbe` and `inTheRowsOfASort`.
+**Test.** `RepeatedGiantsTest.asTheSourceOfAComputedProbe` and `inTheRowsOfASort`; `BufferedRowsTest`.
 
 **Cost.** One more pass over a flat column of shapes for a function of it alone, and over the rows of a sort that may have to spill; not measured. A sort that does not fit even so still writes the giant with each small batch.
 

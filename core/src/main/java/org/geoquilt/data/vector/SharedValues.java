@@ -14,11 +14,15 @@ public final class SharedValues {
 
   private SharedValues() {}
 
+  public static boolean isLarge(Object value) {
+    return HeapSize.ofValue(value) > LARGE_BYTES;
+  }
+
   /** Whether several rows have the very same large value, such as a giant. */
   public static boolean anyLarge(Object[] values) {
     Set<Object> large = Collections.newSetFromMap(new IdentityHashMap<>(2));
     for (Object value : values) {
-      if (HeapSize.ofValue(value) > LARGE_BYTES && !large.add(value)) {
+      if (isLarge(value) && !large.add(value)) {
         return true;
       }
     }

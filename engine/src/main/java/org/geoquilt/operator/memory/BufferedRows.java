@@ -2,13 +2,19 @@ package org.geoquilt.operator.memory;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.SharedValues;
+import org.geoquilt.data.vector.Vector;
 
 /** Rows that an operator keeps, flat, with their count and their estimated size. */
 public final class BufferedRows {
@@ -20,6 +26,7 @@ public final class BufferedRows {
   /** Of the first batches, as far as anybody has asked. */
   private final Set<Object> largeValues = Collections.newSetFromMap(new IdentityHashMap<>(2));
 
+  private final Map<Integer, Object> giantsByHash = new HashMap<>();
   private int counted;
   private long retainedBytes;
 
@@ -58,10 +65,37 @@ public final class BufferedRows {
 
   /** Like {@link #bytes}, but a large value that many rows share counts once. It takes longer. */
   public long retainedBytes() {
-    while (counted < batches.size()) {
-      retainedBytes += HeapSize.retainedBy(batches.get(counted++), largeValues);
+    for (; counted < batches.size(); counted++) {
+      batches.set(counted, withKnownGiants(batches.get(counted)));
+      retainedBytes += HeapSize.retainedBy(batches.get(counted), largeValues);
     }
     return retainedBytes;
+  }
+
+  /** Each batch that was decoded has its own copy of a giant, for which the first can stand. */
+  private Batch withKnownGiants(Batch batch) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    for (int i = 0; i < columns.size(); i++) {
+      Type type = types.get(i);
+      if (type.isSpatial()
+          && columns.get(i) instanceof ObjectVector shapes
+          && SharedValues.anyLarge(shapes.values())) {
+        IdentityHashMap<Object, Object> known = new IdentityHashMap<>();
+        Object[] values = shapes.values().clone();
+        for (int row = 0; row < values.length; row++) {
+          if (SharedValues.isLarge(values[row])) {
+            values[row] = known.computeIfAbsent(values[row], giant -> firstEqual(type, giant));
+          }
+        }
+        columns.set(i, new ObjectVector(values));
+      }
+    }
+    return new Batch(batch.size(), columns);
+  }
+
+  private Object firstEqual(Type type, Object giant) {
+    Object first = giantsByHash.putIfAbsent(ValueOrder.hash(type, giant), giant);
+    return first != null && ValueOrder.equal(type, first, giant) ? first : giant;
   }
 
   /** Hands over all the rows as one batch, and holds none. For a moment they exist twice. */
@@ -71,6 +105,7 @@ public final class BufferedRows {
     rows = 0;
     bytes = 0;
     largeValues.clear();
+    giantsByHash.clear();
     counted = 0;
     retainedBytes = 0;
     return all;
