@@ -8,8 +8,10 @@ if the edge before it is shorter than 1% of the distance, on each side apart. JT
 under 0.05 radians one vertex, where GEOS does that under 0.001.
 
 **Fix.** `StyledBuffer` chooses the corners by GEOS's rule, joins JTS's raw offset curves into one rim, and lets JTS resolve that. Of the 1,980, 37 still differed.
-36 are closed lines at 1,000, where PostGIS leaves a [false hole](../../docs/sql.md#known-differences); they are buffered as before.
+36 are closed lines at 1,000, where PostGIS leaves a [false hole](../../docs/sql.md#known-differences).
 The last was 0.2% off, before gentle corners got their mitres.
+Round buffers are now made in the same way, and then checked as before: with `quad_segs=2` they had been up to 4% off, and one of a dense polygon 0.11%. A closed line is the difference
+of two areas' buffers, since with mitres or bevels it had false holes here too, and up to 14 times PostGIS's area.
 
 **Test.** `ExtremeShapesTest.aWideBufferOfAJaggedShapeIsWithinItsTolerance`.
 

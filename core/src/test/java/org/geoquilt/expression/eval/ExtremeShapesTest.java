@@ -57,31 +57,36 @@ class ExtremeShapesTest {
     assertThat(PreparedShape.of(box(5, 2, 5, 2))).isNull();
   }
 
-  /** The areas are PostGIS's. */
+  /** The areas are PostGIS's; for a loop, without the false hole that it may leave. */
   @ParameterizedTest
   @CsvSource({
-    "false, 100, endcap=flat, 35200",
-    "false, 1000, endcap=flat join=mitre, 1271826",
-    "false, 1000, endcap=square, 4240047",
-    "false, 1000, join=mitre, 3437669",
-    "false, 1000, join=bevel, 3428144",
-    "false, 100, side=left, 21597",
-    "false, 10000, side=right, 1150699",
-    "false, -1000, side=left join=bevel, 476599",
-    "true, 1000, join=mitre, 11669234",
+    "line, 100, endcap=flat, 35200",
+    "line, 1000, endcap=flat join=mitre, 1271826",
+    "line, 1000, endcap=square, 4240047",
+    "line, 1000, join=mitre, 3437669",
+    "line, 1000, join=bevel, 3428144",
+    "line, 100, side=left, 21597",
+    "line, 10000, side=right, 1150699",
+    "line, -1000, side=left join=bevel, 476599",
+    "line, 1000, quad_segs=2, 3226127",
+    "area, 1000, quad_segs=2, 4847868",
+    "loop, 1000, join=mitre, 11669234",
+    "loop, 1000, join=bevel, 3575798",
+    "area, 1000, join=mitre, 11669234",
   })
   void aWideBufferOfAJaggedShapeIsWithinItsTolerance(
-      boolean isArea, double distance, String style, double area) {
+      String kind, double distance, String style, double area) {
     CoordinateList path = new CoordinateList();
     for (int k = 1; k <= 150; k++) {
       path.add(
           new Coordinate(k + k * k * k % 41 / 82.0, 10 * Math.sin(k / 15.0) + k * k % 41 / 41.0));
     }
     Geometry shape = Geometries.factory(0).createLineString(path.toCoordinateArray());
-    if (isArea) {
+    if (!kind.equals("line")) {
       path.add(new Coordinate(75, -900));
       path.closeRing();
       shape = Geometries.factory(0).createPolygon(path.toCoordinateArray());
+      shape = kind.equals("loop") ? shape.getBoundary() : shape;
     }
     Object buffer =
         value(

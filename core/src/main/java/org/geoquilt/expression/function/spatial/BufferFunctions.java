@@ -46,12 +46,6 @@ public final class BufferFunctions {
   /** Segments per quarter circle beyond which a buffer would only fill memory. */
   private static final int MAX_QUADRANT_SEGMENTS = 10_000;
 
-  /**
-   * The share of the distance by which the input of a round buffer is smoothed, which spares much
-   * work on dense shapes. JTS's own 1% changes the area by more than we promise.
-   */
-  private static final double SMOOTHING = 0.002;
-
   /** The share of the distance by which a rim may come too near before it counts as broken. */
   private static final double SLACK = 0.02;
 
@@ -102,12 +96,11 @@ public final class BufferFunctions {
     style.setSimplifyFactor(0);
     if (distance == 0 || shape.isEmpty() || shape instanceof Puntal) {
       return BufferOp.bufferOp(shape, signed, style);
-    } else if (!round || distance < 0) {
-      return new StyledBuffer(signed, style).around(shape);
     }
-    style.setSimplifyFactor(SMOOTHING);
-    Geometry buffer = BufferOp.bufferOp(shape, distance, style);
-    return surrounds(buffer, shape, distance, style) ? buffer : byEdges(shape, distance, style);
+    Geometry buffer = new StyledBuffer(signed, style).around(shape);
+    return round && distance > 0 && !surrounds(buffer, shape, distance, style)
+        ? byEdges(shape, distance, style)
+        : buffer;
   }
 
   /** Whether the buffer holds the shape, and its rim comes no nearer than its chords explain. */

@@ -19,11 +19,13 @@ import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.operation.buffer.BufferOp;
 import org.locationtech.jts.operation.buffer.BufferParameters;
 import org.locationtech.jts.operation.buffer.OffsetCurveBuilder;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /**
- * A buffer that is not round all over, from raw offset curves. A mitre or a flat end reaches far in
- * the direction of a single edge, so the area depends on which short edges count. They are chosen
- * as PostGIS chooses them, which JTS's own smoothing does not.
+ * A buffer in any style, from raw offset curves. A mitre or a flat end reaches far in the direction
+ * of a single edge, so the area depends on which short edges count. They are chosen as PostGIS
+ * chooses them, which JTS's own smoothing does not.
  *
  * @param style one that does not smooth
  */
@@ -43,18 +45,40 @@ public record StyledBuffer(double distance, BufferParameters style) {
   public Geometry around(Geometry shape) {
     GeometryFactory factory = shape.getFactory();
     List<Geometry> parts = Geodesy.simpleParts(shape);
-    if (parts.stream().noneMatch(this::hasRim)) {
-      return BufferOp.bufferOp(
-          gathered(parts.stream().map(this::smoothed).toList(), factory), distance, style);
+    if (parts.stream().noneMatch(part -> hasRim(part) || isLoop(part))) {
+      return offset(gathered(parts.stream().map(this::smoothed).toList(), factory), distance);
     }
-    List<Geometry> rims = new ArrayList<>();
+    List<Geometry> pieces = new ArrayList<>();
     for (Geometry part : parts) {
-      rims.add(
+      pieces.add(
           hasRim(part)
               ? rightOf(factory.createLinearRing(rim(path(part))))
-              : BufferOp.bufferOp(smoothed(part), distance, style));
+              : isLoop(part)
+                  ? band(factory.createLinearRing(path(part)))
+                  : offset(smoothed(part), distance));
     }
-    return BufferOp.bufferOp(gathered(rims, factory), 0);
+    return BufferOp.bufferOp(gathered(pieces, factory), 0);
+  }
+
+  private Geometry offset(Geometry shape, double by) {
+    return BufferOp.bufferOp(shape, by, style);
+  }
+
+  /** Whether it is a closed line that does not cross itself, to be buffered on both sides. */
+  private boolean isLoop(Geometry part) {
+    return part instanceof LineString
+        && distance > 0
+        && CoordinateArrays.isRing(path(part))
+        && part.isSimple();
+  }
+
+  /** As two areas, since an inner offset curve that turns inside out would leave a false hole. */
+  private Geometry band(LinearRing loop) {
+    GeometryFactory factory = loop.getFactory();
+    return OverlayNGRobust.overlay(
+        offset(factory.createPolygon(smoothed(loop, true)), distance),
+        offset(factory.createPolygon(smoothed(loop, false)), -distance),
+        OverlayNG.DIFFERENCE);
   }
 
   private static Geometry gathered(List<Geometry> parts, GeometryFactory factory) {
