@@ -57,7 +57,7 @@ class ExtremeShapesTest {
     assertThat(PreparedShape.of(box(5, 2, 5, 2))).isNull();
   }
 
-  /** The areas are PostGIS's; for a loop, without the false hole that it may leave. */
+  /** The areas are PostGIS's; for a loop, of the polygon that it bounds. */
   @ParameterizedTest
   @CsvSource({
     "line, 100, endcap=flat, 35200",
