@@ -9,3 +9,5 @@
 **Test.** `OddShapesTest`, and the sweep, which no longer excuses it.
 
 **Cost.** None.
+
+**Attacked.** Somebody else clipped repeated members, closed lines and collections, and split, subdivided and offset a retraced line. All were PostGIS's.

@@ -11,3 +11,5 @@ placeless rows last, as if they came first; and `mayHaveNulls` was always false 
 count shapes.
 
 **Cost.** None expected; not measured.
+
+**Attacked.** Somebody else counted either column in outer, self, nearest and geography joins and in windows, grouped and filtered. All were PostGIS's.

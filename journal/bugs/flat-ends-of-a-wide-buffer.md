@@ -15,7 +15,12 @@ of two areas' buffers, since with mitres or bevels it had false holes here too, 
 
 **Test.** `ExtremeShapesTest.aWideBufferOfAJaggedShapeIsWithinItsTolerance`.
 
+<<<<<<< HEAD
 **Cost.** Such a buffer is now as far from the ideal shape as PostGIS's is. Speed not measured.
 
 **Attacked.** Someone who did not write the fix compared 1,500 buffers in eleven styles, of lines that double back, polygons with holes and collections. One area was over 0.1% off: 1.5%, for one side of a collection with a polygon in it.
 That stays as it is. A one-sided buffer of a line with Z is flat here, and has Z in PostGIS.
+=======
+**Cost.** Such a buffer is now as far from the ideal shape as PostGIS's is. In single runs on a busy machine, round buffers of a line of 10 vertices took two to three times the CPU,
+and those of 1,000 to 10,000 vertices from a twentieth, at long distances, to several times at short ones, where they take milliseconds.
+>>>>>>> bfc5c9bb (Equal SRIDs may be demanded before a cast; record the spatial suites' counts and what was attacked)

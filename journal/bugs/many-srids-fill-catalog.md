@@ -10,3 +10,5 @@ that box. Parts that were stored with more are abridged as they are read. No loa
 **Test.** `ManySridsTest`.
 
 **Cost.** A join on one of the unlisted SRIDs prunes by a larger box; not measured. Format: earlier builds do not know that number, and must not plan joins on such a table.
+
+**Attacked.** Somebody else ran windows, joins and nearest joins on unlisted SRIDs of a table with 50, also after deleting all the others. All were PostGIS's.

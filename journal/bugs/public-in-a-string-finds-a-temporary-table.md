@@ -10,3 +10,5 @@
 **Test** `OidAliasesTest.aTemporaryTableIsInItsOwnSchema`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix looked a temporary table up through `regclass`, the catalogs and PostGIS's functions. None found it in `public`; `Find_SRID` gives NULL there, where PostGIS fails.

@@ -11,3 +11,6 @@ Planning, `EXPLAIN` and Describe still have no effect. A projection that sets a 
 **Test** `EffectsTest`. Four statements that it expected to be refused now must act as in PostgreSQL.
 
 **Cost** To learn whether a row reaches the call, a query for one row may run first. A query with `set_config` takes its snapshot at Execute, not at Bind. Not measured.
+
+**Attacked.** Someone who did not write the fix made some 35 calls in subqueries, CTEs, writes, cursors and prepared statements beside PostgreSQL. None acted where it should not, or failed to.
+One under `OR`, or in a `UNION ALL` under `LIMIT`, is refused though 2ac506ec answered it, and a time zone that is set acts on casts only from the next statement.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -20,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class MixedSridsTest {
   private static final String WINDOW = "ST_MakeEnvelope(5000, 5000, 5001, 5001, 3857)";
+
+  private static final String ON_GLOBE =
+      "hidden_datums a JOIN hidden_datums b ON ST_DWithin(a.g::geography, b.g::geography, 9)";
 
   private static TestCluster cluster;
   private static SqlClient analyst;
@@ -50,7 +54,8 @@ class MixedSridsTest {
         CREATE TABLE hidden AS SELECT ST_SetSRID(g, 4326) AS place, zone, g, id, r FROM zoned;
         CREATE TABLE datums AS
           SELECT id, zone, ST_SetSRID(g, zone)::geography AS g
-          FROM degrees, (VALUES (4326), (4269)) z(zone) WHERE id < 200
+          FROM degrees, (VALUES (4326), (4269)) z(zone) WHERE id < 200;
+        CREATE TABLE hidden_datums AS SELECT ST_Point(id, 0) AS place, zone, g::geometry AS g FROM datums
         """);
     analyst.run("UPDATE mended SET g = ST_SetSRID(g, 4326)");
     cluster.catalog().setMinTiles(16);
@@ -258,6 +263,25 @@ class MixedSridsTest {
           .containsExactly("200");
       assertFails(nearest.formatted(table, table, bound, "a.id = b.id"));
     }
+  }
+
+  @Test
+  void equalSridsMayBeDemandedBeforeACastToGeography() throws SQLException {
+    assertThat(analyst.run("SELECT count(*) FROM " + ON_GLOBE + " AND ST_SRID(a.g) = ST_SRID(b.g)"))
+        .containsExactly("400");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ON_GLOBE + " AND a.zone = b.zone",
+        "zoned a JOIN zoned b ON ST_Intersects(a.g, b.g) AND a.zone IS NOT DISTINCT FROM b.zone",
+        "zoned a, zoned b, zoned c"
+            + " WHERE ST_Intersects(a.g, b.g) AND a.zone = c.zone AND b.zone = c.zone AND c.id = 0"
+      })
+  @KnownBug(name = "zones-beyond-the-guard", failsWith = "mixed SRID")
+  void otherWaysToKeepZonesApartDoToo(String join) throws SQLException {
+    assertThat(analyst.run("SELECT count(*) FROM " + join)).containsExactly("400");
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -180,7 +181,9 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
 
   /** Whether there may be several SRIDs, and the join has an equality, as of zones. */
   private boolean mayKeepSridsApart(Join join, List<Expr> shapes) {
-    return SridGuard.hasKeys(join, shapes) && new SridEstimator(estimates).mayDiffer(join, shapes);
+    return SridGuard.hasKeys(join, shapes)
+        && (new SridEstimator(estimates).mayDiffer(join, shapes)
+            || demandsEqualSrids(join, shapes.stream().map(DistanceFunction::uncast).toList()));
   }
 
   /** Whether the catalog knows that. */
