@@ -34,11 +34,10 @@ Each was judged by someone who did not change it.
 - `KeyProfilerTest`: rightly gone, with its class.
 - `faults/blackbox/fieldwork.py`: strict again. Both systems get the same stored buffers, and whole numbers must be equal.
 - `KnownDifferences`: strict again. The excuses for any line that is not simple are replaced by single calls, each of which must still occur.
-
-## Spatial queries
-
 - `differential/Predicates`: stricter. Planar predicates and distances are judged by `RationalReferee`, and no longer by the engine's own code.
 - As at 2ac506ec, though looser than once: `FairQueueTest`'s 200 ms, which is the policy's own bound; the check's updates that always find a row, since one that finds none has no order; and `conformance/verdict.py`, which cannot compare two clocks.
+
+## Spatial queries
 
 - `differential/Predicates`: stricter. The `RationalReferee`, which shares no code with the engine, replaces `Arrangement`, RelateNG and JTS's distance. The random queries have NULLs in a second column, NaN and
   overlapping parts; `RandomQueries.ofSpelling` has equal values, and `ExactAnswersTest` decimals and slivers.

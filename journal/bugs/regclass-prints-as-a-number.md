@@ -13,5 +13,5 @@ as text. A view of an earlier build keeps the types that it was made with.
 **Cost** Such a result column has PostgreSQL's type, and was `oid` or `text`. A new view can have such a column, which an earlier build cannot read. `oid::regclass = 'name'`, which PostgreSQL
 rejects, is now rejected too, also in an old view. Speed: not measured.
 
-**Attacked.** Someone who did not write the fix put such values through workers, joins, groups, windows, views, parameters, binary results, exports, a backup and an upgrade. A `UNION` with an `oid` prints numbers, and a
+**Attacked.** Someone who did not write the fix put such values through workers, joins, groups, windows, views, parameters, binary results, exports, a backup and an upgrade. A `UNION` with an `oid` printed numbers, which is mended. A
 column that `CREATE TABLE AS` made from one is text, so it no longer joins with an `oid` (42883).
