@@ -1,42 +1,179 @@
 # The promises, checked again
 
-A repeat of the check against the saved list, `../shared/promises/PROMISES.md`, from the documents and none of the code.
-It was made while the fixes were landing, so each run names its commit. **No run was on a commit later than 2eb000f9**; 10158eb7 came too late. "Held" means only that these runs did not break it.
+Repeats of the check against the saved list, `../shared/promises/PROMISES.md`, from the documents and none of the code. Every node is a process of its own.
+Each run names its commit. "Held" means only that these runs did not break it.
 
-The saved check gained a *second history*, `check-second`, with the kinds of request and fault that its records lacked: savepoints through a driver, `system.append`,
-`READ COMMITTED` transactions that write and then read, delete or swap, retries of definitions, other loads under used labels, commits after replicas died,
-backups with a materialised view and the order of rows, time zones, read errors, foreign and old directories of coordinators, and forced recovery.
-The first history, its judge and `try-directly` are as they were.
+Beside the saved check's *first history* and `try-directly` there is a *second history*, `check-second`, with the requests and faults behind the known bugs: savepoints through a driver,
+`system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
+commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
-## Findings
+## At 7d0f4b72, dd87564c and 7b1d4435
 
-| finding | latest state |
-|--:|---|
-| 1 | gone on 2eb000f9: 6 of 6 retries were right (run 16) |
-| 2 | did not recur on 2eb000f9 (run 18). That is one try at a race |
-| 3 | gone on 2eb000f9: 28 of 28 nested blocks in run 16, and 14 in run 17, stored what PostgreSQL would |
-| 4 | gone on 641f1247 (run 14) |
-| 5 | did not recur on 641f1247 (run 15), but that made only about 10 commits a second, against 18 when it stalled |
-| 6 | **open** on 2eb000f9 |
+The second history gained torn logs after a power loss, a controller that reaches no worker, a hung coordinator beside a dead one, workers that are drained and emptied under open
+transactions, two workers that die in turn, bad blocks in two replicas, given and drawn serial keys at once, and labels over a lone `DROP`, a temporary table and a savepoint.
+Its judge no longer excuses an error of `ROLLBACK TO`, nor 40001 after a `DELETE` was undone. `try-wording` tries the places where the documents have changed since the list was saved.
 
-1. **The retry of a load that drops a table is refused (P6).** New since 2ac506ec; seen on b2c6389b, and reproduced on 705cfe52. Commit `DROP TABLE IF EXISTS own; DELETE FROM marks`
-   under a label, make a table `own` again, and send the load again: 42710, "belongs to another load". Nothing is changed.
-2. **A stored commit is answered with 28000 (P4, P17).** New since 2ac506ec; on 705cfe52, in one of six scenes of `try-directly P17` with `NOLOGIN`. The coordinators are paused, a user sends `COMMIT`,
-   and another sends `ALTER USER ... NOLOGIN`. When the coordinators go on, the first gets the error, and its 2,000 rows are stored.
-3. **psycopg's `raise Rollback()` in a nested block silently loses the outer block (P76).** On every commit tried, in all 52 attempts of runs 10 and 12 that no fault ended. `ROLLBACK TO` is refused,
-   the driver only logs that, and the outer block swallows the exception and rolls back. The application sees no error, and PostgreSQL would have stored the outer block's rows.
-   No `COMMIT` is sent, so the fix of `rollback-to-savepoint-loses-the-commit` does not reach it.
-4. **`settle` exits with 0 just after a coordinator's death (P73).** On 705cfe52. It is `settle-misses-dead-coordinator`, whose fix had not landed.
-5. **A stream of one-row commits stalls a cluster of one worker (unconfirmed; P34, P44).** On e96c6ce4, on starved cores, `try-directly P7` made 14,100 of its 19,990 commits in 13 minutes. Then `count(*)` twice gave no answer in 20 s.
-   The worker logged that it was wedged, and the controller that "other writers changed the catalog first, 300 times in a row". See run 15.
-6. **A `DROP TABLE` that is alone in its transaction ignores its label (P6, if that counts as a load).** The same on 2ac506ec and 2eb000f9. It leaves no row in `system.loads`.
-   Sent again, it gets 42P01; and if a table of that name was made since, it drops that one. A lone `TRUNCATE`, and a `DROP` beside an `INSERT` or `DELETE`, are retried rightly.
-   `clients.md` gives the label to a transaction that "adds or removes rows", and none to an "other definition". It does not say which of them a `DROP` is.
+### Findings
 
-## The runs
+No run lost an acknowledged row under a fault or gave a wrong answer. Findings 7 to 11 need no fault.
 
-All had three cores, mostly shared by two runs, and `-XX:TieredStopAtLevel=1`. The first history is `check run DIR --seed N --seconds S`, with S = 480 in run 1, 600 in run 9, 660 in run 13 and 380 in run 19; the last two chose their `--episodes`.
-The second is `check-second run DIR --seed N --episodes ...`. Runs 2 to 7 show that it notices the known bugs; they had `--patience` 90 to 150.
+| finding | on 7d0f4b72 | on 7b1d4435 |
+|--:|---|---|
+| 6 | A lone `DROP TABLE` that is sent again under its label drops a table that was made since (P6) | gone |
+| 7 | **Rows are acknowledged and not stored (P8; new since 2ac506ec).** A labelled load drops a table and makes it anew, empty. An earlier `COPY`, sent under its own label, then succeeds, where it got 42710 | gone |
+| 8 | A true retry is refused (P6): (a) with 42710, if the first attempt went back from a failed definition; (b) with 55000, if it deletes and another transaction deletes from that table meanwhile | gone |
+| 9 | A true retry gets 55000, "already committed", if it queries a table that it then drops (P6). Nothing is changed | **open**; `clients.md` admits it |
+| 10 | After 300 savepoints with a write each, `ROLLBACK TO` ends the connection (P76) | gone; a higher limit remains |
+| 11 | A join on geography fails with 22023 for SRIDs that `ST_SRID(a.g) = ST_SRID(b.g)` keeps apart (P29; also on 2ac506ec) | gone, but **open** for a cast of a second, untyped column; `sql.md` admits that |
+| 12 | With `--large` on three cores, four spilling groupings got no answer in 180 s (P28, P33, P34, P51). See run 26 | not run |
+
+### The runs
+
+All shared three cores, mostly two at a time. All but 26 and 27 had `-XX:TieredStopAtLevel=1`. No failed run was repeated.
+
+| run | commit | what, seed | episodes | seconds | faults | answers | loads stored | verdict |
+|--:|---|---|---|--:|--:|--:|--:|---|
+| 21 | 7d0f4b72 | first, 5101 | the first 11 of 16 | 794 | 12 | 514 | 158 | passed |
+| 22 | 7d0f4b72 | second, 5102 | the 13 earlier ones | 1,159 | 27 | 299 | 788 | **failed**: 8b, twice |
+| 23 | 7d0f4b72 | second, 5103 | the six new ones, and kills during a start | 499 | 15 | 193 | 508 | **failed**: 6, twice; and (c) |
+| 24 | 7d0f4b72, 2ac506ec | `try-wording` | | | | | | **failed**: 6 to 11; (d) |
+| 25 | 7d0f4b72 | `try-directly`, all but P7 | | | | | | **failed**: (e) |
+| 26 | 7d0f4b72 | `faults/check --tls --backups --large`, 5104 | damaged scratch files (three), a read-only disk | 1,179 | 4 | 1,621 | 625 | **failed**: 12 |
+| 27 | dd87564c | `bench hard` on 8 workers; `bench isolation abuse` on 3 | | | | | | see P35 and P41; (f) |
+| 28 | 7b1d4435 | `try-wording` | | | | | | **failed**: 9, and the rest of 11 |
+| 29 | 7b1d4435 | second, 5106 | one worker, one replica, forced recovery with loss, bad blocks, power loss, a coordinator | 768 | 12 | 189 | 414 | passed |
+| 30 | 7b1d4435 | `try-directly P5 P6 P8 P9 P12 P71` | | | | | | passed |
+
+- (c) One transaction got 40001 whose only `DELETE` lay in a savepoint that was to be undone. That is right while the `DELETE` stands, and the record did not say whether it did. It now does; this one cannot be decided.
+- (d) A first try ended at an error of the script. It also showed 42883 for a missing form of an `ST_` function, which P32 allows and `sql.md` then denied.
+  A GeoJSON `id` that the table lacks or cannot hold is refused, as on 2ac506ec.
+- (e) P71's trial looked for the tutorial's files beside a launcher that had been copied without them. It now looks in the checkout.
+- (f) After the skew's loads, in the same cluster, 3.6 times the giant's size was sent for each replica. That figure counts all traffic; on an empty cluster (7b1d4435) it was 2.23.
+- Run 26 points to starved cores: one such grouping took 142 s before any fault, another 92 s beside damage at the gateways only, and a scan of 1 to 2 s took up to 54 s. That is no proof.
+  It was stopped after the check had declared it stuck, with four episodes unplayed.
+- A `try-directly` on 7b1d4435 was stopped before its first trial, to spare the cores. The first judge noticed all 18 spoilings of run 21's record. The second noticed all 10 of run 29's.
+
+### Promises that the documents now word more weakly
+
+The saved list stands. These are explicit errors or costs unless it says otherwise.
+
+| promise | the new wording, at 7b1d4435 |
+|---|---|
+| P6 | A retry can get 55000 (finding 9), or 42710 after over 16 failed writes in savepoints. Under a label of an earlier build, a true retry that computes other values fails (also P61) |
+| P8 | Under a label of release 0.1 whose rows have all gone since, as many other rows are **acknowledged and not stored**: a known issue. "Temporary tables count only if the load writes to no others" proved harmless |
+| P16 | A CSV file that is cut where it leaves a sound row is loaded; nothing could tell |
+| P24, P76 | An error or `ROLLBACK TO` closes the protocol's portals. Beyond limits on savepoints, `ROLLBACK TO` ends the connection |
+| P29 | `clock_timestamp()` is the statement's time, silently. New refusals: `set_config` in some places, NaN heights, some lateral joins |
+| P33, P34, P43 | A commit can get 53400 when the catalog is large, and a coordinator that is down pins versions of it. A query that a full worker turns away for five minutes gets 53000 |
+| P55 | While a coordinator is down, what it knew keeps its space. Rows that a forced recovery gave up are never deleted |
+| P61 | From a backup of format 1, rows come back in no order, generated columns may be NULL, and a materialised view may come back as text |
+
+Not weaker: savepoints in place of P5's abort, time zones, unthrottled repairs, the order of conditions (but for finding 11), the GeoJSON `id`, and the new limits on outputs and nesting, which belong to P42.
+
+### The fifteen false statements
+
+Those of `../shared/bugs/notes/admitted.md`, at 7b1d4435.
+
+| statement | now |
+|---|---|
+| A query sees every acknowledged load; exact predicates; a CTE's runs agree; the serial counter; `CREATE TABLE AS` can be sent again; dates and `box3d` | true (six), by runs 22, 24 and 28 |
+| No row in `system.loads` means that nothing was loaded; a foreign disk is never believed; `ST_Buffer` within 0.1%; damaged runs give XX001 | not contradicted (four). Tried only in part: no 20,000 commits, no foreign segment of 0.1, no buffers, and XX001 only for a query's files |
+| Missing `ST_` functions give 0A000; `--all` runs every test | the words were changed to fit (two) |
+| A reused label never drops rows silently | **still false** for some labels of release 0.1 |
+| Errors are "only 58000, 53100, 57P01..." | **still false**: 53000 is a known issue, and 53400 is not listed either |
+| "Exact means" RelateNG | the predicates are now exact instead; that page lets rational arithmetic decide |
+
+### Verdicts
+
+The figures count checks. Runs 21 to 26 were on 7d0f4b72, run 27 on dd87564c, and the later ones on 7b1d4435.
+
+| promise | verdict | by what |
+|---|---|---|
+| P1 | held | runs 21: 160, 22: 302, 23: 196, 29: 192 |
+| P2 | held | runs 22: 11, 25: 7, 29: 7 |
+| P3 | held | runs 21: 418, 22: 299, 23: 193, 29: 189 |
+| P4 | held | runs 21: 74, 22: 299, 23: 193, 29: 189 |
+| P5 | held | runs 21: 30, 22: 299, 23: 193, 25: 2, 29: 189, 30: 2; as to atomicity; `ROLLBACK TO` now goes back to its savepoint |
+| P6 | **broken** | runs 21: 134, 22: 95 (failed), 23: 71 (failed), 25: 7, 29: 45, 30: 7; findings 6 and 8 are gone (28, 29), but 9 is open |
+| P7 | held | runs 21: 102, 22: 12, 23: 11, 29: 6; the 20,000 labels were last tried on 641f1247 |
+| P8 | **broken** on 7d0f4b72 | runs 21: 9, 22: 35, 23: 29, 25: 10, 29: 14, 30: 10; finding 7, gone in run 28. Labels of release 0.1, a known issue, were not tried |
+| P9 | held | runs 22: 12, 23: 11, 25: 2, 29: 6, 30: 2 |
+| P10 | held | runs 21: 55, 22: 706, 23: 422 (failed), 29: 345; the failure is (c), undecided |
+| P11 | held | runs 21: 418, 22: 370, 23: 234, 29: 230 |
+| P12 | held | runs 21: 31, 23: 27, 25: 5, 29: 23, 30: 5 |
+| P13 | held | runs 21: 113, 22: 50, 29: 11 |
+| P14 | held | runs 22: 299, 23: 193, 25: 2, 29: 189 |
+| P15 | held | run 25: 6 |
+| P16 | held | run 25: 5 |
+| P17 | held | runs 21: 41, 25: 30 |
+| P18 | held | runs 21: 418, 22: 299, 23: 193, 29: 189 |
+| P19 | held | runs 21: 576, 22: 370, 23: 234, 29: 230 |
+| P20 | held | run 21: 409 |
+| P21 | held | runs 21: 25, 23: 19; `last-replica-is-not-asked`, a known issue, was not met |
+| P22 | held | runs 21: 15, 22: 6, 25: 9 |
+| P23 | held | runs 21: 26, 22: 77, 23: 50, 29: 45 |
+| P24 | held | run 21: 132 |
+| P25 | held | run 21: 9 |
+| P26 | held | runs 21: 19, 25: 7 |
+| P27 | held | run 21: 289 |
+| P28 | held, but for finding 12 | runs 21: 103, 22: 10, 23: 19, 29: 3; on small tables |
+| P29 | **broken**, by a refusal | runs 22: 48, 23: 30, 29: 15; finding 11; a sample only |
+| P30 | held | run 21: 20 |
+| P31 | held | runs 21: 15, 22: 305, 23: 199, 29: 195 |
+| P32 | held | runs 22: 48, 23: 30, 25: 11, 29: 15 |
+| P33 | held, but for finding 12 | runs 21: 1,180, 22: 2,870 (failed), 23: 1,840, 29: 1,819; the failure is 8b, gone since |
+| P34 | held, but for finding 12 | runs 21: 571, 22: 338, 23: 197, 29: 198; on small tables |
+| P35 | held in small | run 27: over 20 warm joins the busiest worker had 1.04 to 1.19 times the mean (target 1.25), but one load's median was 1.28 and single joins after a load reached 3.0; a giant was stored 2.09 times; at most 0.036% of a blow-up was exchanged |
+| P36 | held | runs 21: 40, 25: 2 |
+| P37 | held | run 25: 4 |
+| P38 | held | run 25: 6 |
+| P39 | held | run 25: 9 |
+| P40 | held | run 25: 3 |
+| P41 | held | run 27: beside 26 abusive loads of 6 s the worst wait was 1.2 s |
+| P42 | held | run 25: 8; the numbers of connections were not tried |
+| P43 | held | run 21: 7 |
+| P44 | held | runs 21: 13, 22: 20, 23: 20, 25: 1, 29: 11 |
+| P45 | held | runs 21: 1, 22: 1, 23: 1, 29: 1; `two-coordinators-after-power-loss`, a known issue, is outside it |
+| P46 | held | runs 21: 73, 23: 2 |
+| P47 | held | run 25: 4 |
+| P48 | held | runs 22: 6, 23: 5, 29: 5 |
+| P49 | held | run 22: 1 |
+| P50 | held | runs 22: 70, 29: 94 |
+| P51 | held, but for finding 12 | runs 21: 8, 22: 38; a full disk, and failing reads; the read-only disk was in run 26 |
+| P52 | held, but for finding 12 | run 26: 73 flipped bits, no wrong answer or row, four XX001 at gateways; two spilling queries beside damage at workers timed out |
+| P53 | not checked | last on 641f1247 |
+| P54 | not checked | not reached |
+| P55 | held | run 21: 1; with all coordinators up; see the weaker wording |
+| P56 | held | runs 21: 3, 23: 10; `--host-label` was not tried |
+| P57 | held | runs 22 and 29: three coordinators were replaced by empty ones while the others ran |
+| P58 | held | runs 21: 16, 22: 23, 23: 14, 29: 16 |
+| P59 | held | runs 21: 12, 22: 12, 23: 12, 25: 8, 29: 12 |
+| P60 | held | run 25: 7 |
+| P61 | held | run 25: 6; a backup of release 0.1 only; no directory |
+| P62 | held | run 25: 2 |
+| P63 | held | run 25: 5 |
+| P64 | held | run 25: 5 |
+| P65 | held | run 25: 5 |
+| P66 | held | run 25: 2 |
+| P67 | held | run 25: 5 |
+| P68 | held | run 25: 3 |
+| P69 | held | run 25: 6 |
+| P70 | held | run 25: 2 |
+| P71 | held | runs 25: 3 (failed), 30: 3; the failure is (e); `test` was not run |
+| P72 | held | run 25: 5 |
+| P73 | held | run 25: 3 |
+| P74 | held | run 25: 7 |
+| P75 | held | run 25: 9 |
+| P76 | **broken** on 7d0f4b72 | runs 22: 130, 23: 92, 25: 10, 29: 74; finding 10, gone in run 28 |
+
+## Earlier: from 2ac506ec to 2eb000f9
+
+1. The retry of a load that drops a table got 42710 (P6). New on b2c6389b; gone on 2eb000f9.
+2. A stored commit was answered with 28000, beside `NOLOGIN` and paused coordinators (P4, P17). New on 705cfe52, in one scene of six; it did not recur in runs 18 and 25.
+3. psycopg's `raise Rollback()` in a nested block silently lost the outer block, since `ROLLBACK TO` was refused (P76). Gone on 2eb000f9.
+4. `settle` exited with 0 just after a coordinator's death (P73). Gone on 641f1247.
+5. A stream of 18 one-row commits a second stalled a starved cluster of one worker, on e96c6ce4 (unconfirmed; P34, P44). The controller logged "other writers changed the catalog first, 300 times in a row". It did not recur at 10 a second (run 15).
+6. A lone `DROP TABLE` ignored its label: see above.
 
 | run | commit | history, seed | episodes | seconds | faults | answers | loads stored | verdict |
 |--:|---|---|---|--:|--:|--:|--:|---|
@@ -61,109 +198,13 @@ The second is `check-second run DIR --seed N --episodes ...`. Runs 2 to 7 show t
 | 19 | 2eb000f9 | first, 3212 | one worker, a coordinator, dead links, a gateway, lost tile | 634 | 6 | 197 | 57 | passed |
 | 20 | 2eb000f9 | second, 3213 | forced recovery with loss | 339 | 7 | 35 | 60 | passed |
 
-An earlier `try-directly`, on e96c6ce4, broke P6 by `retry-fails-on-its-own-effect` and `label-retry-of-create-table-as`, which were not yet fixed. It was stopped in P7: finding 5.
-Its leftovers starved runs 9 and 10 for their first six minutes, before their clients began. The loads of runs 2 to 8 include those that finding 3 lost.
-The judges noticed all 18 spoilings of run 9's record, and all 10 of run 10's. `faults/check`, `beyond-memory` and the cases of `bugs` were not run for this note.
-Runs 13 to 20 had about half of their cores' time, and runs 14 to 20 shared three cores, so run 17 played only 4 of its 12 episodes in its 600 s. A second copy of run 15, on a memory disk, was no faster and was stopped after 316 commits.
+An earlier `try-directly`, on e96c6ce4, broke P6 by two known bugs of retries, and was stopped in P7: finding 5. A second copy of run 15 was stopped too. Runs 2 to 7 show that the second history notices the known bugs.
+It was changed while it was tried, since runs 2, 3 and 5 missed bugs that they aimed at. The judges noticed all 18 spoilings of run 9's record, and all 10 of run 10's.
 
-- (a) The known bugs of requests, as far as a run met them: `stale-copy-loses-a-load`, `stale-reads-after-a-write`, `rollback-to-savepoint-loses-the-commit`, `failed-command-has-written`,
-  `label-hides-other-statements`, `label-refill-is-dropped`, `label-outlives-a-failed-load`, `retry-fails-on-its-own-effect`, `label-retry-of-create-table-as`,
-  `time-zone-at-login-is-ignored`, `restore-shuffles-rows` and `backup-with-view-cannot-be-restored`; and finding 3.
-- (b) One transaction that the judge took for an append got 40001, "another transaction deleted from log". That client's nested blocks sometimes delete, and the record did not list a deletion that was to be undone.
-  So the check was very probably wrong, but that record cannot prove it. It is now recorded, and run 12 raised no such alarm.
+- (a) The known bugs of requests, as far as a run met them: stale reads and copies, savepoints, `failed-command-has-written`, five bugs of labels, the time zone at login and two of restores; and finding 3.
+- (b) A 40001 for what the judge took for an append; the record did not list deletions that were to be undone, so it cannot be decided.
 
-The second history was changed while it was being tried:
-- Runs 2, 3 and 5 missed bugs that they aimed at. So read errors now meet a table that no cache holds, tiles rest during the episodes that aim at one, and the open transactions commit at once.
-- Finding 3 was first charged to P1 and P5, in every later answer, which could have hidden another loss. It is now charged once for each attempt, to P76. Run 10 was judged again so.
-- In run 10 no swap committed, since others always wrote to its table and it rightly got 40001. The others now keep away at times, and six swaps committed in run 12.
-
-A separate reading of these additions found that the first history, its judge and the trials demand what they did. The second judge is lenient in two places: it accepts 0A000, 25P02 and 40000 for
-`ROLLBACK TO`, which now works, and 40001 for a transaction whose only `DELETE` was undone. Runs 17 and 20 needed neither excuse.
-
-## Verdicts
-
-Each is from the latest commit on which the promise was checked. The figures count checks.
-
-| promise | verdict | commit | by what |
-|---|---|---|---|
-| P1 | held | 2eb000f9 | run 17: 136, run 19: 59, run 20: 37; with real power losses |
-| P2 | held | 2eb000f9 | run 17: 7 |
-| P3 | held | 2eb000f9 | run 17: 134, run 19: 152, run 20: 35 |
-| P4 | held | 2eb000f9 | run 17: 134, run 19: 40, run 20: 35; finding 2 did not recur |
-| P5 | held | 2eb000f9 | run 17: 134, run 19: 16, run 20: 35; as to atomicity. `ROLLBACK TO` now goes back to its savepoint, where the list says that it aborts the load |
-| P6 | held | 2eb000f9 | run 17: 23, run 19: 55, run 20: 5; finding 1 is gone (run 16). **But see finding 6** |
-| P7 | held | 2eb000f9 | run 17: 6, run 19: 47; on 641f1247 a label was known after 19,990 more loads (run 15) |
-| P8 | held | 2eb000f9 | run 17: 8, run 19: 2, run 20: 3 |
-| P9 | held | 2eb000f9 | run 17: 6 |
-| P10 | held | 2eb000f9 | run 17: 216, run 19: 53, run 20: 90 |
-| P11 | held | 2eb000f9 | run 17: 154, run 19: 152, run 20: 40 |
-| P12 | held | 2eb000f9 | run 19: 12 |
-| P13 | held | 2eb000f9 | run 17: 4, run 19: 23 |
-| P14 | held | 2eb000f9 | run 17: 134, run 20: 35 |
-| P15 | held | 705cfe52 | run 11: 6 |
-| P16 | held | 705cfe52 | run 11: 5 |
-| P17 | held | 2eb000f9 | run 18: 30, run 19: 11; finding 2 did not recur, but it was a race that showed in one scene of six |
-| P18 | held | 2eb000f9 | run 17: 134, run 19: 152, run 20: 35 |
-| P19 | held | 2eb000f9 | run 17: 154, run 19: 209, run 20: 40 |
-| P20 | held | 2eb000f9 | run 19: 145 |
-| P21 | held | 2eb000f9 | run 19: 7 |
-| P22 | held | 2eb000f9 | run 17: 8, run 19: 4 |
-| P23 | held | 2eb000f9 | run 17: 29, run 19: 11, run 20: 5 |
-| P24 | held | 2eb000f9 | run 19: 52 |
-| P25 | held | 2eb000f9 | run 19: 1 |
-| P26 | held | 2eb000f9 | run 19: 3 |
-| P27 | held | 2eb000f9 | run 19: 110 |
-| P28 | held | 2eb000f9 | run 17: 2, run 19: 21 |
-| P29 | held | 2eb000f9 | run 17: 26; a sample only; the functions were not swept |
-| P30 | held | 2eb000f9 | run 19: 6 |
-| P31 | held | 2eb000f9 | run 17: 140, run 19: 4, run 20: 41 |
-| P32 | held | 2eb000f9 | run 17: 26 |
-| P33 | held | 2eb000f9 | run 17: 911, run 19: 500, run 20: 454 |
-| P34 | held | 2eb000f9 | run 17: 151, run 19: 242, run 20: 50; on small tables only |
-| P35 | not checked | | needs a quiet machine |
-| P36 | held | 2eb000f9 | run 19: 14 |
-| P37 | held | 705cfe52 | run 11: 4 |
-| P38 | held | 705cfe52 | run 11: 6 |
-| P39 | held | 705cfe52 | run 11: 9 |
-| P40 | held | 705cfe52 | run 11: 3 |
-| P41 | not checked | | needs a quiet machine |
-| P42 | held | 705cfe52 | run 11: 8; the numbers of connections were not tried |
-| P43 | held | 2eb000f9 | run 19: 4 |
-| P44 | held | 2eb000f9 | run 17: 7, run 19: 8, run 20: 3; healing took up to 115 s on starved cores |
-| P45 | held | 641f1247 | run 13: 2; a power loss of all nodes, and three kills or power losses while all started |
-| P46 | held | 2eb000f9 | run 19: 34 |
-| P47 | held | 705cfe52 | run 11: 4 |
-| P48 | held | 2eb000f9 | run 17: 2; a coordinator's old disk; workers' empty disks and read errors last on b2c6389b; no damaged bytes |
-| P49 | held | b2c6389b | run 10: 1; a coordinator's directory only |
-| P50 | held | 2eb000f9 | run 20: 28; one forced recovery, with loss; one without loss last on b2c6389b |
-| P51 | held | 2eb000f9 | run 17: 6; a worker's hung disk; a full one on 641f1247; no read-only one |
-| P52 | not checked | | only `faults/check` damages scratch files |
-| P53 | held | 641f1247 | run 13: 531; two rolling restarts, of seven workers and one coordinator in all |
-| P54 | not checked | | only `faults/check` drops a lost tile's tables |
-| P55 | held | 2eb000f9 | run 19: 1 |
-| P56 | held | 2eb000f9 | run 19: 1; `--host-label` was not tried |
-| P57 | held | b2c6389b | run 10: three coordinators were replaced by empty ones, two of them while the others ran |
-| P58 | held | 2eb000f9 | run 17: 14, run 19: 10, run 20: 10 |
-| P59 | held | 2eb000f9 | run 17: 12, run 19: 6, run 20: 12 |
-| P60 | held | 705cfe52 | run 11: 7 |
-| P61 | held | 705cfe52 | run 11: 6; a backup of release 0.1 only; no directory |
-| P62 | held | 705cfe52 | run 11: 2 |
-| P63 | held | 705cfe52 | run 11: 5 |
-| P64 | held | 705cfe52 | run 11: 5 |
-| P65 | held | 705cfe52 | run 11: 5 |
-| P66 | held | 705cfe52 | run 11: 2 |
-| P67 | held | 705cfe52 | run 11: 5 |
-| P68 | held | 705cfe52 | run 11: 3 |
-| P69 | held | 705cfe52 | run 11: 6 |
-| P70 | held | 705cfe52 | run 11: 2 |
-| P71 | held | 705cfe52 | run 11: 3; `test` was not run |
-| P72 | held | 705cfe52 | run 11: 5 |
-| P73 | held | 641f1247 | run 14: 3; finding 4 is gone |
-| P74 | held | 705cfe52 | run 11: 7 |
-| P75 | held | 705cfe52 | run 11: 9; on healthy nodes |
-| P76 | held | 2eb000f9 | run 17: 37, run 20: 9; savepoints through psycopg: finding 3 is gone. The other clients last on 705cfe52 |
-
-## The repository's own fault check
+### The repository's own fault check
 
 These runs were not independent. The machine lost 30 to 60% of its processor time to others throughout. No limit, workload or seed was changed.
 
