@@ -227,6 +227,7 @@ that the fixes made this query slower while a disk hangs. The first run also sho
 |---|---|---|
 | 7d0f4b72 | stopped after 49 minutes, in the 15th episode | the upgrade passed, and no answer or load was wrong. But it **failed**: four requests were silent for 180 s, and `system.rebalance()` was stuck as long in `controller_is_cut_off` |
 | 64c0cf2c | stopped after the upgrade | no violation |
+| 2b7de9cb | only `upgrade` and `controller_is_cut_off`, with the cores to itself | passed |
 
 In the first, moves went on finishing, in 57 to 103 s each, while up to three other clusters shared the cores; and one of the four was a restarted gateway's first listing of `system.loads`, which reads the records one by one.
 So starvation is the likely cause, but that is not shown. No run has played all the episodes.
