@@ -26,10 +26,15 @@ No run lost an acknowledged row under a fault or gave a wrong answer. Findings 7
 | 10 | After 300 savepoints with a write each, `ROLLBACK TO` ends the connection (P76) | gone; a higher limit remains |
 | 11 | A join on geography fails with 22023 for SRIDs that `ST_SRID(a.g) = ST_SRID(b.g)` keeps apart (P29; also on 2ac506ec) | gone, but **open** for a cast of a second, untyped column; `sql.md` admits that |
 | 12 | With `--large` on three cores, four spilling groupings got no answer in 180 s (P28, P33, P34, P51). See run 26 | not run |
+| 13 | not seen | **open**: a coordinator did not return in a rolling restart (P44) |
+
+Finding 13: its start was ended for making "no progress for 60 s", and nothing started it again, so `settle` waited in vain. The threads that it printed show ZooKeeper running, in the replay
+of a log of 4.4 MB (`FileTxnSnapLog.fastForwardFromEdits`). The next start spent 69 s at the same status, and went on. So the limit on starts can end a slow one that is sound. The cores were starved;
+why so small a log took so long is not known. Nothing was lost, and the other coordinators served.
 
 ### The runs
 
-All shared three cores, mostly two at a time. All but 26 and 27 had `-XX:TieredStopAtLevel=1`. No failed run was repeated.
+All shared three cores, mostly two at a time, and for a few minutes of runs 29 and 31 three. All but runs 26 and 27 had `-XX:TieredStopAtLevel=1`. No failed run was repeated.
 
 | run | commit | what, seed | episodes | seconds | faults | answers | loads stored | verdict |
 |--:|---|---|---|--:|--:|--:|--:|---|
@@ -43,6 +48,8 @@ All shared three cores, mostly two at a time. All but 26 and 27 had `-XX:TieredS
 | 28 | 7b1d4435 | `try-wording` | | | | | | **failed**: 9, and the rest of 11 |
 | 29 | 7b1d4435 | second, 5106 | one worker, one replica, forced recovery with loss, bad blocks, power loss, a coordinator | 768 | 12 | 189 | 414 | passed |
 | 30 | 7b1d4435 | `try-directly P5 P6 P8 P9 P12 P71` | | | | | | passed |
+| 31 | 7b1d4435 | `faults/check --tls --backups`, 5105 | a damaged disk, a foreign one, a rolling restart | 1,144 | 5 | 682 | 191 | **failed**: 13; then stopped |
+| 32 | 7b1d4435 | `faults/check`, 5107 | a tile gone for good | 220 | 3 | 273 | 6 | passed |
 
 - (c) One transaction got 40001 whose only `DELETE` lay in a savepoint that was to be undone. That is right while the `DELETE` stands, and the record did not say whether it did. It now does; this one cannot be decided.
 - (d) A first try ended at an error of the script. It also showed 42883 for a missing form of an `ST_` function, which P32 allows and `sql.md` then denied.
@@ -132,17 +139,17 @@ The figures count checks. Runs 21 to 26 were on 7d0f4b72, run 27 on dd87564c, an
 | P41 | held | run 27: beside 26 abusive loads of 6 s the worst wait was 1.2 s |
 | P42 | held | run 25: 8; the numbers of connections were not tried |
 | P43 | held | run 21: 7 |
-| P44 | held | runs 21: 13, 22: 20, 23: 20, 25: 1, 29: 11 |
+| P44 | **broken** | runs 21: 13, 22: 20, 23: 20, 25: 1, 29: 11; finding 13 |
 | P45 | held | runs 21: 1, 22: 1, 23: 1, 29: 1; `two-coordinators-after-power-loss`, a known issue, is outside it |
 | P46 | held | runs 21: 73, 23: 2 |
 | P47 | held | run 25: 4 |
-| P48 | held | runs 22: 6, 23: 5, 29: 5 |
-| P49 | held | run 22: 1 |
+| P48 | held | runs 22: 6, 23: 5, 29: 5; a worker's damaged disk in run 31 |
+| P49 | held | run 22: 1; a worker's foreign disk in run 31 |
 | P50 | held | runs 22: 70, 29: 94 |
 | P51 | held, but for finding 12 | runs 21: 8, 22: 38; a full disk, and failing reads; the read-only disk was in run 26 |
 | P52 | held, but for finding 12 | run 26: 73 flipped bits, no wrong answer or row, four XX001 at gateways; two spilling queries beside damage at workers timed out |
-| P53 | not checked | last on 641f1247 |
-| P54 | not checked | not reached |
+| P53 | held, but for finding 13 | run 31: three nodes restarted, and the third did not return |
+| P54 | held | run 32 |
 | P55 | held | run 21: 1; with all coordinators up; see the weaker wording |
 | P56 | held | runs 21: 3, 23: 10; `--host-label` was not tried |
 | P57 | held | runs 22 and 29: three coordinators were replaced by empty ones while the others ran |
