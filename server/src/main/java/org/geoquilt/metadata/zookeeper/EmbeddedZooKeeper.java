@@ -39,6 +39,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration START_POLL = Duration.ofMillis(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
 
   /** What ZooKeeper only takes from system properties. */
@@ -115,10 +116,19 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       certificates.ifPresent(own -> ZooKeeperTls.secure(settings, own));
       configuration.parseProperties(settings);
       thread = Thread.ofPlatform().name("zookeeper").start(() -> run(configuration));
-      Uninterruptibles.getUninterruptibly(started, START_LIMIT);
+      awaitStart();
     } catch (IOException | ConfigException | ExecutionException | TimeoutException e) {
       throw new IllegalStateException("ZooKeeper cannot start in " + disk.directory(), e);
     }
+  }
+
+  /** Polls, since a start whose thread uses no processor time is taken for stuck. */
+  private void awaitStart() throws ExecutionException, TimeoutException {
+    long deadline = System.nanoTime() + START_LIMIT.toNanos();
+    while (!started.isDone() && System.nanoTime() - deadline < 0) {
+      Uninterruptibles.sleepUninterruptibly(START_POLL);
+    }
+    Uninterruptibles.getUninterruptibly(started, Duration.ZERO);
   }
 
   private void run(QuorumPeerConfig configuration) {
