@@ -43,5 +43,6 @@ Each was judged by someone who did not change it.
   overlapping parts; `RandomQueries.ofSpelling` has equal values, and `ExactAnswersTest` decimals and slivers.
 - `peers/KnownDifferences`: stricter. Three blanket excuses became single calls with the checksums of our answers. That for mixed collections now takes empty parts too, but only if exact arithmetic agrees with us.
 - `peers/SweepResult`: as strict. PostGIS's NaN for a missing Z is read as 0 by the test, now that the engine's reader refuses it.
+- `peers/examined_differences.txt`: as strict. One buffer's checksum changed because its ring starts at another vertex; normalized, it has the bytes that it had at 7d0f4b72.
 - `peers/ShapeTraits`: only lost a method that nothing uses.
 - `faults/blackbox/fieldwork.py` and `reference.py`: stricter. Both systems get PostGIS's buffers, and integers must be equal. `ST_Buffer` itself no longer runs under faults.

@@ -15,12 +15,13 @@ of two areas' buffers, since with mitres or bevels it had false holes here too, 
 
 **Test.** `ExtremeShapesTest.aWideBufferOfAJaggedShapeIsWithinItsTolerance`.
 
-<<<<<<< HEAD
-**Cost.** Such a buffer is now as far from the ideal shape as PostGIS's is. Speed not measured.
-
-**Attacked.** Someone who did not write the fix compared 1,500 buffers in eleven styles, of lines that double back, polygons with holes and collections. One area was over 0.1% off: 1.5%, for one side of a collection with a polygon in it.
-That stays as it is. A one-sided buffer of a line with Z is flat here, and has Z in PostGIS.
-=======
 **Cost.** Such a buffer is now as far from the ideal shape as PostGIS's is. In single runs on a busy machine, round buffers of a line of 10 vertices took two to three times the CPU,
 and those of 1,000 to 10,000 vertices from a twentieth, at long distances, to several times at short ones, where they take milliseconds.
->>>>>>> bfc5c9bb (Equal SRIDs may be demanded before a cast; record the spatial suites' counts and what was attacked)
+
+**Attacked.** Someone who did not write the fix compared 1,500 buffers in eleven styles, of lines that double back, polygons with holes and collections. One area was over 0.1% off: 1.5%, for one side of a collection with a polygon in it.
+A one-sided buffer of a line with Z is flat here, and has Z in PostGIS.
+Somebody else compared 5,198 more, and joins on mitred, square and one-sided buffers, which had PostGIS's pairs: the planner assumes nothing of a buffer's reach.
+No default buffer of an open line or a valid polygon was off, but for a distance of 10⁻⁹ at coordinates of millions. Closed lines and polygons that cross themselves differ mostly where PostGIS loses a part.
+
+**Open** as `offsets-beyond-their-tolerance`: four buffers with `quad_segs=2`, of lines that end in tiny edges, were up to 0.9% off, and one with bevels 0.12%. Wide mitred buffers of closed lines were up to 7% off,
+and one with flat ends of a closed line that crosses itself a third. `ST_OffsetCurve` still has JTS's single vertex at a gentle outer corner. No fix of these was tried.

@@ -11,6 +11,10 @@ a hole beyond the shell's box gives the shape an unbounded bulge, so that every 
 **Test.** `IrregularShapesTest.aPolygonIsItsShellWithoutAnyOfItsHoles`, `onTheGlobeAHoleBesideItsShellIsSearchedToo` and `soIsOneBesideATinyShell`.
 
 **Cost.** A polygon with holes is checked for validity when a function or a search of computed shapes prepares it, and a distance join on the globe decodes stored shapes that may have holes. Not measured.
-The catalog does not know of such a geography that an earlier build stored, so searches of its table can miss it until the table is copied. `SELECT count(*) FROM t WHERE NOT ST_IsValid(g::geometry)` finds the candidates.
+
+**Open** as `stray-holes-of-earlier-builds`. The catalog does not know of such a geography that an earlier build stored: after an upgrade from 2ac506ec a left join found 4 of its 8 points, and all 8 in a copy of the table.
+Only reading every row could tell. The bulge of all earlier geography polygons could be taken as unbounded, as [that of giants is](giant-geography-whose-parts-overlap.md), and that was measured on a table of 300,000 with such a bulge:
+six questions took as long as without, but a left join from 2,000 sorted rows took 2.7 and 3.6 s for 0.15 and 0.6, since each probe then reaches every row. Every upgraded table of valid polygons would pay that, for an invalid shape
+of which PostGIS itself says both: a point in such a hole was inside in its join, and outside as a constant. So it was not done.
 
 **Attacked.** Holes that overlap, nest or cross the shell held PostGIS's points, in joins and row by row. Distances to the first and last kind differ from PostGIS's: here they are to the shell without its holes, as the documents say.

@@ -11,4 +11,4 @@
 
 **Cost** None.
 
-**Attacked.** Someone who did not write the fix looked a temporary table up through `regclass`, the catalogs and PostGIS's functions. None found it in `public`; `Find_SRID` gives NULL there, where PostGIS fails.
+**Attacked.** Someone who did not write the fix looked a temporary table up through `regclass`, the catalogs and PostGIS's functions. None found it in `public`; `Find_SRID` gave NULL there, which is [mended](find-srid-gives-null.md).

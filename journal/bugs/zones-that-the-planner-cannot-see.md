@@ -12,12 +12,10 @@ Planning anew after the error lost: rows may have been sent by then.
 **Test.** `MixedSridsTest`, from `anEqualityKeepsAnyRowsApart` on.
 
 **Cost.** A join with an equality, by a second column without a declared SRID or by shapes whose SRID comes from the row, now has the guard: it reads its sides twice
-<<<<<<< HEAD
-and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums.
+and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums,
+unless the join equates their `ST_SRID`. That stays open as `zones-beyond-the-guard`, with zones that are equal only through a third table or by `IS NOT DISTINCT FROM`.
 
 **Attacked.** Someone who did not write the fix compared about 460 random joins of zoned and second columns with PostGIS: inner, outer, semi and nearest joins, chains, `UPDATE` and `DELETE`. None gave other rows.
 A nearest join still failed (22023) if its condition compared shapes that were computed from the two; such a term now waits for the equalities (`theNearestRowOfAZoneIsFoundInIt`).
-=======
-and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums,
-unless the join equates their `ST_SRID`. That stays open as `zones-beyond-the-guard`, with zones that are equal only through a third table or by `IS NOT DISTINCT FROM`.
->>>>>>> bfc5c9bb (Equal SRIDs may be demanded before a cast; record the spatial suites' counts and what was attacked)
+Somebody else ran about 50 joins with an equality on second columns: with `random()` in a side or a condition, recursive, and with unreadable shapes in rows that take no part. None gave other rows than PostGIS.
+Those that failed for an unreadable shape or a stray SRID had failed at 2ac506ec too. A guard does read a random side again, but takes no rows from it.

@@ -121,6 +121,19 @@ class ExpressionsTest {
         .isEqualTo(Expr.TRUE);
   }
 
+  @Test
+  void aSignatureThatOnlyPostgisHasIsNotSupported() {
+    Expr shape = column(GEOMETRY);
+    assertThatThrownBy(() -> call("st_relate", shape, shape, number("2")))
+        .hasMessage("the function st_relate(geometry, geometry, integer) is not supported");
+    assertThatThrownBy(() -> call("st_offsetcurve", shape, number("1"), literal("join=mitre")))
+        .hasMessageEndingWith("(geometry, double precision, text) is not supported");
+    assertThatThrownBy(() -> call("st_subdivide[]", shape, number("8"), number("0.1")))
+        .hasMessageStartingWith("the function st_subdivide(");
+    assertThatThrownBy(() -> call("st_relate", shape, shape, column(DATE)))
+        .hasMessage("function st_relate(geometry, geometry, date) does not exist");
+  }
+
   private static Expr column(Type type) {
     return new Expr.Input(0, type);
   }

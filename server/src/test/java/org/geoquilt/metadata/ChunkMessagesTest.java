@@ -3,8 +3,10 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.Geodesy;
@@ -31,6 +33,24 @@ class ChunkMessagesTest {
     assertThat(ChunkMessages.table(index(Type.GEOMETRY).build(), parts).parts()).isEqualTo(parts);
     assertThat(ChunkMessages.table(ChunkMessages.tableIndex(old, List.of()), parts).parts())
         .isEqualTo(parts);
+  }
+
+  /** Earlier builds summed up such a polygon as they did its shell. */
+  @Test
+  @KnownBug(name = "stray-holes-of-earlier-builds", failsWith = "how far searches reach")
+  void soMayThoseThatWereStoredWithAHoleBesideTheirShell() {
+    String rings = "POLYGON((0 0,0.1 0,0.1 0.1,0 0.1,0 0)%s)";
+    Geometry shell = (Geometry) TextFormat.parse(Type.GEOGRAPHY, rings.formatted(""));
+    Geometry whole =
+        (Geometry)
+            TextFormat.parse(
+                Type.GEOGRAPHY, rings.formatted(",(11 1,11.1 1,11.1 1.1,11 1.1,11 1)"));
+    GeometrySummary summary = GeometrySummary.of(shell, Presence.of(shell, 1));
+    List<Part> parts = List.of(new Part(1, false, 1, KeyRanges.ALL, summary));
+
+    assertThat(ChunkMessages.table(index(Type.GEOGRAPHY).build(), parts).geometry().bulge())
+        .as("how far searches reach")
+        .isGreaterThanOrEqualTo(Geodesy.bulge(whole));
   }
 
   private static CatalogProto.TableIndex.Builder index(Type type) {

@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
@@ -57,6 +58,17 @@ class CatalogForToolsTest {
             client.run(
                 "SELECT count(column_default) FROM information_schema.columns WHERE table_name = 't'"))
         .containsExactly("5");
+  }
+
+  @Test
+  void findSridTakesAQualifiedNameAndFailsForAnUnknownColumn() throws SQLException {
+    client.run("CREATE TABLE t (g geometry(Point, 3857))");
+    assertThat(
+            client.run(
+                "SELECT Find_SRID('public', 't', 'g'), Find_SRID('', 'public.t', 'g'), Find_SRID('', 't', NULL)"))
+        .containsExactly("3857|3857|");
+    assertThatThrownBy(() -> client.run("SELECT Find_SRID('public', 't', 'G')"))
+        .hasMessageContaining("no such column of shapes: public t G");
   }
 
   @Test

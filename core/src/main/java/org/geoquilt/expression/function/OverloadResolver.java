@@ -65,6 +65,7 @@ public final class OverloadResolver {
     }
     List<List<Type>> remaining = overloads.stream().filter(each -> accepts(each, given)).toList();
     if (remaining.isEmpty()) {
+      MissingOverloads.refuse(name, given);
       throw undefined(name, given);
     }
     remaining = best(remaining, given, (argument, parameter) -> argument == parameter);
@@ -114,7 +115,7 @@ public final class OverloadResolver {
     return known.size() == 1 ? Collections.nCopies(given.size(), known.getFirst()) : given;
   }
 
-  private static boolean accepts(List<Type> parameters, List<Type> given) {
+  static boolean accepts(List<Type> parameters, List<Type> given) {
     return parameters.size() == given.size()
         && count(parameters, given, OverloadResolver::isImplicit) == given.size();
   }

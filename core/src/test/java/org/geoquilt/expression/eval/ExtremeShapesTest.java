@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -95,6 +96,33 @@ class ExtremeShapesTest {
             new Expr.Constant(distance, Type.DOUBLE),
             new Expr.Constant(style, Type.TEXT));
     assertThat(((Geometry) buffer).getArea()).isCloseTo(area, withinPercentage(0.1));
+  }
+
+  @Test
+  @KnownBug(name = "offsets-beyond-their-tolerance", failsWith = "to be close to")
+  void soIsACoarseBufferOfALineThatEndsInTinyEdges() {
+    Geometry line =
+        shape(
+            "LINESTRING(0 0,-0.005754 0.000551,-0.66027 -1.364789,-0.831411 1.073761,"
+                + "-1.612761 0.724661,-1.613749 0.725488,-1.614307 0.725945)");
+    Object buffer =
+        value(
+            "st_buffer",
+            new Expr.Constant(line, Type.GEOMETRY),
+            Expressions.number("0.3"),
+            Expressions.number("2"));
+    assertThat(((Geometry) buffer).getArea()).isCloseTo(2.85209, withinPercentage(0.1));
+  }
+
+  @Test
+  @KnownBug(name = "offsets-beyond-their-tolerance", failsWith = "Expected size: 4 but was: 3")
+  void anOffsetCurveHasTwoVerticesAtAGentleOuterCorner() {
+    Object curve =
+        value(
+            "st_offsetcurve",
+            new Expr.Constant(shape("LINESTRING(0 0,100 0,200 -2)"), Type.GEOMETRY),
+            Expressions.number("10"));
+    assertThat(((Geometry) curve).getCoordinates()).hasSize(4);
   }
 
   private static Geometry box(double minX, double minY, double maxX, double maxY) {

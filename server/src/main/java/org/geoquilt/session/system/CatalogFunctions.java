@@ -15,6 +15,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.DeferredErrors;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
@@ -209,21 +210,27 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())))));
   }
 
+  /** Without a schema, the table's name may have one. An unknown column is an error. */
   private Expr findSrid() {
-    return lookUp(
-        Type.INTEGER,
-        3,
-        spatialAttributes()
-            .flatMap(
-                each ->
-                    Stream.of(each.relation().schema(), "")
-                        .map(
-                            schema ->
-                                row(
-                                    schema,
-                                    each.relation().name(),
-                                    each.column().name(),
-                                    CatalogType.shape(each.column()).srid()))));
+    List<Object[]> rows = new ArrayList<>();
+    for (PgRelation.Attribute each : spatialAttributes().toList()) {
+      String schema = each.relation().schema();
+      String table = each.relation().name();
+      String column = each.column().name();
+      int srid = CatalogType.shape(each.column()).srid();
+      rows.add(row(schema, table, column, srid));
+      rows.add(row("", table, column, srid));
+      rows.add(row("", schema + "." + table, column, srid));
+    }
+    Expr error = text("INVALID_PARAMETER_VALUE find_srid() found no such column of shapes:");
+    for (int part = 0; part < 3; part++) {
+      error = Expressions.call("||", error, text(" "));
+      error = Expressions.call("||", error, Expressions.cast(argument(part), Type.TEXT));
+    }
+    return Expressions.call(
+        "coalesce",
+        lookUp(Type.INTEGER, 3, rows.stream()),
+        DeferredErrors.unless(error, new Constant(null, Type.INTEGER)));
   }
 
   private Expr ofModifier(Type result, Function<TypeModifiers.Shape, Object> property) {

@@ -1,0 +1,11 @@
+# `Find_SRID` gave NULL for a misspelt column
+
+**Shown by** a comparison with PostGIS, which fails there. `ST_Transform(g, Find_SRID(...))` then made every shape NULL. So did `Find_SRID('', 'public.t', 'g')`, which PostGIS answers.
+
+**Cause.** It was a look-up like the other catalog functions, which do give NULL.
+
+**Fix.** It fails with 22023, and takes a table's name with its schema. Unlike PostGIS's, it still answers for a geography.
+
+**Test.** `CatalogForToolsTest.findSridTakesAQualifiedNameAndFailsForAnUnknownColumn`.
+
+**Cost.** None.
