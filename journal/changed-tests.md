@@ -46,3 +46,10 @@ Each was judged by someone who did not change it.
 - `peers/examined_differences.txt`: as strict. One buffer's checksum changed because its ring starts at another vertex; normalized, it has the bytes that it had at 7d0f4b72.
 - `peers/ShapeTraits`: only lost a method that nothing uses.
 - `faults/blackbox/fieldwork.py` and `reference.py`: stricter. Both systems get PostGIS's buffers, and integers must be equal. `ST_Buffer` itself no longer runs under faults.
+
+## Effects, named OIDs and the scheduler, since 7d0f4b72
+
+- `EffectsTest`: stricter. Four statements that it expected to be refused must now act as in PostgreSQL, and the rest is added.
+- `CommentsTest`: as strict. It sorts by the name, as it did before a `regclass` sorted by its number.
+- `fuzz/ValueTarget`: as strict. It leaves out only the new named OID types, which have no input form, and keeps every type that it had.
+- `FairQueueTest` and `TaskSchedulerTest`: as strict. Depths 0 and 1 stand for the old flag, no assertion changed, and two tests are new.

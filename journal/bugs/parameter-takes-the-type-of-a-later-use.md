@@ -12,3 +12,6 @@ A use in a `WITH` query that nothing reads still does not count.
 **Test** Three in `MessageOrderTest`, from `theUseThatPostgresqlMeetsFirstGivesTheType` on.
 
 **Cost** Such a statement is planned three times when it is first run. Not measured.
+
+**Attacked.** Someone who did not write the fix sent some 55 statements with untyped parameters through libpq, with and without Describe, beside PostgreSQL. [One family failed](later-use-needs-the-type.md).
+Two `INSERT`s that PostgreSQL rejects for inconsistent types (42P08) are stored.

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -141,6 +142,33 @@ class MessageOrderTest {
     client.open("", "UPDATE nests SET note = $1 WHERE id = $1", "01").execute("");
     client.open("", "SELECT note || '!' FROM nests WHERE id = 1").execute("");
     assertThat(client.sync()).contains("2020-01-02 00:00:00", "1!");
+  }
+
+  @Test
+  void aUseThatNeedsATypeHasThatOfAnEarlierOne() throws IOException {
+    String day = "SELECT 'in ' || d FROM (SELECT date '2020-01-02') s(d) WHERE ";
+    client.open("", day + "d >= $1 AND d < $1 + interval '2 days'", "2020-01-01").execute("");
+    assertThat(client.sync()).contains("in 2020-01-02");
+    client.open("", day + "d BETWEEN $1 AND $1 + 1", "2020-01-01").execute("");
+    assertThat(client.sync()).contains("in 2020-01-02");
+    String both = "SELECT 'near' WHERE 1.5 < $1 AND 0 > -$1 AND 2 < $2 AND 0 > -$2";
+    client.parse("both", both).message('D', "Sboth");
+    client.bind("", "both", "1.75", "3").execute("");
+    assertThat(client.sync()).contains("near");
+    String first =
+        "SELECT $1::date, t FROM (SELECT timestamp '2020-01-02') s(t)"
+            + " WHERE t >= $1 AND t < $1 + interval '1 day'";
+    client.open("", first, "2020-01-02 12:00").execute("");
+    assertThat(client.sync()).contains("2020-01-02|2020-01-02 00:00:00");
+  }
+
+  @Test
+  @KnownBug(name = "small-silent-differences", failsWith = "2020-01-02 12:00:00")
+  void aUseInAWithQueryThatNothingReadsGivesAType() throws IOException {
+    client
+        .open("", "WITH u AS (SELECT $1::date) SELECT $1::timestamp", "2020-01-02 12:00")
+        .execute("");
+    assertThat(client.sync()).contains("2020-01-02 00:00:00");
   }
 
   @Test

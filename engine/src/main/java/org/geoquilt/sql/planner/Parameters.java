@@ -25,6 +25,9 @@ final class Parameters {
   /** Of the use from which each type was inferred. */
   private final Map<Integer, Long> ranks = new HashMap<>();
 
+  /** The ranks as they were when this pass began. */
+  private Map<Integer, Long> typedAfter = Map.of();
+
   private final boolean infers;
   private long queries;
 
@@ -49,14 +52,16 @@ final class Parameters {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
     }
     Expr value = values.get(number - 1);
-    return indexOf(value) < 0
-        ? value
-        : new Expr.Call(
-            PLACEHOLDER,
-            List.of(
-                PlanBuilder.bigint(number - 1L),
-                PlanBuilder.bigint((queries << Integer.SIZE) + rank)),
-            value.type());
+    if (indexOf(value) < 0) {
+      return value;
+    }
+    long place = (queries << Integer.SIZE) + rank;
+    return new Expr.Call(
+        PLACEHOLDER,
+        List.of(PlanBuilder.bigint(number - 1L), PlanBuilder.bigint(place)),
+        place > typedAfter.getOrDefault(number - 1, Long.MAX_VALUE)
+            ? types.get(number - 1)
+            : value.type());
   }
 
   static boolean occurIn(Expr expression) {
@@ -88,6 +93,19 @@ final class Parameters {
 
   boolean hasInferred() {
     return !ranks.isEmpty();
+  }
+
+  /**
+   * For another pass, in which the uses after the one that gave a type have that type. An earlier
+   * use that has not been met yet may still change it. False if this pass has learnt nothing.
+   */
+  boolean typeLaterUses() {
+    if (ranks.equals(typedAfter)) {
+      return false;
+    }
+    typedAfter = new HashMap<>(ranks);
+    queries = 0;
+    return true;
   }
 
   List<Type> types() {

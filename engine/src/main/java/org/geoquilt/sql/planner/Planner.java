@@ -35,6 +35,9 @@ public final class Planner {
    */
   public static final String OID_COLUMN = "oid";
 
+  private static final Set<SqlState> UNRESOLVED_CALL =
+      Set.of(SqlState.UNDEFINED_FUNCTION, SqlState.AMBIGUOUS_FUNCTION);
+
   private Planner() {}
 
   /**
@@ -58,14 +61,25 @@ public final class Planner {
   public static StatementDescription describe(
       Statement.Plannable statement, NameEnvironment environment, List<Type> declared) {
     Parameters parameters = Parameters.placeholders(statement.query().parameterCount(), declared);
-    PlannedQuery query = run(statement, environment, parameters, false);
-    ExpressionExtractor.expressions(query.plan()).forEach(parameters::inferFrom);
     List<Token> uses =
         statement.query().tokens().stream()
             .filter(token -> token.kind() == Token.Kind.PARAMETER)
             .toList();
+    boolean repeats = Set.copyOf(uses).size() < uses.size();
+    PlannedQuery query = null;
+    while (query == null) {
+      try {
+        query = run(statement, environment, parameters, false);
+      } catch (SqlException error) {
+        // A use such as -$1 may have failed for want of the type that an earlier one gives.
+        if (!repeats || !UNRESOLVED_CALL.contains(error.state()) || !parameters.typeLaterUses()) {
+          throw error;
+        }
+      }
+    }
+    ExpressionExtractor.expressions(query.plan()).forEach(parameters::inferFrom);
     // The other uses of a parameter may have given the columns types that they will not have.
-    return parameters.hasInferred() && Set.copyOf(uses).size() < uses.size()
+    return parameters.hasInferred() && repeats
         ? describe(statement, environment, parameters.types())
         : new StatementDescription(parameters.types(), query.columns());
   }

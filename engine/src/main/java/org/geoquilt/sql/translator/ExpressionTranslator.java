@@ -98,8 +98,7 @@ record ExpressionTranslator(
           Expressions.call(name, withNamesLookedUp(name, branches(node)));
       case CallMeaning.Function function -> function(function.name(), operands);
       case CallMeaning.Cast cast -> cast(operands.getFirst(), cast);
-      case CallMeaning.Between between ->
-          ComparisonTranslator.between(between, translate(operands));
+      case CallMeaning.Between between -> between(between, operands);
       case CallMeaning.SimpleCase _ -> ComparisonTranslator.simpleCase(branches(node));
       case CallMeaning.ArrayComparison how ->
           ComparisonTranslator.withArray(how, translate(operands));
@@ -128,6 +127,16 @@ record ExpressionTranslator(
     List<Expr> values = new ArrayList<>(nodes.size());
     nodes.forEach(node -> values.add(translate(node)));
     return values;
+  }
+
+  /** The lower bound may give a parameter the type that the upper one needs. */
+  private Expr between(CallMeaning.Between how, List<RexNode> operands) {
+    List<Expr> values = translate(operands.subList(0, 2));
+    if (values.getLast().type() == Type.UNKNOWN) {
+      bindings().note(Expressions.call(">=", values.getFirst(), values.getLast()));
+    }
+    values.add(translate(operands.getLast()));
+    return ComparisonTranslator.between(how, values);
   }
 
   /** The operands of CASE, COALESCE, AND or OR, each guarded by the tests that lead to it. */

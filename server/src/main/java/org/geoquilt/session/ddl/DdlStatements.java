@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -27,6 +28,7 @@ import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
@@ -227,8 +229,9 @@ public final class DdlStatements {
     if (isFree(name, false)) {
       create(load, name, columns, rules);
     }
-    // This fails if the view now reads itself.
-    Planner.describe(create.rows(), context, List.of());
+    // This fails if the view now reads itself, or is nested too deeply to be read.
+    Statement.Query read = new Statement.Query(Lexer.tokens("TABLE public." + Quoting.name(name)));
+    Planner.describe(read, context, List.of());
     return new StatementResult.Done("CREATE VIEW");
   }
 

@@ -184,7 +184,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
     return config
         .call(function, arguments)
-        .or(() -> new SessionFunctions(settings, transaction, started).call(function, arguments))
+        .or(
+            () ->
+                new SessionFunctions(settings, transaction, started, temporaryTables.wereMade())
+                    .call(function, arguments))
         .or(() -> signals.call(function, arguments))
         .or(() -> database().call(function, arguments));
   }

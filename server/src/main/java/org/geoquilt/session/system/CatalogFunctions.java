@@ -91,7 +91,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "postgis_typmod_dims" -> ofModifier(Type.INTEGER, shape -> shape.dimensions().count());
       case "postgis_typmod_srid" -> ofModifier(Type.INTEGER, TypeModifiers.Shape::srid);
       case "postgis_typmod_type" -> ofModifier(Type.TEXT, CatalogType::title);
-      case "find_srid" -> findSrid();
+      case "find_srid" -> Expressions.call("coalesce", findSrid(), unknownColumn());
       default -> null;
     };
   }
@@ -231,6 +231,16 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
         "coalesce",
         lookUp(Type.INTEGER, 3, rows.stream()),
         DeferredErrors.unless(error, new Constant(null, Type.INTEGER)));
+  }
+
+  /** It fails, unless a name is NULL. */
+  private Expr unknownColumn() {
+    Expr what = new Constant("Find_SRID of the unknown column ", Type.TEXT);
+    for (int i = 0; i < 3; i++) {
+      Expr before = Expressions.call("||", what, new Constant(i == 0 ? "" : ".", Type.TEXT));
+      what = Expressions.call("||", before, Expressions.cast(argument(i), Type.TEXT));
+    }
+    return Expressions.cast(Expressions.call("unsupported", what), Type.INTEGER);
   }
 
   private Expr ofModifier(Type result, Function<TypeModifiers.Shape, Object> property) {

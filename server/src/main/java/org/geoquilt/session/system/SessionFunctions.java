@@ -19,7 +19,10 @@ import org.geoquilt.session.state.Transaction;
  * constants while planning, so every task sees one value.
  */
 public record SessionFunctions(
-    Settings settings, Transaction transaction, Instant statementStarted) {
+    Settings settings,
+    Transaction transaction,
+    Instant statementStarted,
+    boolean hasTemporarySchema) {
   public Optional<Expr> call(String function, List<Expr> arguments) {
     if (arguments.isEmpty()) {
       return Optional.ofNullable(withoutArguments(function));
@@ -29,12 +32,15 @@ public record SessionFunctions(
           case "current_setting" -> currentSetting(arguments);
           case "current_schemas" ->
               new Constant(
-                  isTrue(arguments.getFirst())
-                      ? List.of("pg_catalog", "public")
-                      : List.of("public"),
-                  Type.TEXT_ARRAY);
+                  isTrue(arguments.getFirst()) ? allSchemas() : List.of("public"), Type.TEXT_ARRAY);
           default -> null;
         });
+  }
+
+  private List<String> allSchemas() {
+    return hasTemporarySchema
+        ? List.of(PgRelation.TEMPORARY_SCHEMA, "pg_catalog", "public")
+        : List.of("pg_catalog", "public");
   }
 
   private Expr withoutArguments(String function) {
