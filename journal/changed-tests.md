@@ -53,3 +53,13 @@ Each was judged by someone who did not change it.
 - `CommentsTest`: as strict. It sorts by the name, as it did before a `regclass` sorted by its number.
 - `fuzz/ValueTarget`: as strict. It leaves out only the new named OID types, which have no input form, and keeps every type that it had.
 - `FairQueueTest` and `TaskSchedulerTest`: as strict. Depths 0 and 1 stand for the old flag, no assertion changed, and two tests are new.
+
+## Sessions, savepoints and labels
+
+- `SessionValuesTest`: rightly changed. An uncommitted value at the type's end no longer exhausts the serial column, as in PostgreSQL; it asserts the exact numbers.
+- `SavepointsTest`: as strict. The tests of what cannot be undone now need rows of 270 kB to reach that limit, and assert what they did; small rows have a test of their own.
+- `OpenSessionBugsTest`: rightly deleted. Its four bugs are mended, and asserted in `EffectsTest`, `OidAliasesTest`, `GivenSerialsTest` and `LabelRetriesTest`.
+- `EffectsTest`: rightly changed. Four statements that were refused now run, and others stand for the refusal.
+- `EarlierLabelsTest`: rightly changed. The expected failure is narrowed to what is still open.
+- `CommentsTest`: as strict; it casts a `regclass` to text. `CatalogForToolsTest`: stricter, by an expected failure that now passes.
+- `StartupMessageTest`, `SessionMemoryTest`, `LabelRetriesTest` and `BareClient`: as strict; only added to.

@@ -29,7 +29,7 @@
 - QGIS's second edit by `oid` matches no row: no. In QGIS itself, changing a feature of a table without a key fails aloud; with a serial column or a primary key, two edits in a row were stored.
 - A held cursor skips the batch of a failed `FETCH`: no longer, since it is closed (34000).
 - A retry of a load that undid a failed write gets 42710: it did, and is [mended](bugs/retry-passes-over-what-was-undone.md).
-- A duplicate key in psycopg 3.1.7's `executemany` under autocommit still comes at the Sync, as an `OperationalError` that leaves the connection unusable. Nothing is stored.
+- A duplicate key in psycopg 3.1.7's `executemany` under autocommit still comes at the Sync, as an `OperationalError` that leaves the connection unusable. Nothing is stored. PostgreSQL 15 with a deferred key does exactly the same to that driver, and inside a transaction both give 23505.
 - A duplicate key cannot be caught in a nested block, as documented: the commit fails aloud with 23505.
 - Not tried: connection poolers, TLS with drivers, and pgJDBC's updatable result sets.
 

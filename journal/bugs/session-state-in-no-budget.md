@@ -27,3 +27,4 @@ At most 1,024 warnings wait for a result's next batch.
 
 **Attacked.** Someone who did not write the fix sent large texts and arrays, 2,500 rounds of cursors, savepoints and suspended portals, and 24 cursors at once over computed shapes, to a gateway of 512 MiB. No count leaked.
 But a parameter of 45 MiB, which had worked, got 53200, since it counted three times. It counts as before now (`SessionMemoryTest.butAValueThatIsNoLargerThanItWasSentCountsOnce`).
+A second reviewer measured the room that was left after repeated `COPY`s, cursors, batches, savepoints and failed statements, and found no leak.

@@ -85,7 +85,7 @@ class EffectsTest {
         "SELECT CASE WHEN n = 3 THEN " + SET + " END FROM generate_series(1, 2) n",
         "SELECT coalesce(n::text, " + SET + ") FROM generate_series(1, 2) n",
         "WITH RECURSIVE r(n) AS (SELECT " + SET + " UNION SELECT n FROM r) SELECT 1",
-        "DECLARE c CURSOR WITH HOLD FOR SELECT " + SET
+        "BEGIN; DECLARE c CURSOR FOR SELECT " + SET + "; COMMIT"
       })
   void aCallThatIsNotMadeSetsNothing(String sql) throws SQLException {
     client.run(sql);
@@ -132,6 +132,7 @@ class EffectsTest {
         "SELECT CASE WHEN random() > 2 THEN (SELECT " + SET + ") END",
         "SELECT set_config('timezone', 'Asia/Tokyo', false), to_timestamp(0)::text",
         "SELECT 'a' UNION ALL SELECT " + SET + " LIMIT 1",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT " + SET,
         "DECLARE c CURSOR WITH HOLD FOR SELECT (SELECT " + SET + ")"
       })
   void aCallThatWouldBeLeftOutOrMadeTooOftenIsRefused(String sql) throws SQLException {

@@ -9,6 +9,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -197,6 +198,42 @@ class LabelRetriesTest {
       ann.run(sql);
     }
     assertThat(ann.run("TABLE t")).containsExactly("1");
+  }
+
+  @Test
+  void aLaterDropOfAScriptThatIsSentAgainSparesItsLoad() throws SQLException {
+    String script = "|DROP TABLE u|DROP TABLE t|CREATE TABLE t (n int)|" + ONE;
+    for (String sql : Splitter.on('|').split(label + script)) {
+      ann.run(sql);
+    }
+    ann.run(labelled("DROP TABLE u"));
+    assertThat(ann.failure("DROP TABLE t")).isEqualTo("55000");
+    ann.run(ONE);
+    assertThat(ann.run("TABLE t")).containsExactly("1");
+    ann.run("DROP TABLE t");
+  }
+
+  @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "already committed")
+  void aRetryMayQueryATableThatItDrops() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(labelled("INSERT INTO u TABLE t; SELECT count(*) FROM t; DROP TABLE t"));
+    }
+  }
+
+  @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "the 17th failure")
+  void aRetryMayUndoManyFailures() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(labelled("BEGIN; " + ONE + "; SAVEPOINT s"));
+      for (int failure = 1; failure <= 17; failure++) {
+        String sql = "CREATE TABLE u (c" + failure + " int)";
+        assertThatThrownBy(() -> ann.run(sql), "the %dth failure", failure)
+            .hasFieldOrPropertyWithValue("SQLState", "42P07");
+        ann.run("ROLLBACK TO s");
+      }
+      ann.run("COMMIT");
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.geoquilt.session.state;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadScript;
@@ -48,6 +50,24 @@ record LabelledDrop(Catalog catalog, Settings settings) {
     return dropped.stream().allMatch(table -> table.rows() == 0)
         && record("").isEmpty()
         && (creates || record(AFTER).isPresent());
+  }
+
+  /**
+   * For a later drop, which has no key. In a script that is sent again it would take away the rows
+   * of a committed load, whose retry does not bring them back.
+   */
+  void requireLoadIsSpared(List<Table> dropped) {
+    Optional<LoadRecord> load = settings.isAfterLabelledDrop() ? record("") : Optional.empty();
+    for (Table table : dropped) {
+      if (load.filter(found -> found.tableIds().contains(table.ancestry().first())).isPresent()) {
+        throw new SqlException(
+            SqlState.NOT_IN_PREREQUISITE_STATE,
+            "load \"%s\" is already committed, and this would drop its table \"%s\""
+                .formatted(settings.loadLabel(), table.name()),
+            "Nothing was changed. To drop the table all the same, RESET geoquilt.load_label.",
+            null);
+      }
+    }
   }
 
   /** For a drop that is covered, or any other definition. Null if there is nothing to record. */

@@ -20,10 +20,14 @@ import org.geoquilt.sql.lexer.Token;
 /**
  * Memory accounting: what one session makes the gateway keep between statements, or while it waits
  * for its client to send or to read. All the sessions of a user share one limit, so that user runs
- * out and nobody else.
+ * out and nobody else. Several such users would fill the heap, so they share a second one.
  */
 public final class SessionMemory implements AutoCloseable {
   private static final long BYTES_OF_A_USER = Runtime.getRuntime().maxMemory() / 4;
+  private static final long BYTES_OF_ALL = Runtime.getRuntime().maxMemory() / 8 * 5;
+
+  /** A user may keep so many, whatever the others do. */
+  private static final long ASSURED_BYTES = BYTES_OF_A_USER / 16;
 
   /** Besides its text: the objects of a token, and those of anything else that is kept. */
   private static final long TOKEN_BYTES = 80;
@@ -66,16 +70,22 @@ public final class SessionMemory implements AutoCloseable {
   }
 
   private void count(Object thing, long counted) {
-    if (USED.addAndGet(user, counted) > BYTES_OF_A_USER && counted > 0) {
+    long used = USED.addAndGet(user, counted);
+    if (counted > 0 && used > ASSURED_BYTES && used > limit(used)) {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: the messages, prepared statements, cursors, savepoints and rows in transit of \"%s\" would take more than %d MiB of this gateway"
-              .formatted(user, BYTES_OF_A_USER >> 20),
+              .formatted(user, limit(used - counted) >> 20),
           "Close some, use fewer connections at once, or send large values by COPY.",
           null);
     }
     kept.merge(thing, counted, Long::sum);
+  }
+
+  /** Of a user who has so many bytes now. */
+  private static long limit(long used) {
+    return Math.clamp(BYTES_OF_ALL - (USED.sum() - used), ASSURED_BYTES, BYTES_OF_A_USER);
   }
 
   /**

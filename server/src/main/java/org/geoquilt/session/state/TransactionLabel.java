@@ -224,6 +224,9 @@ public final class TransactionLabel {
    */
   Load.Outcome endDefinitions(List<Table> dropped, Function<String, Load.Outcome> commit) {
     boolean covered = drops && drop.covers(dropped);
+    if (drops) {
+      drop.requireLoadIsSpared(dropped);
+    }
     Optional<LoadRecord> first =
         (covered ? drop.earlier() : drop.follower().filter(_ -> hasExcused()))
             .filter(found -> found.signature().filter(signature::repeats).isPresent())

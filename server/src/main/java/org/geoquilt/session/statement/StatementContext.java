@@ -378,6 +378,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   /** The same for a cursor WITH HOLD, which only the statements that read it can cancel. */
   public Query startHeld(Plan plan) {
+    // PostgreSQL would make the calls at the commit, and not when their rows are fetched.
+    signals.callbacks().requireNone(plan);
     Query query = startShard(plan);
     Runnable stopListening =
         cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());

@@ -2,6 +2,7 @@ package org.geoquilt.session.state;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -68,6 +69,25 @@ class SessionMemoryTest {
     try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
       statement.getParameterMetaData();
       assertThat(SessionMemory.usedBy(USER)).isGreaterThan(100_000);
+    }
+  }
+
+  @Test
+  void greedyUsersTogetherLeaveRoomForAModestOne() throws SQLException {
+    long percent = Runtime.getRuntime().maxMemory() / 100;
+    try (SessionMemory first = new SessionMemory("first");
+        SessionMemory second = new SessionMemory("second");
+        SessionMemory third = new SessionMemory("third");
+        SessionMemory modest = new SessionMemory("modest")) {
+      first.keep(this, 24 * percent);
+      second.keep(this, 24 * percent);
+      assertThatThrownBy(() -> third.keep(this, 24 * percent))
+          .hasMessageContaining("out of memory");
+      third.keep(this, 27 * percent / 2);
+      modest.keep(this, 3 * percent / 2);
+      client.run("DECLARE c CURSOR WITH HOLD FOR SELECT 1");
+      first.release(this);
+      third.resize(this, 24 * percent);
     }
   }
 

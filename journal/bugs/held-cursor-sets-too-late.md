@@ -1,0 +1,11 @@
+# A held cursor's `set_config` did not act at the commit
+
+**Shown by** a review, as `held-cursor-sets-too-late`: after `DECLARE c CURSOR WITH HOLD FOR SELECT set_config(...)` the parameter kept its old value until a `FETCH`.
+
+**Cause** PostgreSQL runs a held cursor to its end at the commit. Here its rows are computed when they are fetched.
+
+**Fix** It is refused (0A000), as is a signal to a session in such a cursor.
+
+**Test** `EffectsTest.aCallThatWouldBeLeftOutOrMadeTooOftenIsRefused`. The statement was among those that rightly set nothing, where a cursor without `HOLD` now stands.
+
+**Cost** That refusal.

@@ -1,0 +1,11 @@
+# A script that was sent again dropped the load that it had committed
+
+**Shown by** a review, as `second-drop-takes-the-committed-load`: `SET` of a label, `DROP VIEW IF EXISTS v`, `DROP TABLE a`, `CREATE TABLE a`, `INSERT`. Sent again, the second drop took the stored rows, and the `INSERT` then failed with 42710. The table stayed empty.
+
+**Cause** Only [the first drop](label-does-not-cover-a-lone-drop.md) after the `SET` has a key.
+
+**Fix** A later one fails with 55000 if the label's committed load wrote to its table. Passing over all later drops would be worse: a table that the script fills by a second load, which has no label, would get its rows twice.
+
+**Test** `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`.
+
+**Cost** That refusal. A later drop of any other table is carried out, like any statement without a label.
