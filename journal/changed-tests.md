@@ -63,3 +63,7 @@ Each was judged by someone who did not change it.
 - `EarlierLabelsTest`: rightly changed. The expected failure is narrowed to what is still open.
 - `CommentsTest`: as strict; it casts a `regclass` to text. `CatalogForToolsTest`: stricter, by an expected failure that now passes.
 - `StartupMessageTest`, `SessionMemoryTest`, `LabelRetriesTest` and `BareClient`: as strict; only added to.
+
+## The salvage
+
+- `SalvageTest`: stricter. The calls follow the new interface for peers, with the same damage and assertions. The lying peer still offers zeros for every block, and the test of unequal files must now pass.

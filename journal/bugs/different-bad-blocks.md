@@ -17,4 +17,4 @@ Repair joins the key ranges that the replicas got back. With only 1, and the ran
 A file whose footer is bad has no checksums to vouch for its values, so it gives only whole blocks to an equal file.
 
 **Attacked.** Someone who did not write the fix damaged every file of five workers, with points, polygons, giants, NULLs and tombstones: by one and three flipped bits, zeroed and random pages, after a drain, and with a kill during the salvage. In six rounds every row came back, and no answer was wrong.
-With one worker's files also cut in half, one table of four stayed at 58000. Presumably its two other copies had bad blocks for the same values, which two cannot outvote.
+With one worker's files also cut in half, one table of four stayed at 58000. Presumably its two other copies had bad blocks for the same values, which two cannot outvote: see [two-bad-copies-cannot-vote](two-bad-copies-cannot-vote.md).

@@ -27,6 +27,7 @@ import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.write.SegmentMender;
+import org.geoquilt.storage.write.TieBreaks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,10 +139,13 @@ public final class Salvage implements SegmentShelf {
     }
     // Only now, since a wild guess can fail in any way, such as by a length that fits in no heap.
     if (!readable.equals(wanted)) {
-      replace(
-          file,
-          segment.part(),
-          out -> SegmentMender.reconstruct(segment, witnesses, unchecked, scratch, out));
+      TieBreaks ties = new TieBreaks();
+      SegmentStore.Content guess =
+          out -> SegmentMender.reconstruct(segment, witnesses, unchecked, ties, scratch, out);
+      boolean mended;
+      do {
+        mended = replace(file, segment.part(), guess);
+      } while (!mended && ties.advance());
     }
   }
 

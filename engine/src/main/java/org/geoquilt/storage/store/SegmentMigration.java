@@ -1,5 +1,7 @@
 package org.geoquilt.storage.store;
 
+import static org.geoquilt.storage.Segment.RUN_ROWS;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -10,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
@@ -35,17 +39,52 @@ public final class SegmentMigration {
   /** What the catalog knows of a part. */
   public record Expectation(SegmentSchema schema, KeyRanges footprint, long rows, Box extent) {
     boolean admits(SegmentFile segment) {
+      return admitsFooter(segment) && isInExtent(segment.runBounds());
+    }
+
+    /** Where its bounds lie in a bad block, it goes by the boxes of the rows that do not. */
+    boolean admitsDamaged(SegmentFile segment) {
+      return admitsFooter(segment)
+          && unlessBad(() -> isInExtent(segment.runBounds()))
+              .orElseGet(
+                  () ->
+                      IntStream.range(0, Math.ceilDiv(segment.rows(), RUN_ROWS))
+                          .allMatch(run -> unlessBad(() -> isInExtent(segment, run)).orElse(true)));
+    }
+
+    private static Optional<Boolean> unlessBad(BooleanSupplier test) {
+      try {
+        return Optional.of(test.getAsBoolean());
+      } catch (SqlException e) {
+        if (e.state() != SqlState.DATA_CORRUPTED) {
+          throw e;
+        }
+        return Optional.empty();
+      }
+    }
+
+    private boolean admitsFooter(SegmentFile segment) {
       boolean whole = segment.coverage().contains(footprint);
       return (whole ? segment.rows() == rows : segment.rows() <= rows)
-          && (segment.rows() == 0 || segment.schema().equals(schema))
-          && isInExtent(segment.runBounds());
+          && (segment.rows() == 0 || segment.schema().equals(schema));
+    }
+
+    private boolean isInExtent(SegmentFile segment, int run) {
+      int first = run * RUN_ROWS;
+      double[] boxes = new double[4 * Math.min(RUN_ROWS, segment.rows() - first)];
+      segment.readBoxes(first, first + boxes.length / 4, boxes);
+      return isInExtent(boxes);
     }
 
     private boolean isInExtent(float[] runs) {
+      return isInExtent(IntStream.range(0, runs.length).mapToDouble(at -> runs[at]).toArray());
+    }
+
+    private boolean isInExtent(double[] boxes) {
       Box allowed = extent.inSinglePrecision();
-      return IntStream.iterate(0, at -> at < runs.length, at -> at + 4)
-          .mapToObj(at -> new Box(runs[at], runs[at + 1], runs[at + 2], runs[at + 3]))
-          .allMatch(run -> run.isEmpty() || allowed.contains(run));
+      return IntStream.iterate(0, at -> at < boxes.length, at -> at + 4)
+          .mapToObj(at -> new Box(boxes[at], boxes[at + 1], boxes[at + 2], boxes[at + 3]))
+          .allMatch(box -> box.isEmpty() || allowed.contains(box));
     }
   }
 
@@ -107,10 +146,10 @@ public final class SegmentMigration {
   }
 
   private void requireNeeded(SegmentFile segment) {
-    if (!parts.containsKey(segment.part())) {
-      throw segment.blocks().corruption("no table has its part");
+    Expectation expected = parts.get(segment.part());
+    if (expected == null || !expected.admitsDamaged(segment)) {
+      throw segment.blocks().corruption("no table has a part with its rows");
     }
-    requireExpected(segment);
   }
 
   /**

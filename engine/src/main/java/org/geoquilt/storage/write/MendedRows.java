@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,15 +46,17 @@ final class MendedRows {
 
   private final DamagedCopy own;
   private final List<DamagedCopy> others;
+  private final TieBreaks ties;
 
   // Of the rows in one chunk: their places in it by their ids, and where other files have them.
   private int chunk = -1;
   private final Long2IntMap places = new Long2IntOpenHashMap();
   private final Map<DamagedCopy, int[]> elsewhere = new HashMap<>();
 
-  MendedRows(DamagedCopy own, List<DamagedCopy> others) {
+  MendedRows(DamagedCopy own, List<DamagedCopy> others, TieBreaks ties) {
     this.own = own;
     this.others = others;
+    this.ties = ties;
   }
 
   /**
@@ -172,9 +173,9 @@ final class MendedRows {
       }
     }
     own.guess(fields -> read.apply(fields, row)).ifPresent(votes::add);
-    return votes.elementSet().stream()
-        .max(Comparator.comparingInt(votes::count))
-        .orElseThrow(this::lost);
+    int most = votes.stream().mapToInt(votes::count).max().orElseThrow(this::lost);
+    List<T> best = votes.elementSet().stream().filter(one -> votes.count(one) == most).toList();
+    return best.size() == 1 ? best.getFirst() : ties.choose(row, best.getFirst(), best.getLast());
   }
 
   /** The number that a row has in another file. */

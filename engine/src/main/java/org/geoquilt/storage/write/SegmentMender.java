@@ -58,13 +58,14 @@ public final class SegmentMender implements AutoCloseable {
 
   /** Of the other files, those are ignored that are not of the same part. */
   public SegmentMender(SegmentFile damaged, List<SegmentFile> others, Volume scratch) {
-    this(damaged, others, Map.of(), scratch);
+    this(damaged, others, Map.of(), new TieBreaks(), scratch);
   }
 
   private SegmentMender(
       SegmentFile damaged,
       List<SegmentFile> others,
       Map<SegmentFile, SegmentFile> unchecked,
+      TieBreaks ties,
       Volume scratch) {
     this.scratch = scratch;
     files = new ArrayList<>(others);
@@ -73,7 +74,7 @@ public final class SegmentMender implements AutoCloseable {
     Function<SegmentFile, DamagedCopy> copy =
         file -> new DamagedCopy(file, unchecked.get(file), this::inferIds);
     own = copy.apply(damaged);
-    rows = new MendedRows(own, files.stream().map(copy).toList());
+    rows = new MendedRows(own, files.stream().map(copy).toList(), ties);
     files.add(damaged);
     runBounds = damaged.onlyPoints() ? null : tryRead(damaged::runBounds).orElse(null);
   }
@@ -89,10 +90,11 @@ public final class SegmentMender implements AutoCloseable {
       SegmentFile damaged,
       List<SegmentFile> others,
       Map<SegmentFile, SegmentFile> unchecked,
+      TieBreaks ties,
       Volume scratch,
       OutputStream out)
       throws IOException {
-    try (SegmentMender mender = new SegmentMender(damaged, others, unchecked, scratch)) {
+    try (SegmentMender mender = new SegmentMender(damaged, others, unchecked, ties, scratch)) {
       mender.write(damaged.coverage(), BlockOutput.repeating(damaged.blocks(), out));
     } catch (IllegalArgumentException
         | IllegalStateException

@@ -7,17 +7,20 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -107,6 +110,37 @@ class RandomSalvageTest {
     spoil(4, middleOfBlob(4, SegmentFields.objects(3)));
 
     assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
+  }
+
+  /** The tiles that the first file has are left with two votes for each value. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theChecksumsSettleATiedVote(int seed) throws IOException {
+    assertThat(salvageBesideHalfAFile(seed, 1)).isEqualTo(KeyRanges.ALL);
+  }
+
+  @Test
+  @KnownBug(name = "wide-damage-in-every-replica", failsWith = "the keys that came back")
+  void aFileWithoutItsFooterSettlesManyTies() throws IOException {
+    assertThat(salvageBesideHalfAFile(0, 48))
+        .as("the keys that came back")
+        .isEqualTo(KeyRanges.ALL);
+  }
+
+  /** Each of the others is one block, and has so many bad bytes in a field of its own. */
+  private KeyRanges salvageBesideHalfAFile(int seed, int badBytes) throws IOException {
+    Random random = new Random(seed);
+    RandomRows rows = place(random, RandomRows.of(random, 100, 0, true));
+    byte[] first = Files.readAllBytes(file(0));
+    Files.write(file(0), Arrays.copyOf(first, first.length / 2));
+    for (int worker = 1; worker < WORKERS; worker++) {
+      int field = worker % 2 == 0 ? SegmentFields.values(1) : SegmentFields.MIN_Y;
+      long start = descriptor(worker).numbers().get(field).offset();
+      for (int bad = 0; bad < badBytes; bad++) {
+        spoil(worker, start + 64 + bad);
+      }
+    }
+    return salvage(rows);
   }
 
   private RandomRows place(Random random, boolean onlyPoints) throws IOException {
