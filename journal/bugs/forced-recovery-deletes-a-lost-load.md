@@ -9,3 +9,5 @@
 **Test.** `CopyPinsTest.aForcedRecoveryKeepsThePartsOfWritesThatWereOpenSinceALostCopyMayHaveCommittedThem`.
 
 **Cost.** What other loads stored while that write was open may keep its space too.
+
+**Attacked.** Someone who did not write the fix read it, and forced recoveries under loads, after which reads and loads worked. None of those recoveries lost a commit, so the sparing itself was not tried.

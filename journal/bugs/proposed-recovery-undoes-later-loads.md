@@ -11,3 +11,5 @@ Beside any other, the coordinators stop with `different histories`, and every co
 **Test.** `HistoryRuleTest.noCopyLosesACommitThatNoOperatorGaveUp`, `ForcedRecoveryTest.aRecoveryGivesUpNoCommitUntilAStartShowsThatItWasMade`.
 
 **Cost.** After a crash between those two writes, an operator may have to choose. Format: `Recovery.in_doubt`. The calls `gate/Report` and `gate/Follow` have changed again.
+
+**Attacked.** Someone who did not write the fix killed forced starts fourteen times, seven of them just as a log showed the recovery, and then started all three coordinators plainly. No start hung or was refused, and no acknowledged load was lost.
