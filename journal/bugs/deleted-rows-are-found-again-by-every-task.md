@@ -11,3 +11,6 @@
 **Cost.** Up to two bits for each row of a segment with deleted rows, outside the cache's budget.
 
 **Attacked.** Someone who did not write the fix compared counts, sums and a join with a model after each of over 50 `DELETE`s from points, polygons and giants, while a fifth worker joined and all coordinators were killed three times: none differed.
+
+**Run again.** The fault test on tables larger than memory, with its recorded seed 50511, 4 million rows and 1,500 s, passed its one run on 7b1d4435, on four cores that the test suite shared for most of that time:
+33 episodes, 75 faults and 4,597 answers. Its slowest join took 44 s, where the failed run had 232 s, and the slowest healing 75 s.
