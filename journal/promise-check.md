@@ -228,6 +228,17 @@ These runs were not independent. The machine lost 30 to 60% of its processor tim
 Without a fault the query costs the two builds about the same processor time (18 to 21 s, and 16 to 21 s). So starvation is the likely cause, but the one pass does not exclude
 that the fixes made this query slower while a disk hangs. The first run also showed a reservation that failed with 40001, which 10158eb7 mends.
 
+It **failed a fourth time** on 16056ed9, when other checks filled all 32 cores. The suite and the first pass had passed; the second pass was stopped after that episode.
+The grouping took 74 s before the fault, and two at once on two workers of three need about three times that. Both got no answer in 180 s, and the next one was right after 110 s.
+That episode alone was then run once on each build, at the same time, on seven cores each. Both passed, and the later build was the slower:
+
+| commit | the grouping alone, before the fault | the two, with the disk hung |
+|---|--:|--:|
+| 2ac506ec | 48 s | 59 s, 78 s |
+| 19500acb | 54 s | 93 s, 97 s |
+
+So the query is slow and not stuck, and this episode needs a machine that runs little else. One pair does not tell whether the difference is chance or a cost of the fixes.
+
 `faults/check --seed 4401 --upgrade-from` failed once, with 55000 in place of 40001. d3df2ed7 mends that. It was run again from b587c5f, on three cores that builds and other clusters used too:
 
 | build | how far | outcome |
