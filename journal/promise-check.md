@@ -7,6 +7,44 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 19500acb
+
+No run lost an acknowledged row under a fault or gave a wrong answer there. But **P8 is broken** by a new finding, P6 by finding 9, and P29 by a known issue; none of them needs a fault.
+
+| finding | state |
+|--:|---|
+| 9 | **open** (P6): still 55000. It is now the known issue `some-true-retries-fail` |
+| 11 | gone, with the cast too. The other forms that `zones-beyond-the-guard` names were not tried |
+| 13 | [mended](bugs/watchdog-ends-a-slow-start.md), and not seen in run 39. That had run 31's seed, but not its earlier episodes, and other nodes went in turn; so it does not show that a start as slow survives |
+| 14 | **new, and open (P8): a load is acknowledged, though its table was dropped since and is empty.** 2ac506ec gives 42710, as the saved list demands; `clients.md` now allows this |
+
+Finding 14 is what is left of finding 7. Under one label, `INSERT INTO y VALUES (1)`. Under another, in one transaction, `DROP TABLE y; CREATE TABLE y AS SELECT 2 n`. Then `TRUNCATE y` or `DELETE FROM y`.
+The first load, sent again under its label, succeeds as a retry, and `y` stays empty. Its rows had been stored once, and went with the `DROP`.
+
+Each run had three cores to itself, but run 37 shared those of run 36. At one look the machine lost 42% of its processor time to others. All but run 41 had `-XX:TieredStopAtLevel=1`. No failed run was repeated.
+
+| run | what, seed | episodes | seconds | faults | answers | loads stored | verdict |
+|--:|---|---|--:|--:|--:|--:|---|
+| 33 | first, 6101 | all 12 kinds | 751 | 32 | 1,062 | 516 | **failed**: 14, once |
+| 34 | second, 6102 | foreign and old coordinators, one replica, read errors, lost tile, forced recovery | 434 | 10 | 131 | 341 | passed |
+| 35 | second, 6103 | those of run 23, with torn logs and bad blocks | 475 | 15 | 247 | 636 | passed |
+| 36 | second, 6104 | the other seven of run 22, with forced recovery with loss | 433 | 15 | 201 | 537 | passed; its judge noticed all 10 spoilings |
+| 37 | `try-wording`, with seven new cases | | | | | | **failed**: 9; and `clock_timestamp()` and `upper` of a `name`, both in `small-silent-differences` |
+| 38 | `try-directly`, all but P7 | | | | | | passed |
+| 39 | `faults/check --tls --backups`, 5105 | a rolling restart of three coordinators and two workers | 567 | 5 | 847 | 192 | passed |
+| 40 | `faults/check`, 6105 | a coordinator's damaged disk, a tile gone for good | 144 | 4 | 420 | 54 | passed |
+| 41 | `bench hard` on 8 workers; `bench isolation abuse` on 3 | | | | | | see P35 and P41 |
+| 42 | finding 14 alone, also on 2ac506ec | | | | | | **failed**; passed on 2ac506ec |
+
+- **Broken:** P6, P8 and P29, as above. Their other checks held.
+- **Not checked:** P52 and P57. Nor were tables larger than memory (finding 12), P7's 20,000 labels, the upgrade of a directory (P61), `--host-label`, `test`, or the other known issues.
+- **Held in small:** P41, whose worst wait beside 26 abusive loads was 0.9 s. P35: over 20 warm joins the busiest worker had 1.03 to 1.18 times the mean, but single joins after a load reached 2.5; a giant was stored 2.09 times.
+  The figure for what was sent of it was negative, so says nothing. At most 0.033% of a blow-up was exchanged.
+- **Held:** all the others.
+
+In runs 33, 34 and 39, ZooKeeper logged "First digest mismatch"; in run 39 at each of the three coordinators' returns. It did so on 2ac506ec too, and no client saw an effect.
+[The catalog's journal](catalog.md#a-copy-with-a-hole) takes these for false alarms; the copies were not compared here.
+
 ## At 7d0f4b72, dd87564c and 7b1d4435
 
 The second history gained torn logs after a power loss, a controller that reaches no worker, a hung coordinator beside a dead one, workers that are drained and emptied under open
