@@ -16,7 +16,7 @@ No run lost an acknowledged row under a fault or gave a wrong answer there. But 
 | 9 | **open** (P6): still 55000. It is now the known issue `some-true-retries-fail` |
 | 11 | gone, with the cast too. The other forms that `zones-beyond-the-guard` names were not tried |
 | 13 | [mended](bugs/watchdog-ends-a-slow-start.md), and not seen in run 39. That had run 31's seed, but not its earlier episodes, and other nodes went in turn; so it does not show that a start as slow survives |
-| 14 | **new, and open (P8): a load is acknowledged, though its table was dropped since and is empty.** 2ac506ec gives 42710, as the saved list demands; `clients.md` now allows this |
+| 14 | **new, and open (P8): a load is acknowledged, though its table was dropped since and is empty.** 2ac506ec gives 42710, as the saved list demands; `clients.md` now allows this. It is the known issue [`retry-into-a-replaced-empty-table`](bugs/retry-into-a-replaced-empty-table.md) |
 
 Finding 14 is what is left of finding 7. Under one label, `INSERT INTO y VALUES (1)`. Under another, in one transaction, `DROP TABLE y; CREATE TABLE y AS SELECT 2 n`. Then `TRUNCATE y` or `DELETE FROM y`.
 The first load, sent again under its label, succeeds as a retry, and `y` stays empty. Its rows had been stored once, and went with the `DROP`.

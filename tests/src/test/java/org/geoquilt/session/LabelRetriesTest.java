@@ -342,6 +342,17 @@ class LabelRetriesTest {
     assertThat(ann.failure(labelled(load))).isEqualTo(TAKEN);
   }
 
+  @Test
+  @KnownBug(name = "retry-into-a-replaced-empty-table", failsWith = "the late retry")
+  void soIsOneThatWasReplacedUnderALabelAndIsEmptyNow() throws SQLException {
+    ann.run(labelled(ONE));
+    ann.run(label.replace("= '", "= 'b") + "; DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n");
+    ann.run("TRUNCATE t");
+    assertThatThrownBy(() -> ann.run(labelled(ONE)), "the late retry")
+        .isInstanceOfSatisfying(
+            SQLException.class, refusal -> assertThat(refusal.getSQLState()).isEqualTo(TAKEN));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
