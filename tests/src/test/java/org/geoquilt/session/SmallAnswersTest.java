@@ -48,7 +48,7 @@ class SmallAnswersTest {
                 "SELECT Find_SRID(f_table_schema::text, f_table_name::text, f_geometry_column::text)"
                     + " FROM geometry_columns"))
         .containsExactly("4326");
-    assertThat(client.failure("SELECT Find_SRID('public', 't', 'geom')")).isEqualTo("0A000");
+    assertThat(client.failure("SELECT Find_SRID('public', 't', 'geom')")).isEqualTo("22023");
   }
 
   @Test
