@@ -67,3 +67,7 @@ Each was judged by someone who did not change it.
 ## The salvage
 
 - `SalvageTest`: stricter. The calls follow the new interface for peers, with the same damage and assertions. The lying peer still offers zeros for every block, and the test of unequal files must now pass.
+
+- `ExtremeShapesTest`, the bevelled loop: it expected the area of the polygon's buffer, 3,575,798. PostGIS's buffer of that very line has 3,582,717, which it now expects, within the same 0.1%.
+- `CatalogForToolsTest.aCoordinateSystemCanBeAdded`, a known bug, asked for what was never promised. `addingACoordinateSystemIsRefusedWithAWayOut` asks for the refusal.
+- `examined_differences.txt`: the buffer with one chord to a quarter circle has a new checksum. It has the same extra vertex as before.

@@ -75,5 +75,4 @@ The review left no suspicion. Of what it had not done, or had only seen:
 - `ST_Subdivide`, `ST_Transform` to 3035, and some 45 other functions, each on 15 random shapes of up to 1,500 vertices: they differed only as sql.md admits.
 - Tables of 50 SRIDs, also after a `DELETE` of all but one, and the order of shapes: equal to PostGIS.
 - NaN, overlaps and stray latitudes through joins, exchanges, aggregates and clusters: [holes](bugs/holes-that-overlap-or-leave-their-shell.md) and [extents](bugs/one-nan-point-empties-a-join.md) were wrong, and are mended.
-- Zones that are equal only through a third table, or by `IS NOT DISTINCT FROM`, do not keep SRIDs apart: the join fails (22023), which stays open as `zones-beyond-the-guard`.
 - Not tried: more than 8 workers, join indexes that spill, and the time of nearest joins with NULL probes.

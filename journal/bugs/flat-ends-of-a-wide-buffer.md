@@ -23,5 +23,8 @@ A one-sided buffer of a line with Z is flat here, and has Z in PostGIS.
 Somebody else compared 5,198 more, and joins on mitred, square and one-sided buffers, which had PostGIS's pairs: the planner assumes nothing of a buffer's reach.
 No default buffer of an open line or a valid polygon was off, but for a distance of 10⁻⁹ at coordinates of millions. Closed lines and polygons that cross themselves differ mostly where PostGIS loses a part.
 
-**Open** as `offsets-beyond-their-tolerance`: four buffers with `quad_segs=2`, of lines that end in tiny edges, were up to 0.9% off, and one with bevels 0.12%. Wide mitred buffers of closed lines were up to 7% off,
-and one with flat ends of a closed line that crosses itself a third. `ST_OffsetCurve` still has JTS's single vertex at a gentle outer corner. No fix of these was tried.
+**Then** `offsets-beyond-their-tolerance`. Of 8,385 more buffers, 325 differed by over 0.1% other than by a filled hole, all but three of them of closed lines; some lacked a quarter or a half of their area.
+A closed line is not the difference of two areas' buffers, since its inner curve can reach out beyond the outer one, and one that crosses itself had been left to JTS. A coarse round buffer with a false hole as small as a speck was built anew from circles, which are larger.
+`RawOffsets` now makes the curves of all lines, with the corners that GEOS 3.11 gives them, as read in its source. What those cancel in the middle of a closed line is given back, and a speck is filled.
+`ST_OffsetCurve` is such a curve unless it needs trimming. Of 9,148 buffers, 74 then differed other than by a filled hole, all of closed lines. In 73 PostGIS's is the smaller, in most by far, having lost its middle;
+the other has an overlapping spike there, and here has the area of PostGIS's buffer of the polygon. The tests are `andThatOfAThinClosedLine` and the two beside it. The speed was not measured.

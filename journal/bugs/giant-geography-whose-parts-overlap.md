@@ -9,7 +9,7 @@ stay as they are, since tombstones find a row by them. Refusing it would have ma
 
 **Test.** `IrregularShapesTest.soDoThoseOfAStoredGiantGeography`, `ChunkMessagesTest`.
 
-**Cost.** The catalog's `TableIndex` has a new field, `overlaps_examined`. A geography table with giants that lacks it is taken to have such
+**Cost.** The catalog's `TableIndex` has a new field, `rings_examined`. A geography table that lacks it, and may have polygons, is taken to have such
 a shape: its joins fetch the giants that need it, but its remote probes go everywhere until it is copied. Loading a giant multipolygon may
 check its validity once more. Not measured.
 

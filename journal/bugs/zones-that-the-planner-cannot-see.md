@@ -12,8 +12,11 @@ Planning anew after the error lost: rows may have been sent by then.
 **Test.** `MixedSridsTest`, from `anEqualityKeepsAnyRowsApart` on.
 
 **Cost.** A join with an equality, by a second column without a declared SRID or by shapes whose SRID comes from the row, now has the guard: it reads its sides twice
-and searches by boxes. Not measured. Geographies of that kind are taken to be in WGS 84, to spare `::geography` that cost, and so still fail if they mix datums,
-unless the join equates their `ST_SRID`. That stays open as `zones-beyond-the-guard`, with zones that are equal only through a third table or by `IS NOT DISTINCT FROM`.
+and searches by boxes. Not measured.
+
+**Then** `zones-beyond-the-guard`: the join still failed for zones that are equal by `IS NOT DISTINCT FROM` or through a third table, and for geographies in a second column that declares no SRID, which were taken to be in WGS 84.
+The guard now takes either kind of equality, `TransitiveZones` hands the implied one down to a join that may compare several SRIDs, and such geographies may have any. So they too pay the cost above,
+if their join has an equality. The test is `otherWaysToKeepZonesApartDoToo`.
 
 **Attacked.** Someone who did not write the fix compared about 460 random joins of zoned and second columns with PostGIS: inner, outer, semi and nearest joins, chains, `UPDATE` and `DELETE`. None gave other rows.
 A nearest join still failed (22023) if its condition compared shapes that were computed from the two; such a term now waits for the equalities (`theNearestRowOfAZoneIsFoundInIt`).

@@ -46,9 +46,19 @@ public record Snapshot(long version, List<Table> tables, Layout layout) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();
   }
 
-  /** Fails with SQLSTATE 42P01 if there is none. */
+  /** Fails with SQLSTATE 42P01 if there is none, or 0A000 if PostGIS has it. */
   public Table requireTable(String name) {
-    return table(name).orElseThrow(() -> SqlException.noSuchTable(name));
+    return table(name).orElseThrow(() -> notStored(name));
+  }
+
+  /** In PostGIS the list of reference systems is a table, and tools add to it. */
+  private static SqlException notStored(String name) {
+    return name.equals("spatial_ref_sys")
+        ? SqlException.unsupported(
+            "changing spatial_ref_sys",
+            "Use a system that it lists. Give ogr2ogr -a_srs EPSG:4326 for OGC:CRS84, and -t_srs for"
+                + " another.")
+        : SqlException.noSuchTable(name);
   }
 
   public Optional<Table> table(long id) {

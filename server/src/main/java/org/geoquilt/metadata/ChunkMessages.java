@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Part;
@@ -13,8 +14,11 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.statistics.ColumnStatistics;
 import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
@@ -25,6 +29,9 @@ import org.geoquilt.tiling.Tile;
 
 /** Tables, parts and tiles as the messages of {@code catalog.proto}, and back. */
 final class ChunkMessages {
+  private static final Set<GeometryType> WITHOUT_RINGS =
+      Set.of(GeometryType.MULTIPOINT, GeometryType.LINESTRING, GeometryType.MULTILINESTRING);
+
   private ChunkMessages() {}
 
   /** The table's parts are left out: they are in the runs. */
@@ -44,20 +51,20 @@ final class ChunkMessages {
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
         .setAncestryIsComplete(table.ancestry().complete())
-        .setOverlapsExamined(hasGiantGeographies(table.columns(), table.parts()))
+        .setRingsExamined(mayHaveGeographyPolygons(table.columns(), table.parts()))
         .addAllPartRuns(partRuns)
         .build();
   }
 
   static Table table(CatalogProto.TableIndex index, List<Part> parts) {
     List<Column> columns = Lists.transform(index.getColumnsList(), ChunkMessages::column);
-    boolean mayOverlap = !index.getOverlapsExamined() && hasGiantGeographies(columns, parts);
+    boolean inDoubt = !index.getRingsExamined() && mayHaveGeographyPolygons(columns, parts);
     return new Table(
         index.getId(),
         index.getName(),
         columns,
         Lists.transform(index.getRulesList(), ChunkMessages::rule),
-        mayOverlap ? parts.stream().map(ChunkMessages::withGiantsInDoubt).toList() : parts,
+        inDoubt ? parts.stream().map(ChunkMessages::withShapesInDoubt).toList() : parts,
         index.getDeletions(),
         index.getKeyWrites(),
         statistics(index.getStatistics()),
@@ -66,14 +73,17 @@ final class ChunkMessages {
             index.getAncestryIsComplete()));
   }
 
-  private static boolean hasGiantGeographies(List<Column> columns, List<Part> parts) {
+  private static boolean mayHaveGeographyPolygons(List<Column> columns, List<Part> parts) {
     int tiled = Column.tiledAmong(columns);
     return tiled >= 0
         && columns.get(tiled).type() == Type.GEOGRAPHY
-        && parts.stream().anyMatch(part -> part.geometry().giants() > 0);
+        && parts.stream().anyMatch(part -> part.geometry().shapes() > 0)
+        && !(TypeModifierText.parse(columns.get(tiled)) instanceof TypeModifiers.Shape shape
+            && shape.kind() != null
+            && WITHOUT_RINGS.contains(shape.kind()));
   }
 
-  private static Part withGiantsInDoubt(Part part) {
+  private static Part withShapesInDoubt(Part part) {
     GeometrySummary summary = part.geometry();
     return new Part(
         part.id(),
@@ -81,7 +91,7 @@ final class ChunkMessages {
         part.tombstones(),
         part.rows(),
         part.footprint(),
-        summary.giants() == 0 ? summary : summary.withUnboundedBulge());
+        summary.shapes() == 0 ? summary : summary.withUnboundedBulge());
   }
 
   static CatalogProto.Statistics message(TableStatistics statistics) {

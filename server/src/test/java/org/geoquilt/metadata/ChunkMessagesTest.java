@@ -3,7 +3,6 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.format.TextFormat;
@@ -37,7 +36,6 @@ class ChunkMessagesTest {
 
   /** Earlier builds summed up such a polygon as they did its shell. */
   @Test
-  @KnownBug(name = "stray-holes-of-earlier-builds", failsWith = "how far searches reach")
   void soMayThoseThatWereStoredWithAHoleBesideTheirShell() {
     String rings = "POLYGON((0 0,0.1 0,0.1 0.1,0 0.1,0 0)%s)";
     Geometry shell = (Geometry) TextFormat.parse(Type.GEOGRAPHY, rings.formatted(""));
@@ -51,6 +49,10 @@ class ChunkMessagesTest {
     assertThat(ChunkMessages.table(index(Type.GEOGRAPHY).build(), parts).geometry().bulge())
         .as("how far searches reach")
         .isGreaterThanOrEqualTo(Geodesy.bulge(whole));
+
+    CatalogProto.TableIndex.Builder ofLines = index(Type.GEOGRAPHY);
+    ofLines.getColumnsBuilder(0).addModifiers("LineString");
+    assertThat(ChunkMessages.table(ofLines.build(), parts).parts()).isEqualTo(parts);
   }
 
   private static CatalogProto.TableIndex.Builder index(Type type) {

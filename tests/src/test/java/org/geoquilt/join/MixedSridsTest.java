@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -277,11 +276,23 @@ class MixedSridsTest {
         ON_GLOBE + " AND a.zone = b.zone",
         "zoned a JOIN zoned b ON ST_Intersects(a.g, b.g) AND a.zone IS NOT DISTINCT FROM b.zone",
         "zoned a, zoned b, zoned c"
-            + " WHERE ST_Intersects(a.g, b.g) AND a.zone = c.zone AND b.zone = c.zone AND c.id = 0"
+            + " WHERE ST_Intersects(a.g, b.g) AND a.zone = c.zone AND b.zone = c.zone AND c.id = 0",
+        "zoned a, zoned b, zoned c, zoned d WHERE ST_Intersects(a.g, b.g) AND c.id = 0 AND d.id = 0"
+            + " AND a.zone = c.zone AND c.zone = d.zone AND d.zone = b.zone",
+        "zoned a JOIN zoned b ON ST_DWithin(a.g, b.g, 0.1) WHERE EXISTS"
+            + " (SELECT FROM zoned c WHERE c.zone = ST_SRID(a.g) AND c.zone = ST_SRID(b.g))",
+        "zoned a JOIN zoned b ON ST_Intersects(a.g, b.g)"
+            + " AND nullif(a.zone, 4326) IS NOT DISTINCT FROM nullif(b.zone, 4326)"
       })
-  @KnownBug(name = "zones-beyond-the-guard", failsWith = "mixed SRID")
   void otherWaysToKeepZonesApartDoToo(String join) throws SQLException {
     assertThat(analyst.run("SELECT count(*) FROM " + join)).containsExactly("400");
+  }
+
+  @Test
+  void zonesThatAreBothNullAreNotKeptApart() {
+    assertFails(
+        "SELECT count(*) FROM zoned a JOIN zoned b ON ST_Intersects(a.g, b.g)"
+            + " AND nullif(sign(a.zone), 1) IS NOT DISTINCT FROM nullif(sign(b.zone), 1)");
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -164,13 +163,11 @@ class CatalogForToolsTest {
 
   /** As ogr2ogr does for a system that it does not find, such as OGC:CRS84. */
   @Test
-  @KnownBug(name = "system-without-an-srid", failsWith = "spatial_ref_sys")
-  void aCoordinateSystemCanBeAdded() throws SQLException {
-    client.run(
-        """
-        INSERT INTO spatial_ref_sys (srid, srtext, proj4text)
-        SELECT 900914, srtext, proj4text FROM spatial_ref_sys WHERE srid = 4326""");
-    assertThat(client.run("SELECT srid FROM spatial_ref_sys WHERE srid = 900914")).hasSize(1);
+  void addingACoordinateSystemIsRefusedWithAWayOut() {
+    assertThatThrownBy(() -> client.run("INSERT INTO spatial_ref_sys (srid) VALUES (900914)"))
+        .hasMessageContaining("-a_srs EPSG:4326")
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -58,7 +57,7 @@ class ExtremeShapesTest {
     assertThat(PreparedShape.of(box(5, 2, 5, 2))).isNull();
   }
 
-  /** The areas are PostGIS's; for a loop, of the polygon that it bounds. */
+  /** The areas are PostGIS's; for the mitred loop, of the polygon that it bounds. */
   @ParameterizedTest
   @CsvSource({
     "line, 100, endcap=flat, 35200",
@@ -72,7 +71,7 @@ class ExtremeShapesTest {
     "line, 1000, quad_segs=2, 3226127",
     "area, 1000, quad_segs=2, 4847868",
     "loop, 1000, join=mitre, 11669234",
-    "loop, 1000, join=bevel, 3575798",
+    "loop, 1000, join=bevel, 3582717",
     "area, 1000, join=mitre, 11669234",
   })
   void aWideBufferOfAJaggedShapeIsWithinItsTolerance(
@@ -99,7 +98,6 @@ class ExtremeShapesTest {
   }
 
   @Test
-  @KnownBug(name = "offsets-beyond-their-tolerance", failsWith = "to be close to")
   void soIsACoarseBufferOfALineThatEndsInTinyEdges() {
     Geometry line =
         shape(
@@ -114,8 +112,27 @@ class ExtremeShapesTest {
     assertThat(((Geometry) buffer).getArea()).isCloseTo(2.85209, withinPercentage(0.1));
   }
 
+  /** The areas are PostGIS's. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0 0,-0.002092 -0.01084,-0.000755 0.021119,-0.001709 0.019916,0 0 | 100 | endcap=flat | 31255.43
+          0 0,-0.01168 0.032828,0.022214 0.000913,-0.511646 -0.185712,0 0 | 10 | join=bevel | 121.1317
+          0 0,-0.043636 -0.25394,0.013664 0.626139,0.206493 1.002595,0 0 | 100 | join=mitre | 200294.9
+          """)
+  void andThatOfAThinClosedLine(String path, double distance, String style, double area) {
+    Object buffer =
+        value(
+            "st_buffer",
+            new Expr.Constant(shape("LINESTRING(" + path + ")"), Type.GEOMETRY),
+            new Expr.Constant(distance, Type.DOUBLE),
+            new Expr.Constant(style, Type.TEXT));
+    assertThat(((Geometry) buffer).getArea()).isCloseTo(area, withinPercentage(0.1));
+  }
+
   @Test
-  @KnownBug(name = "offsets-beyond-their-tolerance", failsWith = "Expected size: 4 but was: 3")
   void anOffsetCurveHasTwoVerticesAtAGentleOuterCorner() {
     Object curve =
         value(

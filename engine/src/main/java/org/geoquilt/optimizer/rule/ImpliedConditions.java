@@ -12,7 +12,6 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
-import org.geoquilt.expression.function.spatial.DistanceFunction;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -37,7 +36,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   private static final Expr HUGE = new Expr.Constant(1e300, Type.DOUBLE);
 
   public Plan rewrite(Plan plan) {
-    Plan rewritten = plan.mapInputs(this::rewrite);
+    Plan rewritten = new TransitiveZones(estimates).rewrite(plan).mapInputs(this::rewrite);
     if (rewritten instanceof NearestJoin nearest) {
       return new ZonedNearestJoin(estimates).rewrite(nearest);
     }
@@ -181,9 +180,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
 
   /** Whether there may be several SRIDs, and the join has an equality, as of zones. */
   private boolean mayKeepSridsApart(Join join, List<Expr> shapes) {
-    return SridGuard.hasKeys(join, shapes)
-        && (new SridEstimator(estimates).mayDiffer(join, shapes)
-            || demandsEqualSrids(join, shapes.stream().map(DistanceFunction::uncast).toList()));
+    return SridGuard.hasKeys(join, shapes) && new SridEstimator(estimates).mayDiffer(join, shapes);
   }
 
   /** Whether the catalog knows that. */

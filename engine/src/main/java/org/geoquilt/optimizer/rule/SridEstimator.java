@@ -42,6 +42,26 @@ record SridEstimator(CardinalityEstimator estimates) {
     return union(shapes.stream().map(shape -> of(shape, columns))).size() > 1;
   }
 
+  /** Whether some join in the plan has a condition on shapes that may have more than one. */
+  boolean mayCompareSeveral(Plan plan) {
+    if (plan instanceof Join join) {
+      List<Expr> shapes =
+          join.condition().conjuncts().stream().flatMap(SridEstimator::shapesIn).toList();
+      if (!shapes.isEmpty() && mayDiffer(join, shapes)) {
+        return true;
+      }
+    }
+    return plan.inputs().stream().anyMatch(this::mayCompareSeveral);
+  }
+
+  private static Stream<Expr> shapesIn(Expr expression) {
+    return expression.type().isSpatial()
+        ? Stream.of(expression)
+        : expression instanceof Expr.Call call
+            ? call.arguments().stream().flatMap(SridEstimator::shapesIn)
+            : Stream.empty();
+  }
+
   private List<Set<Integer>> ofInputs(Plan plan) {
     return plan.inputs().stream().flatMap(input -> of(input).stream()).toList();
   }
@@ -108,7 +128,6 @@ record SridEstimator(CardinalityEstimator estimates) {
     return union(call.arguments().stream().map(columns::get));
   }
 
-  /** A geography is taken to be in WGS 84 unless something tells otherwise. */
   private static Set<Integer> of(Expr expression, List<Set<Integer>> columns) {
     if (!holdsShapes(expression.type())) {
       return Set.of();
@@ -122,7 +141,7 @@ record SridEstimator(CardinalityEstimator estimates) {
           case Expr.Call call -> ofCall(call, columns);
         };
     return expression.type() == Type.GEOGRAPHY
-        ? union(srids.stream().map(srid -> Set.of(Geometries.geographySrid(Math.max(0, srid)))))
+        ? union(srids.stream().map(srid -> Set.of(Geometries.geographySrid(srid))))
         : srids;
   }
 

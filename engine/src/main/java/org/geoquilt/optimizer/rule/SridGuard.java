@@ -26,7 +26,7 @@ final class SridGuard {
   private final BitSet right = new BitSet();
 
   /** Each with its operand of the left side first. */
-  private final List<List<Expr>> equalities = new ArrayList<>();
+  private final List<Expr.Call> equalities = new ArrayList<>();
 
   private SridGuard(Join join) {
     this.join = join;
@@ -35,11 +35,15 @@ final class SridGuard {
     right.set(width, width + join.right().types().size());
     for (Expr condition : join.condition().conjuncts()) {
       if (condition instanceof Expr.Call call
-          && call.function().equals("=")
+          && isEquality(call)
           && bySide(call.arguments()) != null) {
-        equalities.add(bySide(call.arguments()));
+        equalities.add(new Expr.Call(call.function(), bySide(call.arguments()), call.type()));
       }
     }
+  }
+
+  static boolean isEquality(Expr.Call call) {
+    return call.function().equals("=") || call.function().equals("is_not_distinct_from");
   }
 
   /** Whether there is one for these shapes, and an equality that narrows it. */
@@ -58,8 +62,8 @@ final class SridGuard {
         term.inputs().intersects(guard.left)
             && term.inputs().intersects(guard.right)
             && term.inputs().stream().anyMatch(column -> join.types().get(column).isSpatial());
-    List<Expr> keys = guard.equalities.stream().map(sides -> Expressions.call("=", sides)).toList();
-    return compares && !(term instanceof Expr.Call call && call.function().equals("="))
+    List<Expr> keys = List.copyOf(guard.equalities);
+    return compares && !(term instanceof Expr.Call call && isEquality(call))
         ? Expressions.call("case", Expr.and(keys), term)
         : term;
   }
@@ -91,7 +95,8 @@ final class SridGuard {
     List<Expr> theirs = PlanBuilder.columns(other.types(), mine.size());
     List<Expr> conditions = new ArrayList<>();
     for (int key = 1; key < mine.size(); key++) {
-      conditions.add(Expressions.call("=", mine.get(key), theirs.get(key)));
+      conditions.add(
+          Expressions.call(equalities.get(key - 1).function(), mine.get(key), theirs.get(key)));
     }
     Expr fails = Expressions.call(FAILS, mine.getFirst(), theirs.getFirst());
     conditions.add(
@@ -129,7 +134,7 @@ final class SridGuard {
         own.isEmpty() ? rows : new Filter(rows, Expr.and(own)),
         shapes.get(side).renumber(column -> column - first),
         equalities.stream()
-            .map(operands -> operands.get(side).renumber(column -> column - first))
+            .map(equality -> equality.arguments().get(side).renumber(column -> column - first))
             .toList());
   }
 }

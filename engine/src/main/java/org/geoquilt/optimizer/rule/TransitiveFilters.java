@@ -61,7 +61,7 @@ public final class TransitiveFilters {
         on);
   }
 
-  private static boolean compareAlike(Type one, Type other) {
+  static boolean compareAlike(Type one, Type other) {
     return one.isInteger() ? other.isInteger() : one == other && !one.isSpatial();
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
@@ -27,9 +28,12 @@ import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.operation.buffer.BufferOp;
@@ -98,16 +102,42 @@ public final class BufferFunctions {
       return BufferOp.bufferOp(shape, signed, style);
     }
     Geometry buffer = new StyledBuffer(signed, style).around(shape);
-    return round && distance > 0 && !surrounds(buffer, shape, distance, style)
-        ? byEdges(shape, distance, style)
-        : buffer;
+    if (!round || distance < 0 || surrounds(buffer, shape, distance, style)) {
+      return buffer;
+    }
+    Geometry filled = withoutFalseHoles(buffer, shape, nearestRim(distance, style));
+    return surrounds(filled, shape, distance, style) ? filled : byEdges(shape, distance, style);
+  }
+
+  /** Without the holes that lie wholly within a distance of the shape. */
+  private static Geometry withoutFalseHoles(Geometry buffer, Geometry shape, double distance) {
+    GeometryFactory factory = shape.getFactory();
+    List<Geometry> parts = new ArrayList<>();
+    for (Geometry part : Geodesy.simpleParts(buffer)) {
+      Polygon polygon = (Polygon) part;
+      LinearRing[] holes =
+          IntStream.range(0, polygon.getNumInteriorRing())
+              .mapToObj(polygon::getInteriorRingN)
+              .filter(
+                  hole ->
+                      !shape.isWithinDistance(
+                          hole.getStartPoint(), distance - hole.getLength() / 2))
+              .toArray(LinearRing[]::new);
+      parts.add(factory.createPolygon(polygon.getExteriorRing(), holes));
+    }
+    return parts.isEmpty() ? buffer : Overlays.union(parts, factory);
+  }
+
+  /** How near its chords may bring the rim of a round buffer. */
+  private static double nearestRim(double distance, BufferParameters style) {
+    double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
+    return distance * (Math.cos(widestChord / 2) - SLACK);
   }
 
   /** Whether the buffer holds the shape, and its rim comes no nearer than its chords explain. */
   private static boolean surrounds(
       Geometry buffer, Geometry shape, double distance, BufferParameters style) {
-    double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
-    double nearest = distance * (Math.cos(widestChord / 2) - SLACK);
+    double nearest = nearestRim(distance, style);
     Geometry solid = shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
     return surelySurrounds(buffer, solid, nearest)
         || (RelateNG.relate(buffer, solid, RelatePredicate.covers())

@@ -27,6 +27,7 @@ import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.function.spatial.algorithm.Snapping;
+import org.geoquilt.expression.function.spatial.algorithm.StyledBuffer;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
@@ -40,6 +41,7 @@ import org.locationtech.jts.geom.MultiPoint;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
+import org.locationtech.jts.operation.buffer.BufferParameters;
 import org.locationtech.jts.operation.buffer.OffsetCurve;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 
@@ -149,9 +151,13 @@ public final class LineworkFunctions {
             Geodesy.simpleParts(lines).stream()
                 .flatMap(
                     line ->
-                        Geometries.parts(OffsetCurve.getCurve(ShapeChecks.line(line), distance))
-                            .stream())
+                        Geometries.parts(offsetOfOne(ShapeChecks.line(line), distance)).stream())
                 .toList());
+  }
+
+  private static Geometry offsetOfOne(LineString line, double distance) {
+    Geometry untrimmed = new StyledBuffer(distance, new BufferParameters()).beside(line);
+    return untrimmed != null ? untrimmed : OffsetCurve.getCurve(line, distance);
   }
 
   private static Geometry lineThrough(Geometry points) {

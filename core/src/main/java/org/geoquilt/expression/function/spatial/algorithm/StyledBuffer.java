@@ -3,24 +3,25 @@ package org.geoquilt.expression.function.spatial.algorithm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.geometry.Geodesy;
-import org.locationtech.jts.algorithm.Angle;
+import org.locationtech.jts.algorithm.Distance;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateArrays;
 import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.LineSegment;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.operation.buffer.BufferOp;
 import org.locationtech.jts.operation.buffer.BufferParameters;
-import org.locationtech.jts.operation.buffer.OffsetCurveBuilder;
+import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.operation.relateng.RelateNG;
+import org.locationtech.jts.operation.relateng.RelatePredicate;
 
 /**
  * A buffer in any style, from raw offset curves. A mitre or a flat end reaches far in the direction
@@ -35,50 +36,122 @@ public record StyledBuffer(double distance, BufferParameters style) {
    */
   private static final double SHORT_EDGE = 0.01;
 
-  /** In radians. JTS gives an outer corner that turns by less than this a single vertex. */
-  private static final double GENTLE = 0.051;
+  /** A place that is nearer to a line than this share of the distance is not on its rim. */
+  private static final double FAR = 0.99;
 
-  /** And PostGIS one that turns by less than this. */
-  private static final double STRAIGHT = 0.001;
+  /** PostGIS leaves out a curve that is turned inside out only for a ring of fewer vertices. */
+  private static final int FEW = 9;
 
   /** On one side only, a negative distance is to the right. */
   public Geometry around(Geometry shape) {
     GeometryFactory factory = shape.getFactory();
     List<Geometry> parts = Geodesy.simpleParts(shape);
-    if (parts.stream().noneMatch(part -> hasRim(part) || isLoop(part))) {
+    if (parts.stream().noneMatch(this::hasCurves)) {
       return offset(gathered(parts.stream().map(this::smoothed).toList(), factory), distance);
     }
-    List<Geometry> pieces = new ArrayList<>();
-    for (Geometry part : parts) {
-      pieces.add(
-          hasRim(part)
-              ? rightOf(factory.createLinearRing(rim(path(part))))
-              : isLoop(part)
-                  ? band(factory.createLinearRing(path(part)))
-                  : offset(smoothed(part), distance));
+    Geometry buffer = within(parts, new RawOffsets(Math.abs(distance), style), factory);
+    List<Geometry> loops =
+        parts.stream().filter(part -> hasCurves(part) && isLoop(path(part))).toList();
+    return loops.isEmpty() ? buffer : withMiddles(buffer, gathered(loops, factory));
+  }
+
+  /**
+   * Gives back what the inner curves of closed lines cancel where they are turned inside out:
+   * holes, or a middle that is open to the outside. Curves without shortcuts at inner corners
+   * cancel nothing.
+   */
+  private Geometry withMiddles(Geometry buffer, Geometry loops) {
+    GeometryFactory factory = loops.getFactory();
+    Geometry holes = BufferOp.bufferOp(factory.buildGeometry(holesNear(buffer, loops)), 0);
+    Geometry filled =
+        holes.isEmpty() ? buffer : BufferOp.bufferOp(gathered(List.of(buffer, holes), factory), 0);
+    boolean open = !RelateNG.relate(filled, loops, RelatePredicate.covers());
+    if (!open && holes.isEmpty()) {
+      return buffer;
     }
-    return BufferOp.bufferOp(gathered(pieces, factory), 0);
+    Geometry whole =
+        within(Geodesy.simpleParts(loops), new RawOffsets(distance, style, 1), factory);
+    Geometry lost = open ? whole : OverlayNGRobust.overlay(whole, holes, OverlayNG.INTERSECTION);
+    return BufferOp.bufferOp(gathered(List.of(buffer, lost), factory), 0);
+  }
+
+  private List<Polygon> holesNear(Geometry buffer, Geometry lines) {
+    List<Polygon> holes = new ArrayList<>();
+    for (Geometry part : Geodesy.simpleParts(buffer)) {
+      Polygon polygon = (Polygon) part;
+      for (int ring = 0; ring < polygon.getNumInteriorRing(); ring++) {
+        Polygon hole = part.getFactory().createPolygon(polygon.getInteriorRingN(ring));
+        if (lines.isWithinDistance(hole.getInteriorPoint(), FAR * distance)) {
+          holes.add(hole);
+        }
+      }
+    }
+    return holes;
+  }
+
+  /**
+   * The offset of an open line, in its direction; a negative distance is to the right. Null if it
+   * would have to be trimmed, since the line comes back near it.
+   */
+  public LineString beside(LineString line) {
+    Coordinate[] path = path(line);
+    if (path.length < 3
+        || CoordinateArrays.isRing(path)
+        || !line.isSimple()
+        || !Double.isFinite(distance * distance)) {
+      return null;
+    }
+    RawOffsets offsets = new RawOffsets(Math.abs(distance), style);
+    List<Coordinate> curve =
+        distance > 0
+            ? offsets.along(withoutDents(path, Orientation.LEFT))
+            : offsets.along(withoutDents(path, Orientation.RIGHT).reversed()).reversed();
+    Coordinate[] distinct = CoordinateArrays.removeRepeatedPoints(curve.toArray(Coordinate[]::new));
+    if (distinct.length < 2) {
+      return null;
+    }
+    LineString offset = line.getFactory().createLineString(distinct);
+    IndexedFacetDistance gap = new IndexedFacetDistance(line);
+    Geometry vertices = line.getFactory().createMultiPointFromCoords(distinct);
+    return gap.distance(vertices) > (1 - 1e-6) * Math.abs(distance)
+            && gap.distance(offset) > (FAR - SHORT_EDGE) * Math.abs(distance)
+            && offset.isSimple()
+        ? offset
+        : null;
   }
 
   private Geometry offset(Geometry shape, double by) {
     return BufferOp.bufferOp(shape, by, style);
   }
 
-  /** Whether it is a closed line that does not cross itself, to be buffered on both sides. */
-  private boolean isLoop(Geometry part) {
+  /** Whether it is a line with a corner, and has a buffer. */
+  private boolean hasCurves(Geometry part) {
     return part instanceof LineString
-        && distance > 0
-        && CoordinateArrays.isRing(path(part))
-        && part.isSimple();
+        && path(part).length > 2
+        && (style.isSingleSided() ? distance != 0 : distance > 0);
   }
 
-  /** As two areas, since an inner offset curve that turns inside out would leave a false hole. */
-  private Geometry band(LinearRing loop) {
-    GeometryFactory factory = loop.getFactory();
-    return OverlayNGRobust.overlay(
-        offset(factory.createPolygon(smoothed(loop, true)), distance),
-        offset(factory.createPolygon(smoothed(loop, false)), -distance),
-        OverlayNG.DIFFERENCE);
+  private boolean isLoop(Coordinate[] path) {
+    return !style.isSingleSided() && CoordinateArrays.isRing(path);
+  }
+
+  /** What the parts' curves wind around clockwise. */
+  private Geometry within(List<Geometry> parts, RawOffsets offsets, GeometryFactory factory) {
+    List<Geometry> areas = new ArrayList<>();
+    for (Geometry part : parts) {
+      if (!hasCurves(part)) {
+        areas.add(offset(smoothed(part), distance));
+        continue;
+      }
+      for (List<Coordinate> curve : curves(path(part), offsets)) {
+        CoordinateList ring = new CoordinateList(curve.toArray(Coordinate[]::new), false);
+        ring.closeRing();
+        if (ring.size() > 3) {
+          areas.add(rightOf(factory.createLinearRing(ring.toCoordinateArray())));
+        }
+      }
+    }
+    return BufferOp.bufferOp(gathered(areas, factory), 0);
   }
 
   private static Geometry gathered(List<Geometry> parts, GeometryFactory factory) {
@@ -89,15 +162,6 @@ public record StyledBuffer(double distance, BufferParameters style) {
 
   private static Coordinate[] path(Geometry line) {
     return CoordinateArrays.removeRepeatedOrInvalidPoints(line.getCoordinates());
-  }
-
-  /** Whether it is a line with a corner, whose buffer lies within one curve. */
-  private boolean hasRim(Geometry part) {
-    return part instanceof LineString
-        && path(part).length > 2
-        && (style.isSingleSided()
-            ? distance != 0
-            : distance > 0 && !CoordinateArrays.isRing(path(part)));
   }
 
   /** A polygon's rings are offset to one side only, so they can be smoothed beforehand. */
@@ -137,65 +201,34 @@ public record StyledBuffer(double distance, BufferParameters style) {
         : factory.createPolygon(ring);
   }
 
-  /** With the buffer on its right. */
-  private Coordinate[] rim(Coordinate[] path) {
+  /** With the buffer on their right. */
+  private List<List<Coordinate>> curves(Coordinate[] path, RawOffsets offsets) {
     List<Coordinate> left = withoutDents(path, Orientation.LEFT);
     List<Coordinate> right = withoutDents(path, Orientation.RIGHT).reversed();
-    CoordinateList rim = new CoordinateList();
-    if (style.isSingleSided()) {
-      rim.add(path, false, distance < 0);
-      rim.addAll(leftOffset(distance > 0 ? left : right), false);
-    } else {
-      Coordinate beforeEnd = left.get(left.size() - 2);
-      rim.addAll(leftOffset(left), false);
-      rim.add(cap(beforeEnd, left.getLast()), false);
-      // Where the sides have different last edges, the cap leads straight to the next corner.
-      List<Coordinate> back = leftOffset(right);
-      rim.addAll(back.subList(beforeEnd.equals2D(right.get(1)) ? 0 : 1, back.size()), false);
-      rim.add(cap(path[1], path[0]), false);
+    if (isLoop(path)) {
+      return Stream.of(offsets.around(left), offsets.around(right))
+          .filter(curve -> offsets.returnShare() == 1 || !isInsideOut(curve, path))
+          .toList();
     }
-    rim.closeRing();
-    return rim.toCoordinateArray();
-  }
-
-  /** In pieces that end at the gentle outer corners, so that each of those gets two vertices. */
-  private List<Coordinate> leftOffset(List<Coordinate> path) {
-    List<Coordinate> offset = new ArrayList<>();
-    int start = 0;
-    for (int at = 1; at < path.size(); at++) {
-      if (at == path.size() - 1
-          || turnsGentlyRight(path.get(at - 1), path.get(at), path.get(at + 1))) {
-        Coordinate[] piece = path.subList(start, at + 1).toArray(Coordinate[]::new);
-        Coordinate[] curve = curves().getOffsetCurve(piece, Math.abs(distance));
-        if (start > 0 && style.getJoinStyle() == BufferParameters.JOIN_MITRE) {
-          offset.add(mitre(piece[0], LineSegment.midPoint(offset.getLast(), curve[0])));
-        }
-        offset.addAll(List.of(curve));
-        start = at;
+    List<Coordinate> rim = new ArrayList<>();
+    if (style.isSingleSided()) {
+      rim.addAll(distance < 0 ? List.of(path) : List.of(path).reversed());
+      rim.addAll(offsets.along(distance > 0 ? left : right));
+    } else {
+      // The sides may have different last edges, so each cap leads straight to the next corner.
+      for (List<Coordinate> side : List.of(left, right)) {
+        List<Coordinate> curve = offsets.along(side);
+        rim.addAll(curve.subList(1, curve.size()));
+        rim.addAll(offsets.cap(side.get(side.size() - 2), side.getLast()));
       }
     }
-    return offset;
+    return List.of(rim);
   }
 
-  /** Its tip, from the middle of the bevel that it stands on. */
-  private Coordinate mitre(Coordinate corner, Coordinate middle) {
-    double stretch = Math.pow(distance / corner.distance(middle), 2);
-    return new LineSegment(corner, middle).pointAlong(stretch);
-  }
-
-  /** The first half of the rim of one edge is the cap at its end. */
-  private Coordinate[] cap(Coordinate from, Coordinate to) {
-    Coordinate[] both = curves().getLineCurve(new Coordinate[] {from, to}, distance);
-    return Arrays.copyOf(both, both.length / 2);
-  }
-
-  private OffsetCurveBuilder curves() {
-    return new OffsetCurveBuilder(new PrecisionModel(), style);
-  }
-
-  private static boolean turnsGentlyRight(Coordinate from, Coordinate corner, Coordinate to) {
-    double turn = Angle.normalize(Angle.angle(from, corner) - Angle.angle(corner, to));
-    return turn >= STRAIGHT && turn < GENTLE;
+  private boolean isInsideOut(List<Coordinate> curve, Coordinate[] ring) {
+    return ring.length < FEW
+        && curve.stream()
+            .allMatch(vertex -> Distance.pointToSegmentString(vertex, ring) < FAR * distance);
   }
 
   /** The first edge stays. Each pass drops no two neighbours, and the last pass drops nothing. */

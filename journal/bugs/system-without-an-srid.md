@@ -1,0 +1,13 @@
+# `spatial_ref_sys` was said not to exist when `ogr2ogr` added to it
+
+**Shown by** `system-without-an-srid`: `ogr2ogr -a_srs OGC:CRS84` failed with 42P01, and loaded nothing.
+
+**Cause.** GDAL 3.6 looks a system up by its numeric code, then by its exact text, and else inserts it under the next free SRID. The list is a view here, which writes do not find.
+GeoJSON that names CRS84 is not affected: GDAL reads it as EPSG:4326, and it loaded so, also by way of GeoPackage, FlatGeobuf, KML, GML and shapefiles.
+
+**Fix.** A change of the list, which was never promised, gets 0A000 and a hint, and [clients.md](../../docs/clients.md) says so. Two ways to make that load work lost. A second row for 4326 would double every join with the list.
+And PostGIS stores such a file in SRID 900914, which in another database means whatever was added first: listing it would transform those shapes wrongly.
+
+**Test.** `CatalogForToolsTest.addingACoordinateSystemIsRefusedWithAWayOut`.
+
+**Cost.** None.
