@@ -71,3 +71,8 @@ Each was judged by someone who did not change it.
 - `ExtremeShapesTest`, the bevelled loop: it expected the area of the polygon's buffer, 3,575,798. PostGIS's buffer of that very line has 3,582,717, which it now expects, within the same 0.1%.
 - `CatalogForToolsTest.aCoordinateSystemCanBeAdded`, a known bug, asked for what was never promised. `addingACoordinateSystemIsRefusedWithAWayOut` asks for the refusal.
 - `examined_differences.txt`: the buffer with one chord to a quarter circle has a new checksum. It has the same extra vertex as before.
+
+## Small answers
+
+- `SmallAnswersTest`, in 5d9084fc: as strict. It asserts one exact code for `Find_SRID` of an unknown column; 22023 is the documented one, and the other mend was dead code.
+- `EffectsTest`, in 2598418e: rightly changed. The held cursor had asserted that nothing is set, which was the bug. It must now be refused and set nothing, and a cursor without `HOLD` has its old place.

@@ -5,8 +5,10 @@
 **Cause** Each call read the clock while it was planned.
 
 **Fix** `StatementContext` has one time, which in a transaction's first statement is `now()`. The shards of a result use the time of their shared
-snapshot. `clock_timestamp()` is the same time; made volatile, it would have been refused wherever a plan runs twice.
+snapshot. `clock_timestamp()` [runs, or is read once](small-silent-differences.md) where a plan runs twice.
 
 **Test** `SessionValuesTest`, and the transcript `scopes.sql`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix tried the clocks in defaults, checks, views, grouping sets, cursors and messages of several statements. PostgreSQL gives all statements of a message one time, and Geoquilt each its own.

@@ -13,3 +13,5 @@
 **Attacked.** Someone who did not write the fix ran `COMMENT` before and after nine kinds of concurrent change, during `load --writers`, through GDAL and through a restore; no row or comment was lost.
 
 `COMMENT ON CONSTRAINT`, which `pg_dump` writes, had become an error; like a comment on an index, it does nothing again.
+
+`COMMENT ON DATABASE` stays refused: 2ac506ec accepted it only to drop it.

@@ -9,3 +9,5 @@
 **Test** `EffectsTest.aCallThatWouldBeLeftOutOrMadeTooOftenIsRefused`. The statement was among those that rightly set nothing, where a cursor without `HOLD` now stands.
 
 **Cost** That refusal.
+
+**Attacked.** Someone who did not write the fix put the call into a held cursor's `WHERE`, and changed settings between its commit and its `FETCH`. The first was refused, and the rows were PostgreSQL's.

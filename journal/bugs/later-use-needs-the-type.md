@@ -9,3 +9,5 @@
 **Test** `MessageOrderTest.aUseThatNeedsATypeHasThatOfAnEarlierOne`.
 
 **Cost** Such a statement is planned once more for each parameter that needs it. Not measured.
+
+**Attacked.** Someone who did not write the fix sent 62 statements with untyped parameters, most of them used twice, with and without Describe. Each that both systems answered had PostgreSQL's rows.

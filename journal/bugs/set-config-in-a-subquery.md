@@ -14,3 +14,6 @@ Planning, `EXPLAIN` and Describe still have no effect. A projection that sets a 
 
 **Attacked.** Someone who did not write the fix made some 35 calls in subqueries, CTEs, writes, cursors and prepared statements beside PostgreSQL. None acted where it should not, or failed to.
 One under `OR`, or in a `UNION ALL` under `LIMIT`, is refused though 2ac506ec answered it, and a time zone that is set acts on casts only from the next statement.
+
+A call under `OR` or `CASE` on a stored table, or in a `UNION` under `LIMIT`, works again: it is made first if a row takes its branch. `current_date`, `localtimestamp` and `to_char` of a date kept the old zone
+in a statement that changed it, which is now refused. `EffectsTest` has both.

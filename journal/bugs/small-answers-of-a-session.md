@@ -10,3 +10,5 @@ temporary tables. A view on top of 16 others could be made, but not read (54001)
 **Test** `SmallAnswersTest`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix tried `Find_SRID` in a branch that is not taken and with other types of argument, and the schemas under other search paths. `pg_temp_1` stays listed after the only temporary table was rolled back, where it is empty.

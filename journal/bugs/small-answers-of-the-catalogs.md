@@ -5,8 +5,11 @@ views, and `obj_description` ignored the catalog that it was given.
 
 **Cause** Each was left out as something that no tool read.
 
-**Fix** Each is PostgreSQL's. `indkey` is still an array that starts at 1, and the parser adds one to a subscript that is a plain number; a computed one usually comes from `generate_subscripts`, which starts at 1 too.
+**Fix** Each is PostgreSQL's. `indkey` has since become [an `int2vector`](small-silent-differences.md).
 
 **Test** `CatalogForToolsTest.sequencesLengthsAndMaterialisedViewsAreShownAsInPostgresql` and `theColumnsOfAnIndexAreCountedFromZero`.
 
 **Cost** None.
+
+**Attacked.** Someone who did not write the fix compared what psql, SQLAlchemy, GDAL, QGIS and pgJDBC read from the catalogs with PostgreSQL's. An identity was shown with a default, and `pg_get_serial_sequence` of an unknown
+table or column was NULL. Both are mended (`SmallAnswersTest`).

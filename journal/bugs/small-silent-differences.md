@@ -1,13 +1,16 @@
-# Small silent differences from PostgreSQL (open)
+# Small silent differences from PostgreSQL
 
-**Shown by** No case; each was seen beside PostgreSQL or in the code. No fix has been tried.
+**Shown by** No case; each was seen beside PostgreSQL, as `small-silent-differences`.
 
-| what | cause | instead |
+| what was seen | **Cause** | **Fix** |
 |---|---|---|
-| `clock_timestamp()` is one time for a whole statement | a plan's parts may run twice, and must give the same rows | time separate statements |
-| `upper('é'::name)` is `É` | values carry no collation, and a `name` has "C" in PostgreSQL | `translate`, to change only ASCII |
-| `indkey[indnatts - 1]` is one place off | arrays have no lower bound, and only a plain number is shifted | `unnest` or `generate_subscripts` |
-| a serial column has `attidentity = 'd'` | the catalog keeps it as an identity `BY DEFAULT` | `pg_get_serial_sequence` finds both |
-| `$1::date` in a `WITH` query that nothing reads does not make `$1` a date | that query is never typed | declare the parameter's type |
+| `clock_timestamp()` stood still | a plan's parts may run twice, and must give the same rows | it is volatile, as `random()` is, and never before the statement's time. Where that is refused, `StatementClock` reads it once |
+| `upper('é'::name)` was `É` | values carry no collation | `NameCollation` follows a `name` within an expression. [Some is left](letters-of-a-name.md) |
+| `indkey[indnatts - 1]` was one place off, and `indkey` printed as `{1}` | it was a `smallint[]` | it is an `int2vector`, and `ZeroBasedArrays` shifts its positions |
+| a serial column had `attidentity = 'd'`, and an identity a default | the catalog kept both alike | an identity `BY DEFAULT` has a rule that binds no row |
+| `$1::date` in a `WITH` query that nothing reads did not make `$1` a date | that query was never typed | it is, while types are inferred |
 
-**Test** `SmallAnswersTest.holdsInPostgresql` and `MessageOrderTest.aUseInAWithQueryThatNothingReadsGivesAType`, both expected to fail.
+**Test** `SmallAnswersTest`, and `MessageOrderTest.aUseInAWithQueryThatNothingReadsGivesAType`.
+
+**Cost** A condition with `clock_timestamp()` is not pushed down, and rows that depend on it are gathered or broadcast, where they could be shuffled. Not measured. The catalog's `Rule` has a new kind, which only a table with
+such an identity uses. One that an earlier build made, or backed up, counts as serial. `system.definitions` writes a serial column as before, and an identity with `(NO CYCLE)`. The `load` of an earlier release no longer knows a serial column.

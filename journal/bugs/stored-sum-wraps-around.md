@@ -9,3 +9,6 @@
 **Test** `FaithfulRestoreTest.aSumThatOutgrowsNumericIsNotStoredAsAnotherNumber`.
 
 **Cost** Not measured.
+
+**Attacked.** Someone who did not write the fix tried to store averages, arrays of sums, variances, products, roundings and sums of intervals, reals and bigints at their limits. None was stored as another value. A query still shows a sum
+beyond the range, where PostgreSQL fails.

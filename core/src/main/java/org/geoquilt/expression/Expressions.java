@@ -66,9 +66,12 @@ public final class Expressions {
   /** A function, operator or special form, by the name that {@link Expr.Call} describes. */
   public static Expr call(String name, List<Expr> given) {
     List<Expr> arguments = BlankPadding.arguments(name, given);
-    if (SpecialForms.has(name)) {
-      return SpecialForms.build(name, arguments);
-    }
+    return SpecialForms.has(name)
+        ? SpecialForms.build(name, arguments)
+        : ZeroBasedArrays.call(name, arguments, Expressions::resolved);
+  }
+
+  private static Expr resolved(String name, List<Expr> arguments) {
     Overload overload = BuiltinFunctions.REGISTRY.resolve(name, typesOf(arguments));
     List<Expr> coerced = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {

@@ -81,9 +81,12 @@ public record Table(
         && bindingRules().equals(other.bindingRules());
   }
 
-  /** All but the comments. */
+  /** All but the comments, and the mark of an identity that takes values. */
   public List<TableRule> bindingRules() {
-    return rules.stream().filter(rule -> !(rule instanceof TableRule.Comment)).toList();
+    return rules.stream()
+        .filter(rule -> !(rule instanceof TableRule.Comment))
+        .filter(rule -> !(rule instanceof TableRule.Identity identity) || identity.always())
+        .toList();
   }
 
   public List<TableRule.Comment> comments() {

@@ -20,8 +20,13 @@ public sealed interface TableRule {
   /** The SQL that computes a column from the row's others. */
   record Generated(String column, String value) implements TableRule {}
 
-  /** INSERT and UPDATE may give this serial column no value: it is GENERATED ALWAYS. */
-  record Identity(String column) implements TableRule {}
+  /**
+   * This serial column was declared as an identity.
+   *
+   * @param always whether INSERT and UPDATE may give it no value. If they may, the rule binds no
+   *     row
+   */
+  record Identity(String column, boolean always) implements TableRule {}
 
   /** What COMMENT has said of a column, or with an empty name of the whole. It binds no row. */
   record Comment(String column, String text) implements TableRule {}

@@ -170,7 +170,9 @@ final class ChunkMessages {
           message.getDefaultValueBuilder().setColumn(given.column()).setExpression(given.value());
       case TableRule.Generated made ->
           message.getGeneratedBuilder().setColumn(made.column()).setExpression(made.value());
-      case TableRule.Identity identity -> message.setIdentityColumn(identity.column());
+      case TableRule.Identity identity when identity.always() ->
+          message.setIdentityColumn(identity.column());
+      case TableRule.Identity identity -> message.setIdentityByDefaultColumn(identity.column());
       case TableRule.Comment comment ->
           message.getCommentBuilder().setColumn(comment.column()).setText(comment.text());
       case TableRule.View view ->
@@ -196,7 +198,9 @@ final class ChunkMessages {
       case GENERATED ->
           new TableRule.Generated(
               rule.getGenerated().getColumn(), rule.getGenerated().getExpression());
-      case IDENTITY_COLUMN -> new TableRule.Identity(rule.getIdentityColumn());
+      case IDENTITY_COLUMN -> new TableRule.Identity(rule.getIdentityColumn(), true);
+      case IDENTITY_BY_DEFAULT_COLUMN ->
+          new TableRule.Identity(rule.getIdentityByDefaultColumn(), false);
       case COMMENT ->
           new TableRule.Comment(rule.getComment().getColumn(), rule.getComment().getText());
       case VIEW ->

@@ -36,7 +36,6 @@ import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.StatementDescription;
 import org.geoquilt.sql.statement.Statement;
 
@@ -256,33 +255,10 @@ public final class Session implements Backend.Target, AutoCloseable {
   public StatementDescription describe(Command command, List<Type> declared) {
     try (StatementContext context = context(command, List.of())) {
       RetriedStatements retried = new RetriedStatements(context.transaction(), command);
+      Descriptions descriptions = new Descriptions(context, settings, cursors);
       return interruptibly(
-          () -> retried.describe(() -> description(command, declared, context), declared));
+          () -> retried.describe(() -> descriptions.of(command.statement(), declared), declared));
     }
-  }
-
-  private StatementDescription description(
-      Command command, List<Type> declared, StatementContext context) {
-    return switch (command.statement()) {
-      case Statement.Temporary(Statement.CreateTableAs create) ->
-          Planner.describe(create, context, declared);
-      case Statement.Insert insert ->
-          new StatementDescription(
-              Planner.describe(insert, context, declared).parameters(),
-              new Returning(insert, context.table(insert.table())).columns());
-      case Statement.Plannable query -> Planner.describe(query, context, declared);
-      case Statement.Explain explain ->
-          new StatementDescription(
-              Planner.describe(explain.statement(), context, declared).parameters(),
-              QueryStatements.EXPLAIN_COLUMNS);
-      case Statement.AlterTable alter when alter.answer() != null ->
-          new StatementDescription(declared, alter.answer().columns());
-      case Statement.Show show ->
-          new StatementDescription(declared, QueryStatements.show(show, settings).columns());
-      case Statement.Fetch fetch ->
-          new StatementDescription(declared, cursorColumns(fetch.cursor()));
-      case null, default -> new StatementDescription(declared, List.of());
-    };
   }
 
   /** The columns of a command that has its parameters' values, and has not been run. */

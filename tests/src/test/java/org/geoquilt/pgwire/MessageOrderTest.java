@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -163,7 +162,6 @@ class MessageOrderTest {
   }
 
   @Test
-  @KnownBug(name = "small-silent-differences", failsWith = "2020-01-02 12:00:00")
   void aUseInAWithQueryThatNothingReadsGivesAType() throws IOException {
     client
         .open("", "WITH u AS (SELECT $1::date) SELECT $1::timestamp", "2020-01-02 12:00")

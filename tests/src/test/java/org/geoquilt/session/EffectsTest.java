@@ -81,6 +81,10 @@ class EffectsTest {
         "SELECT FROM two WHERE tenant = 'none' AND " + SET + " = 'new'",
         "SELECT WHERE EXISTS (SELECT " + SET + ")",
         "SELECT " + SET + " WHERE false",
+        "SELECT FROM two WHERE tenant <> 'none' OR " + SET + " = 'new'",
+        "SELECT CASE WHEN tenant = 'none' THEN "
+            + SET
+            + " END, coalesce(tenant, set_config('app.other', '', false)) FROM two",
         "SELECT " + SET + " FROM pg_settings WHERE name = 'none'",
         "SELECT CASE WHEN n = 3 THEN " + SET + " END FROM generate_series(1, 2) n",
         "SELECT coalesce(n::text, " + SET + ") FROM generate_series(1, 2) n",
@@ -99,6 +103,9 @@ class EffectsTest {
         "SELECT " + SET + " LIMIT 200",
         "SELECT " + SET + " FROM generate_series(1, 2) LIMIT 1",
         "SELECT " + SET + " FROM two",
+        "SELECT tenant FROM two WHERE tenant = 'old' OR " + SET + " = 'new'",
+        "SELECT CASE WHEN tenant = 'old' THEN " + SET + " END FROM two",
+        "SELECT tenant FROM two UNION SELECT " + SET + " ORDER BY 1 LIMIT 1",
         "SELECT (SELECT " + SET + ")",
         "WITH s AS (SELECT " + SET + " AS v) SELECT a.v FROM s a JOIN s b USING (v)",
         "WITH s AS (SELECT "
@@ -131,6 +138,10 @@ class EffectsTest {
         "SELECT CASE WHEN n = 3 THEN (SELECT " + SET + ") END FROM generate_series(1, 2) n",
         "SELECT CASE WHEN random() > 2 THEN (SELECT " + SET + ") END",
         "SELECT set_config('timezone', 'Asia/Tokyo', false), to_timestamp(0)::text",
+        "SELECT set_config('timezone', 'Asia/Tokyo', false), current_date",
+        "SELECT set_config('timezone', 'Asia/Tokyo', false), to_char(date '2020-01-01', 'OF')",
+        "SELECT CASE WHEN tenant = 'new' THEN " + SET + " END FROM two LIMIT 1",
+        "SELECT CASE WHEN tenant = 'new' THEN " + SET + " END, " + GET + " FROM two",
         "SELECT 'a' UNION ALL SELECT " + SET + " LIMIT 1",
         "DECLARE c CURSOR WITH HOLD FOR SELECT " + SET,
         "DECLARE c CURSOR WITH HOLD FOR SELECT (SELECT " + SET + ")"

@@ -21,7 +21,8 @@ import org.postgresql.copy.PGCopyOutputStream;
 record TargetTable(Connection connection, String name) {
   private static final String COLUMNS =
       """
-      SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull, a.attidentity <> ''
+      SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull,
+        pg_get_serial_sequence('public.' || quote_ident(c.relname), a.attname) IS NOT NULL
       FROM pg_attribute a
       JOIN pg_class c ON c.oid = a.attrelid
       JOIN pg_namespace n ON n.oid = c.relnamespace

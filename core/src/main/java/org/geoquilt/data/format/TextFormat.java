@@ -3,6 +3,8 @@ package org.geoquilt.data.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -57,6 +59,12 @@ public final class TextFormat {
       case REGCLASS, REGTYPE, REGNAMESPACE ->
           throw SqlException.unsupported(
               "a " + type.sqlName() + " in this form", "Cast each name to " + type.sqlName() + ".");
+      case INT2VECTOR ->
+          Splitter.on(' ')
+              .omitEmptyStrings()
+              .splitToStream(decode(text, from, to))
+              .map(number -> parse(Type.SMALLINT, number))
+              .toList();
       case INTERVAL -> IntervalText.parse(text, from, to);
       case BYTEA -> parseBytes(text, from, to);
       case GEOMETRY -> WktReader.read(text, from, to);
@@ -99,6 +107,7 @@ public final class TextFormat {
           UNKNOWN ->
           value.toString();
       case REGCLASS, REGTYPE, REGNAMESPACE -> NamedOid.name(value);
+      case INT2VECTOR -> Joiner.on(' ').join((List<?>) value);
       case TIME -> TimeText.printTime((Long) value);
       case RECORD -> RecordText.print(RowValue.of(value));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);

@@ -82,6 +82,8 @@ public enum Type {
   REGCLASS_ARRAY(REGCLASS),
   REGTYPE_ARRAY(REGTYPE),
   REGNAMESPACE_ARRAY(REGNAMESPACE),
+  /** The type of {@code pg_index.indkey}: a {@code smallint[]} that starts at 0. */
+  INT2VECTOR("int2vector", SMALLINT),
 
   /** A String or NULL literal whose type its context has yet to decide. */
   UNKNOWN("unknown", Storage.OBJECT);
@@ -104,7 +106,11 @@ public enum Type {
   }
 
   Type(Type element) {
-    this.sqlName = element.sqlName + "[]";
+    this(element.sqlName + "[]", element);
+  }
+
+  Type(String sqlName, Type element) {
+    this.sqlName = sqlName;
     this.storage = Storage.OBJECT;
     this.element = element;
   }
@@ -148,6 +154,7 @@ public enum Type {
       case NAME -> 19;
       case BIGINT -> 20;
       case SMALLINT -> 21;
+      case INT2VECTOR -> 22;
       case INTEGER -> 23;
       case TEXT -> 25;
       case OID -> 26;
@@ -216,6 +223,9 @@ public enum Type {
    * The type in which a table or a file keeps such a value: of a named OID, only the name lasts.
    */
   public Type lasting() {
+    if (this == INT2VECTOR) {
+      return SMALLINT_ARRAY;
+    }
     return isNamedOid() ? TEXT : element != null && element.isNamedOid() ? TEXT_ARRAY : this;
   }
 

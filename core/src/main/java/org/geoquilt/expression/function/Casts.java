@@ -86,7 +86,12 @@ public final class Casts {
       return null;
     }
     if (from.element() != null && to.element() != null) {
-      return needed(from.element(), to.element());
+      if (to == Type.INT2VECTOR) {
+        return null;
+      }
+      return from.element() == to.element()
+          ? Context.IMPLICIT
+          : needed(from.element(), to.element());
     }
     if ((from.isString() && to.isString() && to != CHAR)
         || ((from.isInteger() || from.isNamedOid()) && to == OID)

@@ -236,6 +236,14 @@ final class AlgebraConverter extends SqlToRelConverter {
     with.withList.forEach(item -> depths.put(item, enclosing.size()));
   }
 
+  /** The queries of WITH that have been met, and that nothing has read. */
+  List<SqlNode> unread() {
+    return depths.keySet().stream()
+        .filter(item -> !uses.containsKey(item))
+        .map(item -> ((SqlWithItem) item).query)
+        .toList();
+  }
+
   private int outerReads() {
     return enclosing.isEmpty() ? 0 : enclosing.peek().reads;
   }

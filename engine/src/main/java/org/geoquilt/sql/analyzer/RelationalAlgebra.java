@@ -2,6 +2,7 @@ package org.geoquilt.sql.analyzer;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.plan.RelOptCluster;
@@ -18,8 +19,12 @@ import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** A query as Calcite's relational operators, and the names of its columns. */
-public record RelationalAlgebra(RelNode root, List<String> names) {
+/**
+ * A query as Calcite's relational operators, and the names of its columns.
+ *
+ * @param unread each converts a query of WITH that nothing reads, or refuses to
+ */
+public record RelationalAlgebra(RelNode root, List<String> names, List<Supplier<RelNode>> unread) {
   private static final RelDataTypeFactory TYPES = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
   private static final RexBuilder EXPRESSIONS = new RexBuilder(TYPES);
   private static final HepProgram NO_RULES = HepProgram.builder().build();
@@ -40,9 +45,14 @@ public record RelationalAlgebra(RelNode root, List<String> names) {
     try {
       new AggregateLevels(nodes, tables).resolve(query);
       SqlNode valid = validator.validate(query);
+      AlgebraConverter converter = new AlgebraConverter(validator, catalog, cluster);
       return new RelationalAlgebra(
-          new AlgebraConverter(validator, catalog, cluster).convert(valid),
-          validator.getValidatedNodeType(valid).getFieldNames());
+          converter.convert(valid),
+          validator.getValidatedNodeType(valid).getFieldNames(),
+          converter.unread().stream()
+              .<Supplier<RelNode>>map(
+                  item -> () -> new AlgebraConverter(validator, catalog, cluster).convert(item))
+              .toList());
     } catch (CalciteException e) {
       throw ValidationErrors.translate(e);
     } catch (AssertionError e) {

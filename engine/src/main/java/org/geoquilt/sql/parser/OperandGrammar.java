@@ -2,13 +2,11 @@ package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
@@ -47,16 +45,7 @@ final class OperandGrammar {
       return nodes.field(array, tokens.label());
     }
     tokens.expect("[");
-    // In PostgreSQL this column alone counts from 0. A subscript that is computed is left as it is,
-    // since generate_subscripts and array_lower count from 1 here.
-    boolean fromZero =
-        array instanceof SqlIdentifier column
-            && column.names.getLast().equals("indkey")
-            && tokens.peek().kind() == Token.Kind.NUMBER
-            && tokens.peek(1).is("]")
-            && tokens.mentions("pg_index");
-    SqlNode written = tokens.at(":") ? nodes.number("1") : queries.expression();
-    SqlNode index = fromZero ? nodes.function("+", written, nodes.number("1")) : written;
+    SqlNode index = tokens.at(":") ? nodes.number("0") : queries.expression();
     SqlNode value =
         tokens.accept(":")
             ? nodes.function(

@@ -83,7 +83,12 @@ final class RestoredRelationGrammar {
     String name = tokens.name();
     builder.add(typed(name, tokens));
     if (tokens.accept("generated", "by", "default", "as", "identity")) {
-      builder.makeIdentity(name, false);
+      // Every release writes a serial column so. What was declared as an identity has an option.
+      builder.setNotNull(name, true);
+      builder.makeSerial(name);
+      if (tokens.accept("(", "no", "cycle", ")")) {
+        builder.makeIdentity(name, false);
+      }
     } else if (tokens.accept("generated", "always", "as", "identity")) {
       builder.makeIdentity(name, true);
     }

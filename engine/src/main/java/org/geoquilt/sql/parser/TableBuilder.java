@@ -280,12 +280,10 @@ public final class TableBuilder implements TableDefinitionEditor {
       setNotNull(column, true);
     }
     makeSerial(column);
-    if (always) {
-      rules.add(new TableRule.Identity(column));
-    }
+    rules.add(new TableRule.Identity(column, always));
   }
 
-  private void makeSerial(String column) {
+  void makeSerial(String column) {
     if (!column(column).type().isInteger() || !column(column).notNull()) {
       throw SqlException.unsupported("numbering a column that is not an integer and NOT NULL");
     }
@@ -297,7 +295,7 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   @Override
   public void setDefault(String column, String value) {
-    if (table().generates(column) || rules.all().contains(new TableRule.Identity(column))) {
+    if (table().generates(column) || rules.all().contains(new TableRule.Identity(column, true))) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
     }
     change(column, old -> old.numbered(false));

@@ -33,7 +33,10 @@ final class TableRulesBuilder {
   }
 
   void dropDefault(String column) {
-    rules.removeIf(rule -> rule instanceof TableRule.Default && goesWith(rule, column));
+    rules.removeIf(
+        rule ->
+            (rule instanceof TableRule.Default || rule instanceof TableRule.Identity)
+                && goesWith(rule, column));
   }
 
   void dropColumn(String column) {
@@ -91,7 +94,7 @@ final class TableRulesBuilder {
                       renamed.apply(how.column()),
                       ColumnReferences.renamed(how.value(), column, other));
               case TableRule.Identity identity ->
-                  new TableRule.Identity(renamed.apply(identity.column()));
+                  new TableRule.Identity(renamed.apply(identity.column()), identity.always());
               case TableRule.Comment comment ->
                   new TableRule.Comment(renamed.apply(comment.column()), comment.text());
               case TableRule.View view -> view;

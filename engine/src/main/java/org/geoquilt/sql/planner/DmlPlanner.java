@@ -104,7 +104,7 @@ record DmlPlanner(QueryPlanner queries) {
 
   private static void requireTakesValues(Table table, Column column) {
     if (table.generates(column.name())
-        || table.rules().contains(new TableRule.Identity(column.name()))) {
+        || table.rules().contains(new TableRule.Identity(column.name(), true))) {
       throw new SqlException(
           SqlState.GENERATED_ALWAYS,
           "column \"" + column.name() + "\" is generated, and takes no value");

@@ -91,6 +91,10 @@ final class Parameters {
     }
   }
 
+  boolean infers() {
+    return infers;
+  }
+
   boolean hasInferred() {
     return !ranks.isEmpty();
   }

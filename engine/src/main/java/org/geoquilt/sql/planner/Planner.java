@@ -88,7 +88,7 @@ public final class Planner {
   public static PlannedQuery planView(Table view, NameEnvironment environment) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
-    return new PlannedQuery(bindings.queryOf(view).result(), view.columns());
+    return bindings.plan(names -> new PlannedQuery(names.queryOf(view).result(), view.columns()));
   }
 
   /** A table's rows as they are stored: the id, and then every column. */
@@ -112,7 +112,8 @@ public final class Planner {
   public static List<Column> columnsOfView(Statement.Query query, NameEnvironment environment) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
-    return SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, bindings).select(query))
+    return SessionZone.withUtcLiterals(
+            () -> bindings.plan(names -> new QueryPlanner(environment, names).select(query)))
         .columns()
         .stream()
         .filter(column -> !column.name().isEmpty())
@@ -137,10 +138,8 @@ public final class Planner {
       boolean withRows) {
     Function<String, PlannedQuery> withRowIdAs =
         rowId ->
-            dispatch(
-                statement,
-                new QueryPlanner(
-                    environment, new StatementBindings(environment, parameters, withRows, rowId)));
+            new StatementBindings(environment, parameters, withRows, rowId)
+                .plan(bindings -> dispatch(statement, new QueryPlanner(environment, bindings)));
     try (HeapGuard guard = new HeapGuard()) {
       guard.expect(StatementParser.BYTES_PER_TOKEN * statement.query().tokens().size());
       return withRowIdAs.apply(ColumnNames.ROW_ID);

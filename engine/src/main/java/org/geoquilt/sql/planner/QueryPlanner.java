@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -18,6 +20,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.analyzer.SourceTable;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -80,7 +83,21 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
                 bindings.isRecursive(table)));
       }
     }
-    return RelationalAlgebra.of(tree, nodes, tables);
+    RelationalAlgebra algebra = RelationalAlgebra.of(tree, nodes, tables);
+    if (bindings.parameters().infers() && nodes.parameters().count() > 0) {
+      algebra.unread().forEach(this::inferFrom);
+    }
+    return algebra;
+  }
+
+  /** A WITH query that nothing reads gives its parameters their types all the same. */
+  private void inferFrom(Supplier<RelNode> unread) {
+    try {
+      Plan plan = new RelationTranslator(bindings).result(unread.get());
+      ExpressionExtractor.expressions(plan).forEach(bindings::note);
+    } catch (SqlException _) {
+      // It never runs, so what it lacks is no reason to refuse the statement.
+    }
   }
 
   /** A hidden column has an empty name. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Table;
@@ -50,6 +51,7 @@ final class StatementBindings implements Bindings {
 
   private final Map<TableName, List<String>> keys = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
+  private StatementClock clock = new StatementClock();
   private int viewDepth;
   private boolean iterates;
 
@@ -92,6 +94,20 @@ final class StatementBindings implements Bindings {
     return rows(table);
   }
 
+  /** Plans with these bindings; or, if that is refused, with new ones whose clock stands still. */
+  PlannedQuery plan(Function<StatementBindings, PlannedQuery> planning) {
+    try {
+      return planning.apply(this);
+    } catch (SqlException refused) {
+      if (refused.state() != SqlState.FEATURE_NOT_SUPPORTED || !clock.stop()) {
+        throw refused;
+      }
+      StatementBindings again = new StatementBindings(environment, parameters, withRows, rowId);
+      again.clock = clock;
+      return planning.apply(again);
+    }
+  }
+
   Parameters parameters() {
     return parameters;
   }
@@ -125,6 +141,7 @@ final class StatementBindings implements Bindings {
     }
     StatementBindings inner =
         new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
+    inner.clock = clock;
     inner.viewDepth = viewDepth + 1;
     inner.viewLevels = viewLevels + parsed.deepest();
     return new ViewQuery(
@@ -223,7 +240,7 @@ final class StatementBindings implements Bindings {
     if (viewDepth > 0) {
       environment.requireNoEffect(function);
     }
-    return environment.call(function, arguments);
+    return clock.call(environment, function, arguments);
   }
 
   @Override

@@ -18,16 +18,17 @@ import org.geoquilt.sql.tree.CallMeaning;
 final class ComparisonTranslator {
   private ComparisonTranslator() {}
 
-  static Expr between(CallMeaning.Between how, List<Expr> operands) {
-    Expr value = operands.get(0);
+  /** Each operand is the fields of a row, or one value. */
+  static Expr between(CallMeaning.Between how, List<List<Expr>> operands) {
+    List<Expr> value = operands.get(0);
     Expr ascending = within(value, operands.get(1), operands.get(2));
     return how.symmetric()
         ? Expressions.call("or", ascending, within(value, operands.get(2), operands.get(1)))
         : ascending;
   }
 
-  private static Expr within(Expr value, Expr low, Expr high) {
-    return all(List.of(Expressions.call(">=", value, low), Expressions.call("<=", value, high)));
+  private static Expr within(List<Expr> value, List<Expr> low, List<Expr> high) {
+    return all(List.of(compare(">=", value, low), compare("<=", value, high)));
   }
 
   static Expr simpleCase(List<Expr> operands) {

@@ -18,6 +18,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.Collations;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
@@ -131,12 +132,15 @@ record ExpressionTranslator(
 
   /** The lower bound may give a parameter the type that the upper one needs. */
   private Expr between(CallMeaning.Between how, List<RexNode> operands) {
+    if (operands.stream().allMatch(ExpressionTranslator::isRow)) {
+      return ComparisonTranslator.between(how, operands.stream().map(this::fields).toList());
+    }
     List<Expr> values = translate(operands.subList(0, 2));
     if (values.getLast().type() == Type.UNKNOWN) {
       bindings().note(Expressions.call(">=", values.getFirst(), values.getLast()));
     }
     values.add(translate(operands.getLast()));
-    return ComparisonTranslator.between(how, values);
+    return ComparisonTranslator.between(how, values.stream().map(List::of).toList());
   }
 
   /** The operands of CASE, COALESCE, AND or OR, each guarded by the tests that lead to it. */
@@ -243,13 +247,19 @@ record ExpressionTranslator(
       }
       return ComparisonTranslator.ofRows(name, operands.stream().map(this::fields).toList());
     }
+    if (name.startsWith(Collations.BY_DEFAULT)) {
+      return call(name.substring(Collations.BY_DEFAULT.length()), translate(operands));
+    }
     List<Expr> arguments =
-        LISTS.contains(name) ? withNamesLookedUp(name, translate(operands)) : translate(operands);
+        LISTS.contains(name)
+            ? withNamesLookedUp(name, translate(operands))
+            : comparable(name, translate(operands));
     if (SetFunctionTranslator.isOne(new CallMeaning.Function(name))) {
       throw SqlException.unsupported("a set-returning function in this place");
     }
     return bindings()
         .call(name, arguments)
+        .or(() -> NameCollation.call(name, arguments))
         .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
   }
 
@@ -274,6 +284,29 @@ record ExpressionTranslator(
                         ? bindings().coerce(value, first)
                         : value)
             .toList();
+  }
+
+  /**
+   * A table keeps a {@code regclass} as its name. So a column of text that is equated with an OID,
+   * which PostgreSQL would reject, is looked up.
+   */
+  List<Expr> comparable(String operator, List<Expr> sides) {
+    Optional<Type> alias =
+        sides.stream()
+            .map(Expr::type)
+            .filter(type -> type.isNamedOid() || type == Type.OID)
+            .map(type -> type == Type.OID ? Type.REGCLASS : type)
+            .findAny();
+    if (alias.isEmpty() || !(operator.equals("=") || operator.equals("<>"))) {
+      return sides;
+    }
+    return sides.stream()
+        .map(
+            side ->
+                side.type() == Type.TEXT && !(side instanceof Expr.Constant)
+                    ? bindings().coerce(side, alias.get())
+                    : side)
+        .toList();
   }
 
   /**

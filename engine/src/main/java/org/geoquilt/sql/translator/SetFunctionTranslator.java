@@ -94,15 +94,18 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     String name = ((CallMeaning.Function) OpaqueCalls.meaning(call)).name();
     List<Expr> arguments = new ArrayList<>(expressions.translate(OpaqueCalls.operands(call)));
     if (name.equals("generate_subscripts")) {
-      Expr length = Expressions.call("array_length", arguments);
       return Expressions.call(
-          FunctionRegistry.allOf("generate_series"), Expressions.number("1"), length);
+          FunctionRegistry.allOf("generate_series"),
+          Expressions.call("array_lower", arguments),
+          Expressions.call("array_upper", arguments));
     }
     if (name.equals("unnest")) {
       if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {
         throw undefined(name, arguments);
       }
-      return arguments.getFirst();
+      return arguments.getFirst().type() == Type.INT2VECTOR
+          ? row().computed(Expressions.coerce(arguments.getFirst(), Type.SMALLINT_ARRAY))
+          : arguments.getFirst();
     }
     // A column among the arguments keeps a large result from being folded into the plan.
     if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {

@@ -170,12 +170,21 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     return OpaqueCalls.count(node, new CallMeaning.Function(function)::equals) > 0;
   }
 
-  private static Expr comparison(CallMeaning.Subquery how, List<Expr> sought, Plan inner) {
+  private Expr comparison(CallMeaning.Subquery how, List<Expr> sought, Plan inner) {
     List<Expr> offered = PlanBuilder.columns(inner);
     if (offered.size() != sought.size()) {
       String amount = offered.size() > sought.size() ? "many" : "few";
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too " + amount + " columns");
     }
+    if (sought.size() == 1) {
+      List<Expr> sides =
+          expressions.comparable(how.operator(), PlanBuilder.concat(sought, offered));
+      return comparison(how, sides.subList(0, 1), sides.subList(1, 2));
+    }
+    return comparison(how, sought, offered);
+  }
+
+  private static Expr comparison(CallMeaning.Subquery how, List<Expr> sought, List<Expr> offered) {
     boolean all = how.use() == Use.ALL;
     return all && how.operator().equals("<>")
         ? ComparisonTranslator.compare("=", sought, offered)

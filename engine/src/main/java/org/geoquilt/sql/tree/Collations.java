@@ -16,18 +16,24 @@ import org.geoquilt.error.SqlException;
  * a column of any query in FROM or WITH.
  */
 public final class Collations {
+  /** Before the name of a function that must see Unicode's letters even in a {@code name}. */
+  public static final String BY_DEFAULT = "collate default ";
+
   private static final Set<String> ASCII = Set.of("C", "POSIX", "ucs_basic");
   private static final Pattern SEES_LETTERS =
       Pattern.compile("upper|lower|initcap|regexp_.*|!?(~|~~?\\*)");
 
   private final Set<SqlNode> collated = Sets.newIdentityHashSet();
+  private final Set<SqlNode> byDefault = Sets.newIdentityHashSet();
   private boolean inColumn;
   private boolean seesLetters;
 
   public void collate(SqlNode value, String collation) {
     if (ASCII.contains(collation)) {
       collated.add(value);
-    } else if (!collation.equals("default")) {
+    } else if (collation.equals("default")) {
+      byDefault.add(value);
+    } else {
       throw SqlException.unsupported("the collation \"" + collation + "\"");
     }
   }
@@ -38,6 +44,15 @@ public final class Collations {
       seesLetters = true;
       refuseIf(inColumn || arguments.stream().anyMatch(this::isCollated));
     }
+  }
+
+  /** The name under which the function is translated. */
+  String resolve(String function, List<SqlNode> arguments) {
+    return !byDefault.isEmpty()
+            && function.matches("upper|lower|initcap|!?~~\\*")
+            && arguments.stream().anyMatch(argument -> holds(argument, byDefault))
+        ? BY_DEFAULT + function
+        : function;
   }
 
   void noteRelation(SqlNode query) {
@@ -51,16 +66,17 @@ public final class Collations {
   }
 
   private boolean isCollated(SqlNode node) {
-    if (collated.isEmpty()) {
-      return false;
-    }
+    return !collated.isEmpty() && holds(node, collated);
+  }
+
+  private static boolean holds(SqlNode node, Set<SqlNode> sought) {
     List<SqlNode> parts =
         switch (node) {
           case SqlSelect select -> select.getSelectList();
           case SqlCall call -> call.getOperandList();
           case null, default -> List.of();
         };
-    return collated.contains(node) || parts.stream().anyMatch(this::isCollated);
+    return sought.contains(node) || parts.stream().anyMatch(part -> holds(part, sought));
   }
 
   private static void refuseIf(boolean reaches) {

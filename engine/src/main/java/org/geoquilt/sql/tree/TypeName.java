@@ -66,6 +66,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("regclass", Type.REGCLASS),
           entry("regtype", Type.REGTYPE),
           entry("regnamespace", Type.REGNAMESPACE),
+          entry("int2vector", Type.INT2VECTOR),
           entry("name", Type.NAME),
           entry("char", Type.CHAR));
 
@@ -75,7 +76,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           timetz xml money bit varbit inet cidr macaddr macaddr8 point line lseg box path polygon circle
           int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange
           nummultirange tsmultirange tstzmultirange datemultirange tsvector tsquery jsonpath refcursor
-          record unknown void cstring aclitem cid tid xid xid8 int2vector oidvector pg_lsn pg_snapshot
+          record unknown void cstring aclitem cid tid xid xid8 oidvector pg_lsn pg_snapshot
           txid_snapshot raster spheroid hstore"""
               .split("\\s", -1));
 

@@ -3,6 +3,8 @@ package org.geoquilt.session.activity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
@@ -27,9 +29,12 @@ import org.geoquilt.plan.Window;
  *
  * @param rows those for which it is made
  * @param witnesses it is made if each of these has a row too, as the left side of a join must
- * @param certain false if that is not enough, as in a branch of a CASE
+ * @param certain false if that is not enough, as in a branch of a CASE under a LIMIT
+ * @param inBranch whether it is made for some of its operator's rows only
  */
-record ConfigCall(Expr.Call call, Plan rows, List<Plan> witnesses, boolean certain) {
+record ConfigCall(
+    Expr.Call call, Plan rows, List<Plan> witnesses, boolean certain, boolean inBranch) {
+  static final int NAME = 2;
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
 
   /** What lies above an operator. */
@@ -54,7 +59,7 @@ record ConfigCall(Expr.Call call, Plan rows, List<Plan> witnesses, boolean certa
           continue;
         }
         Plan passed = PlanBuilder.filter(input, terms.subList(0, i));
-        collect(terms.get(i), passed, above.witnesses, above.certain, calls);
+        collect(terms.get(i), passed, above, above.certain, calls);
       }
     } else {
       // PostgreSQL may push a filter below a projection.
@@ -63,12 +68,7 @@ record ConfigCall(Expr.Call call, Plan rows, List<Plan> witnesses, boolean certa
               && plan instanceof Project project
               && (!above.filter || hasOneRowAtMost(project.input()));
       for (Expr value : Determinism.expressions(plan)) {
-        collect(
-            value,
-            plan instanceof Project ? inputs.getFirst() : plan,
-            above.witnesses,
-            certain,
-            calls);
+        collect(value, plan instanceof Project ? inputs.getFirst() : plan, above, certain, calls);
       }
     }
     for (int i = 0; i < inputs.size(); i++) {
@@ -80,12 +80,19 @@ record ConfigCall(Expr.Call call, Plan rows, List<Plan> witnesses, boolean certa
     return switch (plan) {
       case Limit limit when limit.count() == 0 -> above.given(limit);
       case Limit _ -> new Above(above.witnesses, above.filter, true, above.certain);
+      case Aggregate _ -> new Above(above.witnesses, above.filter, false, above.certain);
       case Filter(Plan _, Expr.Constant truth) ->
           above.given(new Filter(Values.ONE_EMPTY_ROW, truth));
       case Filter _ -> new Above(above.witnesses, true, above.limit, above.certain);
       case Join join
           when input == 1 && join.kind() != JoinKind.RIGHT && join.kind() != JoinKind.FULL ->
-          above.given(join.left());
+          // A test for a partner ends at the first.
+          new Above(
+                  above.witnesses,
+                  above.filter,
+                  above.limit || (join.kind() != JoinKind.INNER && join.kind() != JoinKind.LEFT),
+                  above.certain)
+              .given(join.left());
       case Union _ when input > 0 && above.limit ->
           new Above(above.witnesses, above.filter, true, false);
       default -> above;
@@ -93,17 +100,50 @@ record ConfigCall(Expr.Call call, Plan rows, List<Plan> witnesses, boolean certa
   }
 
   private static void collect(
-      Expr value, Plan rows, List<Plan> witnesses, boolean certain, List<ConfigCall> calls) {
+      Expr value, Plan rows, Above above, boolean certain, List<ConfigCall> calls) {
     if (value instanceof Expr.Call call) {
       if (SessionCallback.isCallOf("set_config", call)
           || SessionCallback.isCallOf("current_setting", call)) {
-        calls.add(new ConfigCall(call, rows, witnesses, certain));
+        calls.add(new ConfigCall(call, rows, above.witnesses, certain, false));
       }
       for (int i = 0; i < call.arguments().size(); i++) {
-        boolean always = i == 0 || !CONDITIONALS.contains(call.function());
-        collect(call.arguments().get(i), rows, witnesses, certain && always, calls);
+        Expr argument = call.arguments().get(i);
+        if (i == 0 || !CONDITIONALS.contains(call.function())) {
+          collect(argument, rows, above, certain, calls);
+        } else if (!Determinism.canMove(argument)) {
+          // The rows that take this branch may all lie beyond those that are read.
+          boolean allAreRead = !above.limit || hasOneRowAtMost(rows);
+          List<ConfigCall> inBranch = new ArrayList<>();
+          collect(
+              argument, new Filter(rows, guard(call, i)), above, certain && allAreRead, inBranch);
+          inBranch.forEach(
+              each ->
+                  calls.add(
+                      new ConfigCall(each.call, each.rows, each.witnesses, each.certain, true)));
+        }
       }
     }
+  }
+
+  /** True for the rows for which a conditional computes one of its later arguments. */
+  private static Expr guard(Expr.Call conditional, int argument) {
+    List<Expr> before = conditional.arguments().subList(0, argument);
+    List<Expr> decisions = new ArrayList<>();
+    boolean isResult = conditional.function().equals("case") && argument % 2 == 1;
+    for (int i = 0;
+        i < argument - (isResult ? 1 : 0);
+        i += conditional.function().equals("case") ? 2 : 1) {
+      decisions.add(
+          switch (conditional.function()) {
+            case "coalesce" -> Expressions.call("is_not_null", before.get(i));
+            case "and" -> Expressions.call("not", before.get(i));
+            default -> before.get(i);
+          });
+      decisions.add(new Expr.Constant(0L, Type.BOOLEAN));
+    }
+    // A CASE, so that no test is computed for a row that an earlier one has decided.
+    decisions.add(isResult ? before.getLast() : Expr.TRUE);
+    return decisions.size() == 1 ? decisions.getFirst() : Expressions.call("case", decisions);
   }
 
   boolean sets() {
@@ -113,6 +153,13 @@ record ConfigCall(Expr.Call call, Plan rows, List<Plan> witnesses, boolean certa
   /** Its place in the order in which the statement's calls were translated. */
   long ordinal() {
     return (Long) ((Expr.Constant) call.arguments().getLast()).value();
+  }
+
+  /** False only if the two surely name different parameters. */
+  boolean mayShareParameter(ConfigCall other) {
+    return !(call.arguments().get(NAME) instanceof Expr.Constant(String own, Type _)
+            && other.call.arguments().get(NAME) instanceof Expr.Constant(String its, Type _))
+        || own.equalsIgnoreCase(its);
   }
 
   /** Whether all rows give it the same arguments. */

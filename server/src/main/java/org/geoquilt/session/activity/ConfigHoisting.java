@@ -30,8 +30,6 @@ import org.geoquilt.runtime.InterruptibleText;
  * rest can stay where they are.
  */
 public final class ConfigHoisting {
-  private static final int NAME = 2;
-
   private final Function<Plan, BatchSource> queries;
   private final boolean maySet;
 
@@ -51,13 +49,14 @@ public final class ConfigHoisting {
 
   /** The plan may still have calls that {@link Callbacks#requireExact} refuses. */
   public Plan apply(Plan given) {
+    List<ConfigCall> written = ConfigCall.allIn(given);
     Plan plan = given;
     while (true) {
       List<ConfigCall> calls = ConfigCall.allIn(plan);
       ConfigCall first =
           calls.stream().min(Comparator.comparingLong(ConfigCall::ordinal)).orElse(null);
       if (first == null
-          || !canHoist(first)
+          || !canHoist(first, written)
           || (Callbacks.isExact(plan) && calls.stream().noneMatch(ConfigCall::mayRunOnWorkers))) {
         return plan;
       }
@@ -66,9 +65,17 @@ public final class ConfigHoisting {
     }
   }
 
-  private boolean canHoist(ConfigCall call) {
+  private boolean canHoist(ConfigCall call, List<ConfigCall> written) {
     if (!call.sets()) {
       return call.isInvariant();
+    }
+    // What another call on its parameter would see or leave depends on which rows take the branch.
+    if (call.inBranch()
+        && call.repeats()
+        && written.stream()
+            .anyMatch(
+                other -> other.ordinal() != call.ordinal() && call.mayShareParameter(other))) {
+      return false;
     }
     return maySet
         && call.certain()
@@ -97,7 +104,8 @@ public final class ConfigHoisting {
             .get(0);
     note(
         call,
-        InterruptibleText.toLowerCase(String.valueOf(arguments.column(NAME).get(0)), Locale.ROOT),
+        InterruptibleText.toLowerCase(
+            String.valueOf(arguments.column(ConfigCall.NAME).get(0)), Locale.ROOT),
         result);
     return result;
   }

@@ -91,7 +91,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "postgis_typmod_dims" -> ofModifier(Type.INTEGER, shape -> shape.dimensions().count());
       case "postgis_typmod_srid" -> ofModifier(Type.INTEGER, TypeModifiers.Shape::srid);
       case "postgis_typmod_type" -> ofModifier(Type.TEXT, CatalogType::title);
-      case "find_srid" -> Expressions.call("coalesce", findSrid(), unknownColumn());
+      case "find_srid" -> findSrid();
       default -> null;
     };
   }
@@ -144,7 +144,17 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   }
 
   private Expr serialSequence() {
-    Expr table = new OidAliases(database).toRegclass(argument(0));
+    OidAliases names = new OidAliases(database);
+    Expr table =
+        argument(0) instanceof Constant
+            ? names.regclass(argument(0))
+            : names.toRegclass(argument(0));
+    if (Expressions.cast(table, Type.OID) instanceof Constant(Long oid, Type _)
+        && argument(1) instanceof Constant(String column, Type _)) {
+      database.relations().stream()
+          .filter(each -> each.oid() == oid)
+          .forEach(each -> Column.positions(each.columns(), List.of(column)));
+    }
     return new CatalogFunctions(database, List.of(table, argument(1)))
         .lookUp(
             Type.TEXT,
@@ -231,16 +241,6 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
         "coalesce",
         lookUp(Type.INTEGER, 3, rows.stream()),
         DeferredErrors.unless(error, new Constant(null, Type.INTEGER)));
-  }
-
-  /** It fails, unless a name is NULL. */
-  private Expr unknownColumn() {
-    Expr what = new Constant("Find_SRID of the unknown column ", Type.TEXT);
-    for (int i = 0; i < 3; i++) {
-      Expr before = Expressions.call("||", what, new Constant(i == 0 ? "" : ".", Type.TEXT));
-      what = Expressions.call("||", before, Expressions.cast(argument(i), Type.TEXT));
-    }
-    return Expressions.cast(Expressions.call("unsupported", what), Type.INTEGER);
   }
 
   private Expr ofModifier(Type result, Function<TypeModifiers.Shape, Object> property) {

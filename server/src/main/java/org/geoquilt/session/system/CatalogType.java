@@ -17,7 +17,7 @@ public final class CatalogType {
 
   /** {@code pg_type.typname}. */
   static String name(Type type) {
-    if (type.element() != null) {
+    if (type.element() != null && type != Type.INT2VECTOR) {
       return "_" + name(type.element());
     }
     return switch (type) {

@@ -52,6 +52,11 @@ public final class ConfigFunctions {
   }
 
   public Optional<Expr> call(String function, List<Expr> given) {
+    // These pass through an instant that no expression shows.
+    hasInstants |=
+        Set.of("current_date", "localtimestamp").contains(function)
+            || (function.equals("to_char")
+                && given.stream().anyMatch(each -> each.type() == Type.DATE));
     if (function.equals("set_config") && given.size() == 3) {
       sets = true;
       if (given.stream().allMatch(Expr.Constant.class::isInstance)) {

@@ -64,7 +64,7 @@ record PgCatalog(SystemCatalog database) {
             """
             indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
             indisprimary bool=t, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
-            indkey _int2, indclass _oid=null, indoption _int2=null, indexprs text=null,
+            indkey int2vector, indclass _oid=null, indoption _int2=null, indexprs text=null,
             indpred text=null
             """,
             () -> database.tables().stream().flatMap(PgCatalog::key)),
@@ -170,7 +170,9 @@ record PgCatalog(SystemCatalog database) {
         CatalogType.modifier(column),
         column.notNull(),
         PgConstraints.expression(attribute) != null,
-        rules.contains(new TableRule.Identity(column.name())) ? "a" : column.serial() ? "d" : "",
+        rules.contains(new TableRule.Identity(column.name(), true))
+            ? "a"
+            : rules.contains(new TableRule.Identity(column.name(), false)) ? "d" : "",
         generated ? "s" : "");
   }
 
@@ -193,7 +195,7 @@ record PgCatalog(SystemCatalog database) {
         scalar.isSpatial() ? ":" : ",",
         isArray ? scalar.oid() : 0,
         CatalogType.arrayOid(type),
-        isArray ? "array_in" : CatalogType.name(type) + "in");
+        isArray && type != Type.INT2VECTOR ? "array_in" : CatalogType.name(type) + "in");
   }
 
   private static String category(Type type) {

@@ -100,7 +100,7 @@ record PgConstraints(SystemCatalog database) {
   static String expression(Attribute attribute) {
     Column column = attribute.column();
     PgRelation table = attribute.relation();
-    if (column.serial()) {
+    if (column.serial() && table.rules().stream().noneMatch(TableRule.Identity.class::isInstance)) {
       String sequence =
           Quoting.nameIfNeeded(TableBuilder.sequenceName(table.name(), column.name()));
       return "nextval(" + Quoting.literal(sequence) + "::regclass)";

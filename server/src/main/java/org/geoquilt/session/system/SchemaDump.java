@@ -183,12 +183,17 @@ public record SchemaDump(
   }
 
   private static String column(Column column, Table table) {
-    boolean always = table.rules().contains(new TableRule.Identity(column.name()));
-    String numbering = " GENERATED " + (always ? "ALWAYS" : "BY DEFAULT") + " AS IDENTITY";
+    String numbering =
+        table.rules(TableRule.Identity.class).stream()
+            .map(
+                identity ->
+                    identity.always() ? "ALWAYS AS IDENTITY" : "BY DEFAULT AS IDENTITY (NO CYCLE)")
+            .findAny()
+            .orElse("BY DEFAULT AS IDENTITY");
     return name(column.name())
         + " "
         + CatalogType.format(column)
-        + (column.serial() ? numbering : "")
+        + (column.serial() ? " GENERATED " + numbering : "")
         + (column.notNull() ? " NOT NULL" : "")
         + table.rules().stream()
             .flatMap(rule -> clause(rule, column.name()).stream())

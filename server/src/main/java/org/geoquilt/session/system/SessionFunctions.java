@@ -47,7 +47,8 @@ public record SessionFunctions(
     Instant now = transaction.started();
     return switch (function) {
       case "now", "current_timestamp", "transaction_timestamp" -> time(now, Type.TIMESTAMPTZ);
-      case "statement_timestamp", "clock_timestamp" -> time(statementTime(), Type.TIMESTAMPTZ);
+      case "statement_timestamp" -> time(statementTime(), Type.TIMESTAMPTZ);
+      case "clock_timestamp" -> clock();
       case "localtimestamp" -> atZone(now, Type.TIMESTAMP);
       case "current_date" -> atZone(now, Type.DATE);
       case "current_user", "session_user", "current_role", "user" ->
@@ -66,6 +67,14 @@ public record SessionFunctions(
   /** The shards of one result are computed by sessions that share only their transaction's time. */
   private Instant statementTime() {
     return settings.get(Setting.RESULT_SHARD).isEmpty() ? statementStarted : transaction.started();
+  }
+
+  /** It is read where it is computed, by a clock that may be behind the gateway's. */
+  private Expr clock() {
+    Expr start = time(statementTime(), Type.TIMESTAMPTZ);
+    return settings.get(Setting.RESULT_SHARD).isEmpty()
+        ? Expressions.call("greatest", start, Expressions.call("clock_timestamp"))
+        : start;
   }
 
   private Expr currentSetting(List<Expr> arguments) {

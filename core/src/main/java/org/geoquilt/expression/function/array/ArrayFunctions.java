@@ -42,7 +42,7 @@ public final class ArrayFunctions {
         .optional(INTEGER)
         .returns(INTEGER_ARRAY, ArrayFunctions::series);
     for (Type type : Type.values()) {
-      if (type.element() != null) {
+      if (type.element() != null && type != Type.INT2VECTOR) {
         define(registry, type, type.element());
         defineEditing(registry, type, type.element());
       }

@@ -7,6 +7,7 @@ import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.data.type.Type.TEXT_ARRAY;
 import static org.geoquilt.data.type.Type.UNKNOWN;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +49,14 @@ public final class TextFunctions {
         .define("upper", TEXT)
         .returns(TEXT, row -> ofCodePoints(row.text(0).codePoints().map(Character::toUpperCase)));
     registry.define("lower", TEXT).returns(TEXT, row -> lower(row.text(0)));
-    registry.define("initcap", TEXT).returns(TEXT, row -> initialCapitals(row.text(0)));
+    registry
+        .define("initcap", TEXT)
+        .returns(TEXT, row -> initialCapitals(row.text(0), Character.MAX_CODE_POINT));
+    registry.define("ascii_upper", TEXT).returns(TEXT, row -> Ascii.toUpperCase(row.text(0)));
+    registry.define("ascii_lower", TEXT).returns(TEXT, row -> Ascii.toLowerCase(row.text(0)));
+    registry
+        .define("ascii_initcap", TEXT)
+        .returns(TEXT, row -> initialCapitals(row.text(0), Ascii.MAX));
     registry
         .define("reverse", TEXT)
         .returns(TEXT, row -> new StringBuilder(row.text(0)).reverse().toString());
@@ -270,13 +278,15 @@ public final class TextFunctions {
     return out.toString();
   }
 
-  private static String initialCapitals(String text) {
+  private static String initialCapitals(String text, int lastLetter) {
     StringBuilder out = new StringBuilder();
     boolean inWord = false;
     for (int character : text.codePoints().toArray()) {
       out.appendCodePoint(
-          inWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
-      inWord = Character.isLetterOrDigit(character);
+          character > lastLetter
+              ? character
+              : inWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
+      inWord = character <= lastLetter && Character.isLetterOrDigit(character);
     }
     return out.toString();
   }

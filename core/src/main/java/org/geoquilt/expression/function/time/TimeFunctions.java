@@ -13,10 +13,12 @@ import static org.geoquilt.data.type.Type.TIMESTAMP;
 import static org.geoquilt.data.type.Type.TIMESTAMPTZ;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.SessionZone;
@@ -168,6 +170,9 @@ public final class TimeFunctions {
         .define("make_interval")
         .optional(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(INTERVAL, TimeFunctions::makeInterval);
+    registry
+        .define("clock_timestamp")
+        .returnsAnew(TIMESTAMPTZ, _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     registry
         .define("to_timestamp", DOUBLE)
         .returns(TIMESTAMPTZ, row -> Times.timestamp(0, micros(row.real(0))));

@@ -76,8 +76,12 @@ final class TimeTemplate {
     for (Token token : tokens(template)) {
       switch (token) {
         case Verbatim verbatim -> out.appendCodePoint(verbatim.character());
+        case Keyword field when field.key().equals("TZ") -> {
+          String name = zoned ? ZoneAbbreviations.at(timestamp) : "";
+          out.append(field.written().equals("TZ") ? name : name.toLowerCase(Locale.ROOT));
+        }
         case Keyword field -> {
-          String word = word(field.key(), time, field.padded(), zoned, offset);
+          String word = word(field.key(), time, field.padded(), offset);
           out.append(
               word != null
                   ? inCaseOf(field.written(), word)
@@ -89,27 +93,17 @@ final class TimeTemplate {
   }
 
   /** Null if the keyword stands for a number. */
-  private static String word(
-      String key, LocalDateTime time, boolean padded, boolean zoned, int offset) {
+  private static String word(String key, LocalDateTime time, boolean padded, int offset) {
     String name = key.startsWith("MON") ? time.getMonth().name() : time.getDayOfWeek().name();
     return switch (key) {
       case "MONTH", "DAY" -> padded ? name + " ".repeat(NAME_WIDTH - name.length()) : name;
       case "MON", "DY" -> name.substring(0, 3);
       case "AM", "PM" -> time.getHour() < 12 ? "AM" : "PM";
-      case "TZ" -> zoned ? abbreviation() : "";
       case "OF" -> hours(offset, padded) + (offset % 3600 == 0 ? "" : ":" + minutes(offset));
       case "TZH" -> hours(offset, true);
       case "TZM" -> minutes(offset);
       default -> null;
     };
-  }
-
-  /** Java's names of zones are not those of the time zone database. */
-  private static String abbreviation() {
-    if (!SessionZone.isUtc()) {
-      throw SqlException.unsupported("the template pattern TZ outside UTC", "Use OF.");
-    }
-    return "UTC";
   }
 
   private static String hours(int offset, boolean padded) {

@@ -1,0 +1,62 @@
+package org.geoquilt.expression;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+
+/**
+ * Calls on an {@code int2vector}. It is given to the functions of a {@code smallint[]}, and the
+ * positions that they take and return are shifted.
+ */
+final class ZeroBasedArrays {
+  private static final Set<String> TAKE_POSITIONS = Set.of("subscript", "slice");
+  private static final Set<String> RETURN_POSITIONS =
+      Set.of("array_lower", "array_upper", "array_position");
+  private static final Set<String> COMPARISONS = Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
+  private static final Set<String> PRINT = Set.of("concat", "concat_ws", "format", "pg_typeof");
+  private static final Expr ONE = new Expr.Constant(1L, Type.INTEGER);
+
+  private ZeroBasedArrays() {}
+
+  /** The call is made by a function that knows only arrays which start at 1. */
+  static Expr call(String name, List<Expr> given, BiFunction<String, List<Expr>, Expr> ordinary) {
+    if (given.stream().noneMatch(ZeroBasedArrays::isOne) || PRINT.contains(name)) {
+      return ordinary.apply(name, given);
+    }
+    boolean readsVector =
+        COMPARISONS.contains(name)
+            && given.stream().anyMatch(each -> each.type() == Type.INT2VECTOR);
+    List<Expr> arguments = new ArrayList<>();
+    for (Expr argument : given) {
+      if (argument.type() == Type.INT2VECTOR || (readsVector && argument.type() == Type.UNKNOWN)) {
+        arguments.add(
+            Expressions.coerce(Expressions.coerce(argument, Type.INT2VECTOR), Type.SMALLINT_ARRAY));
+      } else if (TAKE_POSITIONS.contains(name) && !arguments.isEmpty()) {
+        // A slice without an end has the greatest integer there.
+        Expr last = new Expr.Constant(Integer.MAX_VALUE - 1L, Type.INTEGER);
+        arguments.add(
+            Expressions.call(
+                "case",
+                Expressions.call(">", argument, last),
+                last,
+                Expressions.call("+", argument, ONE)));
+      } else {
+        arguments.add(argument);
+      }
+    }
+    Expr value = ordinary.apply(name, arguments);
+    return RETURN_POSITIONS.contains(name) ? Expressions.call("-", value, ONE) : value;
+  }
+
+  /** A cast to another type of array keeps the bounds. */
+  private static boolean isOne(Expr value) {
+    return value.type() == Type.INT2VECTOR
+        || (value.type().element() != null
+            && value instanceof Expr.Call cast
+            && cast.function().equals("cast")
+            && isOne(cast.arguments().getFirst()));
+  }
+}
