@@ -8,6 +8,6 @@
 
 **Test** `LabelRetriesTest.soDoesThatOfADropWithoutALoad` and the two after it.
 
-**Cost** Up to two more rows in `system.loads` for a label, which itself shows no row for a drop. Another drop under the same label is carried out and not recorded, as before.
+**Cost** A row in `system.loads` for the drop and for each definition before the load, under a label that itself shows no row for a drop. Another drop under the same label is carried out and not recorded, as before.
 
 **Attacked.** Someone who did not write the fix sent scripts of `DROP`, `CREATE` and `INSERT` again, with the same and with other rows; no stored row was lost. A second `DROP` under one `SET` has no label, as described.

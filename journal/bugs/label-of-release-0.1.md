@@ -6,7 +6,8 @@
 
 **Fix** `RetryCheck` refuses where the catalog shows that it is another load: the table or the user was made after the upgrade, or the part that has the label's id is in a table which this load does not name, or it drops or truncates what the first did not. `StoredEffects` then asks the rows, whose ids begin with their load's: those that are left must be among the ones sent, a table that never lost a row must have all that were sent, no other table may have any, and no older row may be removed. A difference is 55000, "already committed", since a retry may compute other values.
 
-No fix can be complete. Once all of the first load's rows are deleted or rewritten, the cluster is in the same state whatever they were, so a late retry and as many other rows cannot be told apart. Refusing both would fail the retries that P6 promises and `faults/check --upgrade-from` sends, so both pass, with a warning.
+No fix can be complete. Deleted rows are compared too, for as long as their parts hold them. But once all of the first load's rows are truncated, rewritten or merged away, the cluster is in the same state whatever they were, so a late retry and as many other rows cannot be told apart. Refusing both would fail the retries that P6 promises and `faults/check --upgrade-from` sends, so both pass, with a warning.
+That was weighed again. The check sends twenty earlier loads, whether or not it has deleted them since, and each must succeed; and after an upgrade a client cannot know that its label is an old one, so P61 needs the same.
 
 **Test** `EarlierLabelsTest`.
 

@@ -15,6 +15,6 @@ Release 0.1 had no quota, so a restore may bring twice as much. The restore's se
 
 **Test** `FaithfulRestoreTest`, `EarlierBackupTest`, `RandomBackupTest`.
 
-**Cost** `system.define` of a table or view needs an administrator, as a restore always did. `system.definitions` has a column `types`. A gateway that dies within a commit of over 12 MiB may leave chunks in the catalog that nothing removes. Speed not measured.
+**Cost** `system.define` of a table or view needs an administrator, as a restore always did. `system.definitions` has a column `types`. Speed not measured.
 
 **Attacked.** Someone who did not write the fix forged manifests; one [moved the counter of an existing table](forged-manifest-moves-a-counter.md).

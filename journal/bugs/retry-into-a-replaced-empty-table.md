@@ -1,13 +1,13 @@
-# A load is taken for a retry, though its table was dropped since and is empty (open)
+# A load was taken for a retry, though its table was dropped since and is empty
 
-**Shown by** finding 14 of the [promise check](../promise-check.md), seed 6101. A labelled `INSERT`; a labelled `DROP TABLE` and `CREATE TABLE AS`; a `TRUNCATE`; and the first load again.
-It succeeds and stores nothing. P8 asks for 42710, which 2ac506ec gave, so this came with the fix of `label-refill-is-dropped`.
+**Shown by** finding 14 of the [promise check](../promise-check.md), as `retry-into-a-replaced-empty-table`. A labelled `INSERT`; a labelled `DROP TABLE` and `CREATE TABLE AS`; a `TRUNCATE`; and the first load again.
+It succeeded and stored nothing. P8 asks for 42710, which 2ac506ec gave, so this came with the fix of `label-refill-is-dropped`.
 
-**Cause.** A table that a labelled load replaces in one step inherits the `Ancestry` of its namesake, so that late retries succeed. `RetryCheck` then cannot tell it from a copy that `ALTER TABLE` made,
+**Cause.** A table that a labelled load replaces in one step inherits the `Ancestry` of its namesake, so that late retries succeed. `RetryCheck` then could not tell it from a copy that `ALTER TABLE` made,
 for which a retry must succeed even after a `TRUNCATE`.
 
-**Fix.** None tried yet. `Ancestry` could also keep the id of the last such replacement, and `RetryCheck` refuse a load that is older than that if the table has no rows. That adds a field to the catalog.
+**Fix.** `Ancestry` also keeps the version that the last such replacement read. A load that is in that version is refused while the table has no rows. Ids would not do: a load may take its id before the replacement, and write after it.
 
-**Test.** `LabelRetriesTest.soIsOneThatWasReplacedUnderALabelAndIsEmptyNow`, expected to fail.
+**Test.** `LabelRetriesTest.soIsOneThatWasReplacedUnderALabelAndIsEmptyNow`, also for `system.append`, and for the loads from the replacement on, whose retries still succeed.
 
-**Cost.** None.
+**Cost.** A new optional field in a table's entry.

@@ -1,12 +1,19 @@
-# Some true retries fail (open)
+# Some true retries fail (partly open)
 
 **Shown by** the promise check (P6) and a review, as `some-true-retries-fail`. The load is stored once, and the retry changes nothing, but it gets an error.
 
-**Cause** A query of a table that the first attempt dropped has no true answer any more (55000). A label keeps only 16 of the writes that failed and were undone, and none that failed while it was described;
-nor can a `COPY` fail again on its lines once its table is gone. The client then does not go back as it did, and sends another load (42710). A script's [second drop](second-drop-takes-the-committed-load.md) has no key, nor have its definitions but the first.
+**Cause** A label kept only 16 of the writes that failed and were undone, and none that failed while it was described. The client then did not go back as it had, and sent another load (42710).
+A script's [second drop](second-drop-takes-the-committed-load.md) had no key, nor had its definitions but the first.
 
-**Fix** None. It would take every answer of the first attempt, kept with each of 20,000 labels.
+**Fix** A write that cannot be described is recorded and replayed like one that cannot be run. Beyond 16 failures the label keeps each SQLSTATE once, and a retry lets such errors through.
+Each definition between a labelled drop and its load has a key, made of its words.
 
-**Test** `LabelRetriesTest.aRetryMayQueryATableThatItDrops` and `aRetryMayUndoManyFailures`, which are expected to fail.
+Three cases stay open, since they need more of the first attempt than 20,000 labels can keep:
 
-**Cost** None.
+- A query of a table that the first attempt dropped has no true answer any more (55000), nor have the types of an `INSERT`'s parameters for it. One would have to keep every answer, of any size, or the table itself, which P55 forbids. An invented answer would be a wrong one.
+- After over 16 failures, an error of the same SQLSTATE that the first attempt's effects cause cannot be told from one that it met too.
+- A `COPY` cannot fail again on its lines once its table is gone, and the first attempt did not read them all to know them by.
+
+**Test** In `LabelRetriesTest`: `aRetryMayUndoManyFailures`, `soDoesAWriteThatFailedWhileItWasDescribed` and `aScriptOfManyDefinitionsCanBeSentAgain`. `aRetryMayQueryATableThatItDrops` is expected to fail.
+
+**Cost** A row in `system.loads` for each such definition, which counts among the 20,000 labels.

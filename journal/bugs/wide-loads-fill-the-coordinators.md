@@ -17,4 +17,4 @@ Pins that hold a sixth of the heap stop all loads until they end. Format: `Table
 **Not confirmed by the case.** Run again on a machine that was overloaded, it ran out of time and gave no verdict.
 
 **Attacked.** Someone who did not write the fix ran three writers into 40 wide tables, beside changes of the layout, with coordinators of 384 MiB of which one was killed. In 68 slow loads none failed, and no snapshot of the catalog passed 35 MiB.
-The [records of labels](labels-of-many-tables-fill-the-catalog.md) could still fill it, which is mended. By reading, the chunks of a commit of over 12 MiB whose gateway dies half way are never deleted.
+The [records of labels](labels-of-many-tables-fill-the-catalog.md) could still fill it, which is mended. So are the [chunks of a large commit](early-chunks-of-a-dead-writer.md) whose gateway dies half way.

@@ -6,5 +6,11 @@ package org.geoquilt.catalog;
  *
  * @param first the id of the earliest table that it is known to go back to
  * @param complete false if a release that kept no ancestry made that one, so it may be a copy too
+ * @param replacedAfter the version after which a labelled load last dropped it and filled another
+ *     of its name, which counts as the same; 0 if none has
  */
-public record Ancestry(long first, boolean complete) {}
+public record Ancestry(long first, boolean complete, long replacedAfter) {
+  public Ancestry replacingAfter(long version) {
+    return new Ancestry(first, complete, version);
+  }
+}

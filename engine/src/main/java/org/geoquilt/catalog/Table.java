@@ -35,7 +35,8 @@ public record Table(
 
   /** A table without rules that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
-    this(id, name, columns, List.of(), parts, 0, 0, TableStatistics.NONE, new Ancestry(id, true));
+    this(
+        id, name, columns, List.of(), parts, 0, 0, TableStatistics.NONE, new Ancestry(id, true, 0));
   }
 
   public Table withParts(List<Part> others) {
@@ -69,9 +70,8 @@ public record Table(
   }
 
   /** This table, as the successor of one whose place it takes. */
-  public Table succeeding(Table other) {
-    return new Table(
-        id, name, columns, rules, parts, deletions, keyWrites, statistics, other.ancestry);
+  public Table succeeding(Ancestry other) {
+    return new Table(id, name, columns, rules, parts, deletions, keyWrites, statistics, other);
   }
 
   /** Whatever their comments say. */

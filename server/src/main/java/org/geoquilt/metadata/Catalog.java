@@ -402,6 +402,7 @@ public final class Catalog implements AutoCloseable {
   /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
   public void trim() {
     trimVersions(SPARE_VERSIONS);
+    EarlyChunks.sweep(entries, versions.head().value().getVersion());
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();
     sequences().forgetDropped(firstOpenId, latest());

@@ -51,6 +51,7 @@ final class ChunkMessages {
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
         .setAncestryIsComplete(table.ancestry().complete())
+        .setReplacedAfter(table.ancestry().replacedAfter())
         .setRingsExamined(mayHaveGeographyPolygons(table.columns(), table.parts()))
         .addAllPartRuns(partRuns)
         .build();
@@ -70,7 +71,8 @@ final class ChunkMessages {
         statistics(index.getStatistics()),
         new Ancestry(
             index.hasFirstId() ? index.getFirstId() : index.getId(),
-            index.getAncestryIsComplete()));
+            index.getAncestryIsComplete(),
+            index.getReplacedAfter()));
   }
 
   private static boolean mayHaveGeographyPolygons(List<Column> columns, List<Part> parts) {

@@ -45,7 +45,7 @@ final class CommitAttempt {
           new StoreOperation.Check(
               CatalogEntries.path(CatalogEntries.MEMBERS, member.name()), member.revision()));
     }
-    early = new EarlyChunks(entries, writer.operations());
+    early = new EarlyChunks(entries, version(), writer.operations());
     operations.addAll(early.rest());
   }
 

@@ -34,8 +34,8 @@ record RetriedStatements(Transaction transaction, Command command) {
           .label()
           .sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
     }
-    if (statement instanceof Statement.DropTable) {
-      transaction.label().noteDrop();
+    if (statement instanceof Statement.DropTable drop) {
+      transaction.label().noteDrop(drop.tables());
     }
     Optional<StatementResult> idle =
         statement instanceof Statement.CopyFrom copy
@@ -59,18 +59,24 @@ record RetriedStatements(Transaction transaction, Command command) {
 
   /** A write needs no tables to be described, if the client has given its parameters' types. */
   StatementDescription describe(Supplier<StatementDescription> work, List<Type> declared) {
+    Optional<Statement.Plannable> write =
+        command.statement() instanceof Statement.Plannable plannable
+            ? withoutEffect(plannable).map(_ -> plannable)
+            : Optional.empty();
+    StatementDescription description;
     try {
-      return despiteConflicts(work);
+      description = despiteConflicts(work);
     } catch (SqlException failure) {
-      if (command.statement() instanceof Statement.Plannable write
-          && withoutEffect(write).isPresent()
-          && write.query().parameterCount() <= declared.size()
+      write.ifPresent(failed -> transaction.label().noteNoDescription(failed, failure));
+      if (write.filter(typed -> typed.query().parameterCount() <= declared.size()).isPresent()
           && !declared.contains(Type.UNKNOWN)
-          && transaction.mayBeRetry(failure)) {
+          && transaction.label().mayBeRetry(failure)) {
         return new StatementDescription(declared, List.of());
       }
       throw explained(failure);
     }
+    write.ifPresent(transaction.label()::noteDescription);
+    return description;
   }
 
   /** A retry stores nothing, so a query gives up the changes that conflict, and is answered. */
@@ -82,7 +88,7 @@ record RetriedStatements(Transaction transaction, Command command) {
           || command.isLoad()
           || StatementKinds.endsTransaction(command.statement())
           || !transaction.hasWritten()
-          || !transaction.mayBeRetry(failure)) {
+          || !transaction.label().mayBeRetry(failure)) {
         throw failure;
       }
       transaction.excuse(failure, null);
@@ -94,7 +100,7 @@ record RetriedStatements(Transaction transaction, Command command) {
   private SqlException explained(SqlException failure) {
     boolean isStep =
         transaction.hasWritten() && !StatementKinds.endsTransaction(command.statement());
-    return command.isLoad() || isStep ? transaction.explain(failure) : failure;
+    return command.isLoad() || isStep ? transaction.label().explain(failure) : failure;
   }
 
   private LoadScript withDefinition(LoadScript script, Statement statement) {

@@ -15,6 +15,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.statistics.ColumnStatistics;
 import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,44 @@ class CatalogSpaceTest {
     VersionReader versions = new VersionReader(entries);
     assertThat(new HashSet<>(entries.numbers(CatalogEntries.CHUNKS)))
         .isEqualTo(versions.load(versions.head().value()).chunkIds());
+  }
+
+  @Test
+  void theEarlyChunksOfAWriterThatDiedAreSweptAndNoOthers() {
+    MemoryEnsemble.Client dying = ensemble.connect();
+    dying.setFaults(
+        () ->
+            ensemble.bytes() > LONG ? MemoryEnsemble.Fault.UNREACHABLE : MemoryEnsemble.Fault.NONE);
+    assertThatThrownBy(() -> commitManyChunks(new Catalog(dying))).isInstanceOf(SqlException.class);
+    assertThat(ensemble.bytes()).isGreaterThan(LONG);
+    load(table -> table);
+    coordinator.trim();
+    assertThat(ensemble.bytes()).isLessThan(LONG);
+
+    MemoryEnsemble.Client living = ensemble.connect();
+    living.setFaults(
+        () -> {
+          coordinator.trim();
+          return MemoryEnsemble.Fault.NONE;
+        });
+    commitManyChunks(new Catalog(living));
+    coordinator.trim();
+    assertThat(new Catalog(ensemble.connect()).latest().tables()).hasSize(15);
+  }
+
+  private static void commitManyChunks(Catalog writer) {
+    try (Lease lease = writer.openLoad(null)) {
+      writer.commit(
+          lease,
+          new LoadRequest(null, LoadSignature.of("ann"), Set.of(), 0),
+          base -> {
+            Snapshot next = base;
+            for (int id = 100; id < 114; id++) {
+              next = next.withTable(checked(new Table(id, "t" + id, List.of(), List.of()), id));
+            }
+            return new CatalogChange(next, List.of(), true);
+          });
+    }
   }
 
   @Test

@@ -103,12 +103,28 @@ class EarlierLabelsTest {
 
   @Test
   @Tag("slow")
+  void soDoDeletedRowsUntilAMergeTakesThem() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, 4);
+        SqlClient loader = logIn(cluster, "geoquilt");
+        SqlClient keeper = logIn(cluster, "geoquilt")) {
+      keeper.run("BEGIN; TRUNCATE notes"); // Keeps the table from being merged.
+      loader.run("INSERT INTO notes VALUES (4, 'four')");
+      loader.run("DELETE FROM notes WHERE n < 4");
+      assertThat(loader.failure(LABEL + NOTES.replace("two", "TWO"))).isEqualTo("55000");
+      loader.run(LABEL + NOTES);
+      assertThat(loader.run("SELECT n FROM notes")).containsExactly("4");
+    }
+  }
+
+  @Test
+  @Tag("slow")
   @KnownBug(name = "label-of-release-0.1", failsWith = "as many other rows")
   void norAreAsManyOtherRowsARetryOnceTheFirstAreGone() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     try (TestCluster cluster = new TestCluster(directory, 3, 4);
         SqlClient loader = logIn(cluster, "geoquilt")) {
-      loader.run("DELETE FROM notes");
+      loader.run("TRUNCATE notes");
       assertThatThrownBy(
               () -> loader.run(LABEL + "INSERT INTO notes (n) VALUES (7), (8), (9)"),
               "as many other rows")

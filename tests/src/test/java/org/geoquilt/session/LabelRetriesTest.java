@@ -207,10 +207,48 @@ class LabelRetriesTest {
       ann.run(sql);
     }
     ann.run(labelled("DROP TABLE u"));
-    assertThat(ann.failure("DROP TABLE t")).isEqualTo("55000");
+    assertThat(ann.failure("DROP TABLE IF EXISTS made, t")).isEqualTo("55000");
     ann.run(ONE);
     assertThat(ann.run("TABLE t")).containsExactly("1");
     ann.run("DROP TABLE t");
+  }
+
+  private void send(String script) throws SQLException {
+    for (String sql : Splitter.on('|').split(label + "|" + script)) {
+      ann.run(sql);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE u|DROP TABLE t|CREATE TABLE t (n int)|CREATE TABLE u (n int)",
+        "DROP TABLE t|CREATE TABLE t (n int)|DROP TABLE u|CREATE TABLE u (n int)",
+        "DROP TABLE t, u|CREATE TABLE t (n int)|CREATE TABLE u (m int)|ALTER TABLE u RENAME m TO n",
+        "DROP TABLE t|CREATE TABLE t (k int, n text)|ALTER TABLE t DROP n|ALTER TABLE t ADD n int DEFAULT 0"
+      })
+  void aScriptOfManyDefinitionsCanBeSentAgain(String definitions) throws SQLException {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      send(definitions + "|INSERT INTO t (n) VALUES (1)");
+    }
+    assertThat(ann.run("SELECT n FROM t UNION ALL SELECT n FROM u")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO t VALUES (2)", "INSERT INTO u VALUES (2)", "UPDATE t SET n = n + 1"})
+  void itsLaterLoadsAreNotAppliedTwiceToTablesThatItNoLongerDrops(String second)
+      throws SQLException {
+    String script = "DROP TABLE t, u|CREATE TABLE t (n int); CREATE TABLE u (n int)|" + ONE;
+    send(script);
+    send(script + "|" + second);
+    List<String> once = ann.run("TABLE t UNION ALL TABLE u");
+    assertThat(once).as("the second load of a script that was cut off before it").contains("2");
+
+    send(script);
+    assertThat(ann.failure(second)).isEqualTo("55000");
+    assertThat(ann.run("TABLE t UNION ALL TABLE u")).containsExactlyInAnyOrderElementsOf(once);
+    ann.run("RESET geoquilt.load_label; " + second);
   }
 
   @Test
@@ -222,18 +260,18 @@ class LabelRetriesTest {
   }
 
   @Test
-  @KnownBug(name = "some-true-retries-fail", failsWith = "the 17th failure")
   void aRetryMayUndoManyFailures() throws SQLException {
     for (int attempt = 0; attempt < 2; attempt++) {
       ann.run(labelled("BEGIN; " + ONE + "; SAVEPOINT s"));
-      for (int failure = 1; failure <= 17; failure++) {
+      for (int failure = 1; failure <= 20; failure++) {
         String sql = "CREATE TABLE u (c" + failure + " int)";
         assertThatThrownBy(() -> ann.run(sql), "the %dth failure", failure)
             .hasFieldOrPropertyWithValue("SQLState", "42P07");
         ann.run("ROLLBACK TO s");
       }
-      ann.run("COMMIT");
+      ann.run("INSERT INTO u TABLE t; DROP TABLE t; COMMIT");
     }
+    assertThat(ann.run("TABLE u")).containsExactlyInAnyOrder("1", "5");
   }
 
   @Test
@@ -255,6 +293,22 @@ class LabelRetriesTest {
       ann.run("ROLLBACK TO s; COMMIT");
     }
     assertThat(ann.run("TABLE t")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ONE, ONE + "; CREATE TABLE made (n int)"})
+  void soDoesAWriteThatFailedWhileItWasDescribed(String rest) throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(labelled("BEGIN; SAVEPOINT s"));
+      try (PreparedStatement insert =
+          ann.connection().prepareStatement("INSERT INTO made VALUES (?)")) {
+        insert.setInt(1, 2);
+        assertThatThrownBy(insert::getParameterMetaData, "attempt %d", attempt)
+            .hasFieldOrPropertyWithValue("SQLState", "42P01");
+      }
+      ann.run("ROLLBACK TO s; " + rest + "; COMMIT");
+    }
+    assertThat(ann.run("TABLE t")).containsExactlyInAnyOrder("1", "5");
   }
 
   @Test
@@ -342,15 +396,24 @@ class LabelRetriesTest {
     assertThat(ann.failure(labelled(load))).isEqualTo(TAKEN);
   }
 
-  @Test
-  @KnownBug(name = "retry-into-a-replaced-empty-table", failsWith = "the late retry")
-  void soIsOneThatWasReplacedUnderALabelAndIsEmptyNow() throws SQLException {
-    ann.run(labelled(ONE));
-    ann.run(label.replace("= '", "= 'b") + "; DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n");
-    ann.run("TRUNCATE t");
-    assertThatThrownBy(() -> ann.run(labelled(ONE)), "the late retry")
-        .isInstanceOfSatisfying(
-            SQLException.class, refusal -> assertThat(refusal.getSQLState()).isEqualTo(TAKEN));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"TRUNCATE t", "DELETE FROM t", "DELETE FROM t; ALTER TABLE t ALTER n TYPE bigint"})
+  void soIsOneThatWasReplacedUnderALabelAndIsEmptyNow(String emptying) throws SQLException {
+    String append = label.replace("= '", "= 'a") + "; CALL system.append('u', 't')";
+    String replace =
+        label.replace("= '", "= 'b") + "; DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n";
+    String later = label.replace("= '", "= 'c") + "; " + ONE;
+    ann.run("DROP TABLE t; CREATE TABLE t (n int)");
+    for (String sql :
+        List.of(labelled(ONE), "INSERT INTO u VALUES (1)", append, replace, later, emptying)) {
+      ann.run(sql);
+    }
+    assertThat(ann.failure(labelled(ONE))).isEqualTo(TAKEN);
+    assertThat(ann.failure(append)).isEqualTo(TAKEN);
+    ann.run(replace);
+    ann.run(later);
+    assertThat(ann.run("TABLE t")).isEmpty();
   }
 
   @ParameterizedTest
@@ -358,6 +421,7 @@ class LabelRetriesTest {
       strings = {
         "DELETE FROM u",
         "ALTER TABLE u ALTER n TYPE int USING n + 0; TRUNCATE u",
+        "SET geoquilt.load_label = 'retype'; ALTER TABLE u ALTER n TYPE int USING n + 0; COMMIT; TRUNCATE u",
         "SET geoquilt.load_label = 'next'; DROP TABLE u; CREATE TABLE u AS SELECT 9 AS n"
       })
   void oneThatWasEmptiedOrReplacedUnderALabelIsTheSame(String between) throws SQLException {

@@ -171,7 +171,7 @@ public final class Load implements AutoCloseable {
    * which this load has created, is its successor.
    */
   public void dropCopied(long table, long copy) {
-    writes.put(writes.edit(copy).succeeding(writes.edit(table).table()));
+    writes.put(writes.edit(copy).succeeding(writes.edit(table).table().ancestry()));
     copies.add(copy);
     remove(table, TableEdit.Kind.REPLACE);
   }

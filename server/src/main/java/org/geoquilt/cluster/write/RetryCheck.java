@@ -22,7 +22,8 @@ import org.geoquilt.security.Accounts;
 /**
  * Idempotency keys: fails with 42710 unless a load is a retry of the one that has committed its
  * label. It must send the same, and to the same tables, as their {@link Ancestry} tells. A table
- * that a labelled load replaces in one step counts as emptied and filled, and so is still the same.
+ * that a labelled load replaces in one step counts as emptied and filled, and so is still the same,
+ * as long as it has any rows.
  *
  * <p>Earlier releases recorded less. Under their labels a load is refused if the tables show that
  * it is another; ids help, since they grow with time. {@link StoredEffects} then looks at the rows.
@@ -117,6 +118,7 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
 
   private boolean allTablesAreLeft() {
     return latest.tables().stream()
+        .filter(table -> !isReplacedAndEmpty(table))
         .map(RetryCheck::first)
         .collect(toSet())
         .containsAll(earlier.tableIds());
@@ -167,7 +169,15 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
   private void requireFilled(String name) {
     Optional<Table> table = latest.table(name);
     requireUndropped(
-        table.filter(found -> isRecorded(found) || mayHaveBeenFilled(found)).isPresent());
+        table
+            .filter(found -> !isReplacedAndEmpty(found))
+            .filter(found -> isRecorded(found) || mayHaveBeenFilled(found))
+            .isPresent());
+  }
+
+  /** Whoever sends the load now may well mean to fill it again. */
+  private boolean isReplacedAndEmpty(Table table) {
+    return table.rows() == 0 && table.ancestry().replacedAfter() >= earlier.version();
   }
 
   /** Where the record cannot tell, a table that has or had rows may be a copy of the right one. */

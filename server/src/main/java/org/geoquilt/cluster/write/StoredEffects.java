@@ -84,11 +84,12 @@ record StoredEffects(
     // Tombstones may have been its first part. The next id is then its own, on a quiet cluster.
     boolean deletes = edit.added().stream().anyMatch(Part::tombstones);
     String earlierRows = rowsOfParts(deletes ? 2 : 1);
-    long left = count("SELECT count(1) FROM " + earlierRows, stored);
+    Table witness = deletes ? stored : withDeletedRows(stored);
+    long left = count("SELECT count(1) FROM " + earlierRows, witness);
     // A copy keeps the ids, but maybe not the values.
     if (left > 0 && stored.id() == RetryCheck.first(stored)) {
       requireThat(
-          areAmong(earlierRows, "sent", columns, stored, edit),
+          areAmong(earlierRows, "sent", columns, witness, edit),
           stored,
           "got other rows from the first attempt");
     }
@@ -103,15 +104,20 @@ record StoredEffects(
 
   private void requireNoRowsElsewhere(Collection<TableEdit> edits) {
     for (Table table : base.tables()) {
-      if (table.rows() > 0
+      if (!table.parts().isEmpty()
           && edits.stream().noneMatch(edit -> edit.table().id() == table.id())
           && RetryCheck.lasts(table)) {
         requireThat(
-            count("SELECT count(1) FROM " + rowsOfParts(1), table) == 0,
+            count("SELECT count(1) FROM " + rowsOfParts(1), withDeletedRows(table)) == 0,
             table,
             "got the rows of the first attempt");
       }
     }
+  }
+
+  /** They stay in their parts until a merge. */
+  private static Table withDeletedRows(Table table) {
+    return table.withParts(table.parts().stream().filter(part -> !part.tombstones()).toList());
   }
 
   /** Those of so many parts, from the earlier load's first on. */

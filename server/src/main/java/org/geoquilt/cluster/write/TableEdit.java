@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -48,7 +49,7 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
   }
 
   /** This creation, of a table that takes another's place. */
-  TableEdit succeeding(Table other) {
+  TableEdit succeeding(Ancestry other) {
     return new TableEdit(table.succeeding(other), defined.succeeding(other), kind, added);
   }
 

@@ -72,7 +72,7 @@ final class WriteSet {
 
   /**
    * Lets each new table that has rows succeed the one that is dropped to free its name, if there is
-   * one.
+   * one. The copy that ALTER TABLE makes has done so already, and is no replacement.
    */
   void succeedNamesakes() {
     List<TableEdit> all = List.copyOf(edits.values());
@@ -80,8 +80,9 @@ final class WriteSet {
       for (TableEdit edit : old.removes() ? all : List.<TableEdit>of()) {
         if (edit.kind() == TableEdit.Kind.CREATE
             && edit.addedRows() > 0
-            && edit.defined().name().equals(old.table().name())) {
-          put(edit.succeeding(old.table()));
+            && edit.defined().name().equals(old.table().name())
+            && RetryCheck.first(edit.table()) != RetryCheck.first(old.table())) {
+          put(edit.succeeding(old.table().ancestry().replacingAfter(base.version())));
         }
       }
     }

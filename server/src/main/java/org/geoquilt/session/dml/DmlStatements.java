@@ -82,7 +82,7 @@ public final class DmlStatements {
     BatchSource rows =
         new LazySource(
             () -> {
-              context.transaction().promiseStoredRows();
+              context.transaction().label().promiseStoredRows();
               execution(load, insertion(table, query)).throughGateway(returning::keep);
               return context.memory().holding(returning.rows());
             },

@@ -20,10 +20,14 @@ final class FailedWrites {
 
   private final Map<Long, String> states = new HashMap<>();
 
+  /** Of those that find no room, only each SQLSTATE is kept, once. */
   void note(long position, SqlException failure) {
-    if (states.size() < MOST) {
-      states.put(position, failure.state().code());
-    }
+    states.put(states.size() < MOST ? position : anywhere(failure), failure.state().code());
+  }
+
+  /** In place of a position. */
+  private static long anywhere(SqlException failure) {
+    return Long.parseLong(failure.state().code(), Character.MAX_RADIX);
   }
 
   /** Such a row mostly fails by itself, so it leaves room for the other failures. */
@@ -41,9 +45,9 @@ final class FailedWrites {
     return signature.scripted(script -> script.failing(states));
   }
 
-  /** Whether writes may have failed in it which it does not list. */
-  static boolean mayLackSome(LoadRecord earlier) {
-    return of(earlier).size() >= MOST;
+  /** Whether writes have failed in it in this way, at places that it does not list. */
+  static boolean lacksSomeLike(SqlException failure, LoadRecord earlier) {
+    return of(earlier).containsKey(anywhere(failure));
   }
 
   /** The error that the earlier load got at this place, if any. */

@@ -3,8 +3,10 @@ package org.geoquilt.session.state;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -37,6 +39,9 @@ public final class Settings {
 
   /** The label, if it has named a drop since it was last set. */
   private String labelOfDrop;
+
+  /** See {@link LabelledDrop#noteSpared}. Their first ids, until the label is reset. */
+  private final Set<Long> sparedTables = new HashSet<>();
 
   private final AccessControl access;
 
@@ -108,6 +113,8 @@ public final class Settings {
     String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
     if (key.equals(Setting.LOAD_LABEL) && accepted.equals(labelOfDrop)) {
       labelOfDrop = null;
+    } else if (key.equals(Setting.LOAD_LABEL) && accepted.isEmpty()) {
+      sparedTables.clear();
     }
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
@@ -165,6 +172,7 @@ public final class Settings {
   }
 
   public void resetAll() {
+    sparedTables.clear();
     local.keySet().removeIf(key -> !Setting.isMode(key));
     current = Map.copyOf(initial);
   }
@@ -178,6 +186,10 @@ public final class Settings {
   /** Whether the label has named a drop since it was set. It still names the next load. */
   boolean isAfterLabelledDrop() {
     return labelOfDrop != null && labelOfDrop.equals(loadLabel());
+  }
+
+  Set<Long> sparedTables() {
+    return sparedTables;
   }
 
   void noteLabelledDrop() {

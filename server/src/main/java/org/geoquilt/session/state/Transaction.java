@@ -1,19 +1,13 @@
 package org.geoquilt.session.state;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -38,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
-  private static final Pattern SNAPSHOT_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,17})");
 
   /** The most that one keeps, if anybody may make it. */
   private static final long USER_CHANGE_BYTES = 1500;
@@ -53,9 +46,7 @@ public final class Transaction implements AutoCloseable {
 
   private final TransactionSnapshots snapshots;
 
-  /** The tables whose rows have gone into another, as they were when they first did. */
-  private final Map<Long, Table> copied = new HashMap<>();
-
+  private final CopiedTables copied = new CopiedTables();
   private final Set<String> appendedTo = new HashSet<>();
   private final Set<String> sources = new HashSet<>();
   private int statements;
@@ -71,7 +62,6 @@ public final class Transaction implements AutoCloseable {
   private boolean committed;
   private Load load;
   private UserChanges userChanges;
-  private boolean returnsStoredRows;
 
   public Transaction(
       GatewayServices services, Settings settings, AccessControl access, SessionMemory memory) {
@@ -169,7 +159,7 @@ public final class Transaction implements AutoCloseable {
    * A name by which other transactions, at any gateway, can share its snapshot while it is open.
    */
   public String exportSnapshot() {
-    return snapshots.export() + "-" + ChronoUnit.MICROS.between(Instant.EPOCH, started);
+    return new SnapshotName(snapshots.export(), started).text();
   }
 
   /** Takes over an exported snapshot, and with it the time that {@code now()} gives. */
@@ -181,17 +171,10 @@ public final class Transaction implements AutoCloseable {
       throw SqlException.unsupported("importing a snapshot at any level but REPEATABLE READ");
     }
     access.confirm();
-    Matcher parts = SNAPSHOT_NAME.matcher(name);
+    SnapshotName exported = SnapshotName.parse(name);
     snapshots.adopt(
-        Optional.of(parts)
-            .filter(Matcher::matches)
-            .flatMap(_ -> services.catalog().pin(Long.parseLong(parts.group(1))))
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.INVALID_PARAMETER_VALUE,
-                        "invalid snapshot identifier: \"" + name + "\"")));
-    started = Instant.EPOCH.plus(Long.parseLong(parts.group(2)), ChronoUnit.MICROS);
+        services.catalog().pin(exported.version()).orElseThrow(() -> SnapshotName.invalid(name)));
+    started = exported.started();
   }
 
   /** Its tables, for looking up names: rows that it has written may be missing. */
@@ -274,29 +257,8 @@ public final class Transaction implements AutoCloseable {
   /** The load, for a statement that adds rows to these tables or removes some. */
   public Load loadOfRows(String command, String... tables) {
     Load begun = load(command);
-    ownLabel.noteRowsOf(List.of(tables));
+    ownLabel.noteRowsOf(List.of(tables), this::definitions);
     return begun;
-  }
-
-  /**
-   * For a statement that shows the client its rows as they will be stored. A retry stores nothing,
-   * so it fails: here, or at its commit if the first attempt commits in between.
-   */
-  public void promiseStoredRows() {
-    returnsStoredRows = true;
-    String label = ownLabel.bind();
-    if (label != null && services.catalog().load(label).isPresent()) {
-      throw alreadyCommitted(label);
-    }
-  }
-
-  private static SqlException alreadyCommitted(String label) {
-    return new SqlException(
-        SqlState.NOT_IN_PREREQUISITE_STATE,
-        "load \"" + label + "\" is already committed, so RETURNING cannot give its rows",
-        "Nothing was changed. Read the rows from the table. To be sure that the load was this one,"
-            + " send it again under the label without RETURNING.",
-        null);
   }
 
   /**
@@ -314,19 +276,6 @@ public final class Transaction implements AutoCloseable {
     try (Load _ = load) {
       load = null;
     }
-  }
-
-  /** Whether {@link #excuse} would pass over the failure. */
-  public boolean mayBeRetry(SqlException failure) {
-    return ownLabel.possibleCause(failure).isPresent();
-  }
-
-  /** The failure, or one that says that the label's load may have caused it. */
-  public SqlException explain(SqlException failure) {
-    return ownLabel
-        .possibleCause(failure)
-        .map(earlier -> TransactionLabel.explain(failure, earlier))
-        .orElse(failure);
   }
 
   public boolean hasWritten() {
@@ -350,7 +299,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Says that the statement at hand stores what it reads of this table in another. */
   public void noteCopyOf(long table) {
-    snapshots.current().table(table).ifPresent(source -> copied.putIfAbsent(table, source));
+    snapshots.current().table(table).ifPresent(copied::note);
   }
 
   public void drop(String command, long table) {
@@ -380,22 +329,9 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /**
-   * A copy is made in order to replace its original, so it must lack none of that one's rows. The
-   * original may have another id by now: it was altered, or others have put a table in its place.
-   */
   private void requireCopyIsComplete(long table) {
-    if (copied.isEmpty()) {
-      return;
-    }
-    Optional<Ancestry> ancestry = definitions().table(table).map(Table::ancestry);
-    Optional<String> name = snapshots.current().table(table).map(Table::name);
-    for (Table source : List.copyOf(copied.values())) {
-      if (ancestry.equals(Optional.of(source.ancestry()))
-          || name.equals(Optional.of(source.name()))) {
-        load.requireUnchangedSince(source);
-        copied.remove(source.id());
-      }
+    if (!copied.isEmpty()) {
+      copied.requireComplete(definitions().table(table), snapshots.current().table(table), load);
     }
   }
 
@@ -412,8 +348,7 @@ public final class Transaction implements AutoCloseable {
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = ownLabel.savepoint();
-    Map<Long, Table> copiedThen = Map.copyOf(copied);
-    boolean returnedRows = returnsStoredRows;
+    Runnable ofCopied = copied.savepoint();
     return () -> {
       if (Objects.equals(load, loadThen)) {
         ofLoad.run();
@@ -424,9 +359,7 @@ public final class Transaction implements AutoCloseable {
       userChanges = usersThen;
       ofUsers.run();
       ofLabel.run();
-      copied.clear();
-      copied.putAll(copiedThen);
-      returnsStoredRows = returnedRows;
+      ofCopied.run();
       // The next statement must not lag, since the load is back at an earlier snapshot.
       appendedTo.clear();
     };
@@ -466,8 +399,8 @@ public final class Transaction implements AutoCloseable {
     } else {
       outcome = ownLabel.hasExcused() ? ownLabel.repeat() : commitLoad(label, keys, counter);
     }
-    if (outcome.repeated() && returnsStoredRows) {
-      throw alreadyCommitted(label);
+    if (outcome.repeated()) {
+      ownLabel.requireNoRowsPromised();
     }
     committed = true;
     return Optional.of(outcome);

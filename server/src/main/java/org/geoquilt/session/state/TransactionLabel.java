@@ -1,18 +1,22 @@
 package org.geoquilt.session.state;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -34,16 +38,17 @@ public final class TransactionLabel {
   private final LabelledDrop drop;
   private final FailedWrites failedWrites = new FailedWrites();
   private final Map<String, Optional<LoadRecord>> replayed = new HashMap<>();
+  private final List<String> drops = new ArrayList<>();
   private LoadSignature signature;
   private String name;
   private boolean changesRows;
-  private boolean drops;
   private SqlException excused;
 
   /** The load for whose sake a failure was excused; null if it was for that of a drop. */
   private LoadRecord earlier;
 
   private boolean recoverable;
+  private boolean returnsStoredRows;
 
   TransactionLabel(GatewayServices services, Settings settings, String user) {
     this.services = services;
@@ -61,15 +66,17 @@ public final class TransactionLabel {
     return failedWrites.addTo(signature);
   }
 
-  void noteRowsOf(List<String> tables) {
+  void noteRowsOf(List<String> tables, Supplier<Snapshot> definitions) {
     changesRows = true;
-    bind();
+    if (bind() == null) {
+      drop.requireNoneSpared(tables, definitions);
+    }
     signature = signature.plusTables(tables);
   }
 
   /** The client has sent a DROP of tables or views, whatever comes of it. */
-  public void noteDrop() {
-    drops = true;
+  public void noteDrop(List<String> names) {
+    drops.addAll(names);
   }
 
   /** Whether it is a load: by its statements, or by those that failed being the label's own. */
@@ -79,7 +86,7 @@ public final class TransactionLabel {
   }
 
   /** The label, or null. From now on it stays, whatever becomes of the setting. */
-  String bind() {
+  private String bind() {
     return bind(settings.loadLabel());
   }
 
@@ -100,6 +107,34 @@ public final class TransactionLabel {
     return name;
   }
 
+  /**
+   * For a statement that shows the client its rows as they will be stored. A retry stores nothing,
+   * so it fails: here, or at its commit if the first attempt commits in between.
+   */
+  public void promiseStoredRows() {
+    returnsStoredRows = true;
+    String label = bind();
+    if (label != null && services.catalog().load(label).isPresent()) {
+      throw alreadyCommitted(label);
+    }
+  }
+
+  /** For a transaction that has turned out to be a retry. */
+  void requireNoRowsPromised() {
+    if (returnsStoredRows) {
+      throw alreadyCommitted(name);
+    }
+  }
+
+  private static SqlException alreadyCommitted(String label) {
+    return new SqlException(
+        SqlState.NOT_IN_PREREQUISITE_STATE,
+        "load \"" + label + "\" is already committed, so RETURNING cannot give its rows",
+        "Nothing was changed. Read the rows from the table. To be sure that the load was this one,"
+            + " send it again under the label without RETURNING.",
+        null);
+  }
+
   void setRecoverable(boolean hasSavepoint) {
     recoverable = hasSavepoint;
   }
@@ -108,11 +143,13 @@ public final class TransactionLabel {
   Runnable savepoint() {
     String bound = name;
     LoadSignature signed = signature;
-    boolean dropped = drops;
+    int dropped = drops.size();
+    boolean returnedRows = returnsStoredRows;
     return () -> {
       name = hasExcused() ? name : bound;
       signature = signed;
-      drops = dropped;
+      drops.subList(dropped, drops.size()).clear();
+      returnsStoredRows = returnedRows;
     };
   }
 
@@ -124,8 +161,18 @@ public final class TransactionLabel {
     return states.matcher(failure.state().code()).matches();
   }
 
+  /** Whether {@link #excuse} would pass over the failure. */
+  public boolean mayBeRetry(SqlException failure) {
+    return possibleCause(failure).isPresent();
+  }
+
+  /** The failure, or one that says that the label's load may have caused it. */
+  public SqlException explain(SqlException failure) {
+    return possibleCause(failure).map(found -> explain(failure, found)).orElse(failure);
+  }
+
   /** The load that has committed the label, if its effects could have caused this failure. */
-  Optional<LoadRecord> possibleCause(SqlException failure) {
+  private Optional<LoadRecord> possibleCause(SqlException failure) {
     return recoverable && is(OF_VALUES, failure) ? Optional.empty() : committedBefore(failure);
   }
 
@@ -140,16 +187,50 @@ public final class TransactionLabel {
   /** For a write that has succeeded. It fails all the same, if it did in the first attempt. */
   public void noteSuccess(Statement write) {
     if (recoverable) {
-      long position = position(write);
-      failedWrites.forget(position);
-      Optional<SqlException> replay =
-          replayed
-              .computeIfAbsent(current(), services.catalog()::load)
-              .flatMap(found -> FailedWrites.replay(found, position));
-      if (replay.isPresent()) {
-        throw replay.get();
+      replayFailureAt(position(write));
+    }
+  }
+
+  /** The same for one that has been described. */
+  public void noteDescription(Statement.Plannable write) {
+    if (recoverable) {
+      replayFailureAt(positionOfDescription(write));
+    }
+  }
+
+  /** For a write that could not be described. It throws if the first attempt's could not either. */
+  public void noteNoDescription(Statement.Plannable write, SqlException failure) {
+    if (recoverable && !is(NEVER_EXCUSED, failure) && !is(OF_VALUES, failure)) {
+      Optional<LoadRecord> found = committedBefore(failure);
+      if (found.isPresent()) {
+        requireFailureIsNew(failure, found.get(), positionOfDescription(write));
+      } else if (!is(PASSING, failure)) {
+        failedWrites.note(positionOfDescription(write), failure);
       }
     }
+  }
+
+  private void replayFailureAt(long position) {
+    failedWrites.forget(position);
+    Optional<SqlException> replay =
+        replayed
+            .computeIfAbsent(current(), services.catalog()::load)
+            .flatMap(found -> FailedWrites.replay(found, position));
+    if (replay.isPresent()) {
+      throw replay.get();
+    }
+  }
+
+  private long positionOfDescription(Statement.Plannable write) {
+    String table =
+        switch (write) {
+          case Statement.Insert insert -> insert.table();
+          case Statement.Update update -> update.table();
+          case Statement.Delete delete -> delete.table();
+          default -> "";
+        };
+    List<String> words = List.of(table, Token.written(write.query().tokens()));
+    return signature.script().orElseThrow().position(words);
   }
 
   /** A COPY is signed only after its lines, and a statement without effect not at all. */
@@ -198,7 +279,7 @@ public final class TransactionLabel {
     Optional<SqlException> first = FailedWrites.replay(found, position);
     if (first.isPresent()) {
       throw first.get().state() == failure.state() ? failure : first.get();
-    } else if (is(OF_VALUES, failure) && FailedWrites.mayLackSome(found)) {
+    } else if (FailedWrites.lacksSomeLike(failure, found)) {
       throw failure;
     }
   }
@@ -223,28 +304,27 @@ public final class TransactionLabel {
    * under the key that it needs, which may be null.
    */
   Load.Outcome endDefinitions(List<Table> dropped, Function<String, Load.Outcome> commit) {
-    boolean covered = drops && drop.covers(dropped);
-    if (drops) {
-      drop.requireLoadIsSpared(dropped);
+    boolean covered = !drops.isEmpty() && drop.covers(dropped);
+    Optional<Table> ofLoad = drop.tableOfLoad(drops.isEmpty() ? List.of() : dropped);
+    boolean mustPass = hasExcused() || ofLoad.isPresent();
+    boolean mayPass =
+        mustPass || (covered ? !drop.startsAgain(signature, dropped) : drop.altersKept(signature));
+    Optional<LoadRecord> first = mayPass ? drop.repeatedBy(signature, covered) : Optional.empty();
+    if (first.isEmpty() && mustPass) {
+      throw ofLoad.map(drop::refusalToDrop).orElse(excused);
     }
-    Optional<LoadRecord> first =
-        (covered ? drop.earlier() : drop.follower().filter(_ -> hasExcused()))
-            .filter(found -> found.signature().filter(signature::repeats).isPresent())
-            .filter(_ -> hasExcused() || !drop.startsAgain(signature, dropped));
-    if (first.isEmpty() && hasExcused()) {
-      throw excused;
-    }
+    first.ifPresent(_ -> drop.noteSpared(drops));
     Load.Outcome outcome =
         first
             .map(found -> new Load.Outcome(found.version(), 0, true))
-            .orElseGet(() -> commit.apply(drop.freeKey(covered)));
+            .orElseGet(() -> commit.apply(drop.freeKey(signature, covered)));
     if (covered) {
       settings.noteLabelledDrop();
     }
     return outcome;
   }
 
-  static SqlException explain(SqlException failure, LoadRecord earlier) {
+  private static SqlException explain(SqlException failure, LoadRecord earlier) {
     return new SqlException(
         SqlState.NOT_IN_PREREQUISITE_STATE,
         "load \"%s\" is already committed, and its statements cannot be run again: %s"

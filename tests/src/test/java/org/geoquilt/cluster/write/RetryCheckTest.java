@@ -45,7 +45,9 @@ class RetryCheckTest {
             List.of(
                 new TableEdit(RETYPED, TableEdit.Kind.REPLACE, List.of()),
                 new TableEdit(
-                    table(21, type).succeeding(RETYPED), TableEdit.Kind.CREATE, List.of())));
+                    table(21, type).succeeding(RETYPED.ancestry()),
+                    TableEdit.Kind.CREATE,
+                    List.of())));
   }
 
   private static Table table(long id, Type type) {

@@ -1,0 +1,47 @@
+package org.geoquilt.session.state;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.write.Load;
+
+/**
+ * A read set: the tables whose rows a transaction has stored in another, as they were when it first
+ * did. A copy is made in order to replace its original, so it must lack none of that one's rows.
+ */
+final class CopiedTables {
+  private final Map<Long, Table> sources = new HashMap<>();
+
+  void note(Table source) {
+    sources.putIfAbsent(source.id(), source);
+  }
+
+  boolean isEmpty() {
+    return sources.isEmpty();
+  }
+
+  /**
+   * For a table that is to be dropped or emptied, as the transaction and as its snapshot have it.
+   * It may have another id than its original: that was altered, or others have put it in its place.
+   */
+  void requireComplete(Optional<Table> own, Optional<Table> committed, Load load) {
+    for (Table source : List.copyOf(sources.values())) {
+      if (own.filter(table -> table.ancestry().first() == source.ancestry().first()).isPresent()
+          || committed.filter(table -> table.name().equals(source.name())).isPresent()) {
+        load.requireUnchangedSince(source);
+        sources.remove(source.id());
+      }
+    }
+  }
+
+  /** Returns what forgets all that is noted from now on. */
+  Runnable savepoint() {
+    Map<Long, Table> kept = Map.copyOf(sources);
+    return () -> {
+      sources.clear();
+      sources.putAll(kept);
+    };
+  }
+}
