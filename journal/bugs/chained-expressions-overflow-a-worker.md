@@ -10,3 +10,6 @@ With 5,000 levels, the gateway was still encoding the plan 50 s after its timeou
 **Test.** `HostileSqlTest.theLevelsOfChainedExpressionsAddUp`.
 
 **Cost.** A deeper expression gets 54001. Long lists of `OR`, `AND`, `IN` or `WHEN` are one level.
+
+**Attacked.** Chains of 760, 1,960 and 2,800 levels of 15 kinds of expression, and one of 1,960 in joins, windows, sorts, a `DELETE` and `EXPLAIN`, overflowed no stack. Ten kinds of long list, nine of them of 3,000 items, gave PostgreSQL's answers.
+Only 1,960 nested `ROW`s were slow, and their timeout ended them.

@@ -14,3 +14,7 @@
 or numbered is a key of its own. `SelectNames` now marks such casts; `scopes.sql` has the cases.
 
 `ROLLUP (ROW(a, b))` was taken for `ROLLUP ((a, b))`, so its total showed a row of NULLs for NULL. That is mended, with a case in `scopes.sql`.
+
+A second attack found that the fix also merged two columns of a subquery that are computed alike: `(SELECT k, k AS j FROM t) ... GROUP BY ROLLUP (k, j)` showed values for the NULLs of its
+totals. Calcite adds no projection where the keys are just the input's columns, so the subquery's was taken for it. `GroupingSets.computesKeys` tells them apart, and `scopes.sql` has the cases.
+`GROUPING()` as a column of a set operation was refused, and now works.

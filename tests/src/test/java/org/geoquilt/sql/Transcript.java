@@ -29,6 +29,7 @@ record Transcript(List<Exchange> exchanges) {
           "grouping",
           "spellings",
           "scopes",
+          "rows",
           "draws",
           "clocks",
           "subqueries",

@@ -51,6 +51,8 @@ class TranscriptsTest {
         "SELECT id, ST_Union(geom, 0.5) FROM zones GROUP BY id",
         "SELECT (WITH d AS (SELECT random() + a.id AS x) SELECT sum((SELECT x FROM d WHERE b.id > 0)) FROM b) FROM a",
         "SELECT (SELECT min(x) FROM a, (b CROSS JOIN LATERAL (SELECT a.id AS x) l)) FROM a",
+        "WITH RECURSIVE r(n) AS (WITH a AS (SELECT 2 AS id) SELECT id FROM a UNION ALL SELECT n + id FROM r, a WHERE n < 6) SELECT * FROM r",
+        "SELECT (ARRAY[1, 2, 3])[2:3][1]",
         "SELECT format_type(1043, id + 1000) FROM a"
       })
   void refusesWhatItMightAnswerOtherwise(String sql) {

@@ -156,3 +156,13 @@ SELECT (SELECT n + m) FROM (SELECT 1 AS n INTERSECT SELECT 1) t FULL JOIN LATERA
   -- (?column? int4) [2]
 SELECT ROW(x, y) r, count(*) n FROM (VALUES (1, 2)) v(x, y) GROUP BY ROLLUP (ROW(x, y)) ORDER BY 1
   -- (r record, n int8) [(1,2)|1, null|1]
+SELECT k, again, count(*) FROM (SELECT k, k AS again FROM a) t GROUP BY GROUPING SETS (k, again)
+  -- (k int4, again int4, count int8) [1|null|2, 2|null|1, 3|null|2, null|1|2, null|2|1, null|3|2, null|null|1, null|null|1]
+SELECT p, q, count(*) FROM (SELECT 1 AS p, 1 AS q FROM a) t GROUP BY ROLLUP (p, q)
+  -- (p int4, q int4, count int8) [1|1|6, 1|null|6, null|null|6]
+SELECT p, q, sum(v) FROM (SELECT k::integer AS p, k AS q, v FROM a) t GROUP BY CUBE (p, q)
+  -- (p int4, q int4, sum numeric) [1|1|30, 1|null|30, 2|2|null, 2|null|null, 3|3|40, 3|null|40, null|1|30, null|2|null, null|3|40, null|null|110, null|null|40, null|null|40, null|null|40]
+SELECT k, GROUPING(k) FROM a GROUP BY ROLLUP (k) UNION ALL SELECT 9, 9
+  -- (k int4, grouping int4) [1|0, 2|0, 3|0, 9|9, null|0, null|1]
+WITH RECURSIVE r(n) AS (WITH a AS (SELECT 2 AS id) SELECT id FROM a UNION ALL SELECT n + 2 FROM r WHERE n < 6) SELECT * FROM r
+  -- (n int4) [2, 4, 6]

@@ -10,6 +10,7 @@ import static org.geoquilt.data.type.Type.TEXT;
 import com.google.common.collect.ImmutableList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.RowValue;
@@ -26,6 +27,11 @@ public enum RecordFields {
   VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
   PAIR("json_each_text jsonb_each_text", "key", "value"),
   NUMBERED("information_schema._pg_expandarray", "x", "n");
+
+  /** The functions that ask whether all the fields of any record are NULL, and whether some is. */
+  public static final String ALL_NULL = "all_fields_null";
+
+  public static final String ANY_NULL = "any_field_null";
 
   private final String functions;
   private final ImmutableList<String> fields;
@@ -54,6 +60,14 @@ public enum RecordFields {
   }
 
   public static void defineIn(FunctionRegistry registry) {
+    registry
+        .define(ALL_NULL, Type.RECORD)
+        .returns(
+            BOOLEAN, row -> RowValue.of(row.get(0)).values().stream().allMatch(Objects::isNull));
+    registry
+        .define(ANY_NULL, Type.RECORD)
+        .returns(
+            BOOLEAN, row -> RowValue.of(row.get(0)).values().stream().anyMatch(Objects::isNull));
     Stream.of(values())
         .flatMap(type -> type.fields.stream())
         .distinct()

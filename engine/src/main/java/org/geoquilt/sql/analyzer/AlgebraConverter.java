@@ -25,7 +25,9 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.validate.SqlQualified;
@@ -282,7 +284,19 @@ final class AlgebraConverter extends SqlToRelConverter {
       ImmutableBitSet keys,
       ImmutableList<ImmutableBitSet> sets,
       List<AggregateCall> calls) {
-    return new GroupingSets(query.root, keys, sets, calls);
+    boolean computesKeys =
+        query.scope.getNode() instanceof SqlSelect select && computes(select.getGroup());
+    return new GroupingSets(query.root, keys, sets, calls, computesKeys);
+  }
+
+  private static boolean computes(SqlNode keys) {
+    return switch (keys) {
+      case SqlNodeList list -> list.stream().anyMatch(AlgebraConverter::computes);
+      case SqlCall call ->
+          call.getOperator() instanceof OpaqueOperator
+              || call.getOperandList().stream().anyMatch(AlgebraConverter::computes);
+      case null, default -> false;
+    };
   }
 
   /** The join as written: Calcite would move parts of the condition into its inputs. */

@@ -11,9 +11,14 @@ import org.apache.calcite.util.ImmutableBitSet;
 /** A grouping with its sets as they were written. In Calcite's own, none may occur twice. */
 public final class GroupingSets extends Aggregate {
   private final List<ImmutableBitSet> written;
+  private final boolean computesKeys;
 
   GroupingSets(
-      RelNode input, ImmutableBitSet keys, List<ImmutableBitSet> sets, List<AggregateCall> calls) {
+      RelNode input,
+      ImmutableBitSet keys,
+      List<ImmutableBitSet> sets,
+      List<AggregateCall> calls,
+      boolean computesKeys) {
     super(
         input.getCluster(),
         input.getTraitSet(),
@@ -23,6 +28,15 @@ public final class GroupingSets extends Aggregate {
         ImmutableBitSet.ORDERING.sortedCopy(Set.copyOf(sets)),
         calls);
     written = List.copyOf(sets);
+    this.computesKeys = computesKeys;
+  }
+
+  /**
+   * Whether some key is more than a column. If none is, the projection below may be a subquery's,
+   * whose columns are different keys however alike they are.
+   */
+  public boolean computesKeys() {
+    return computesKeys;
   }
 
   public List<ImmutableBitSet> written() {
@@ -37,6 +51,6 @@ public final class GroupingSets extends Aggregate {
       ImmutableBitSet keys,
       List<ImmutableBitSet> sets,
       List<AggregateCall> calls) {
-    return new GroupingSets(input, keys, written, calls);
+    return new GroupingSets(input, keys, written, calls, computesKeys);
   }
 }

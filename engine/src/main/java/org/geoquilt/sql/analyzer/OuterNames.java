@@ -128,6 +128,11 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
     return relation(alias).map(found -> found.getRowType().getFieldNames()).orElse(List.of());
   }
 
+  boolean isScalar(String alias) {
+    return nearest(relation -> isCalled(relation, alias)).stream()
+        .anyMatch(relation -> nodes.isScalar(relation.item));
+  }
+
   /** If the relation is a table with column aliases, the names that its row type keeps. */
   Optional<List<String>> fieldsOfRenamedTable(String alias) {
     SqlNode node = relation(alias).map(SqlValidatorNamespace::getNode).orElse(null);

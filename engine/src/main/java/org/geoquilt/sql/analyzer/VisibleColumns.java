@@ -166,6 +166,9 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
 
     private SqlNode wholeRow(String alias) {
       List<Named> columns = star(NodeFactory.name(alias).plusStar(), outer);
+      if (outer.isScalar(alias)) {
+        return columns.getFirst().value();
+      }
       List<SqlNode> operands = new ArrayList<>(columns.stream().map(Named::value).toList());
       if (optional.contains(alias)
           || (columnsOf(alias).isEmpty() && outer.columnsOf(alias).contains(ColumnNames.ROW_ID))) {
@@ -176,7 +179,7 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
               .fieldsOfRenamedTable(alias)
               .map(fields -> fields.subList(0, columns.size()))
               .orElse(columns.stream().map(Named::name).toList());
-      CallMeaning row = new CallMeaning.Row(names, operands.size() > columns.size());
+      CallMeaning row = new CallMeaning.Row(names, operands.size() > columns.size(), false);
       return new OpaqueOperator.Scalar(row.toString(), row)
           .createCall(NodeFactory.NOWHERE, operands);
     }
@@ -187,7 +190,8 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
               .equals(OpaqueOperator.meaningOf(call))
           && call.operand(0) instanceof SqlIdentifier row
           && (row.isStar() || namesRelation(row))
-          && optional.contains(outer.shortened(row.names.getFirst()));
+          && optional.contains(outer.shortened(row.names.getFirst()))
+          && !outer.isScalar(row.names.getFirst());
     }
 
     /** A column of any query goes before a relation of the same name. */

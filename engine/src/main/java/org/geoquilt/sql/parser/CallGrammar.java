@@ -84,9 +84,12 @@ final class CallGrammar {
     };
   }
 
+  /** It is wrapped, since Calcite would know its type, and find fault with a set operation. */
   private SqlNode grouping() {
-    return SqlStdOperatorTable.GROUPING.createCall(
-        NodeFactory.NOWHERE, tokens.list(queries::expression));
+    return nodes.function(
+        "coalesce",
+        SqlStdOperatorTable.GROUPING.createCall(
+            NodeFactory.NOWHERE, tokens.list(queries::expression)));
   }
 
   private SqlNode extract() {

@@ -217,11 +217,12 @@ final class FromGrammar {
     String alias = atAlias() ? alias() : function;
     List<SqlNode> items = new ArrayList<>();
     if (function.equals("unnest")) {
-      ((SqlCall) call)
-          .getOperandList()
-          .forEach(array -> items.add(NodeFactory.as(nodes.function(function, array), alias)));
+      List<SqlNode> arrays = ((SqlCall) call).getOperandList();
+      String name = arrays.size() == 1 ? alias : function;
+      arrays.forEach(array -> items.add(NodeFactory.as(nodes.function(function, array), name)));
     } else {
-      items.add(NodeFactory.as(call, alias.matches("jsonb?_array_elements.*") ? "value" : alias));
+      items.add(
+          NodeFactory.as(call, function.matches("jsonb?_array_elements.*") ? "value" : alias));
     }
     if (numbered) {
       items.add(NodeFactory.as(nodes.function(CallMeaning.ORDINALITY), ORDINALITY));
@@ -234,7 +235,11 @@ final class FromGrammar {
       }
       query = NodeFactory.select(fields, NodeFactory.as(query, nodes.freshAlias()));
     }
-    return NodeFactory.as(lateral(nodes.renamed(query, tokens.optionalNames())), alias);
+    SqlNode relation = NodeFactory.as(lateral(nodes.renamed(query, tokens.optionalNames())), alias);
+    if (items.size() == 1 && fields.isEmpty()) {
+      nodes.noteScalar(relation);
+    }
+    return relation;
   }
 
   private static SqlNode lateral(SqlNode query) {

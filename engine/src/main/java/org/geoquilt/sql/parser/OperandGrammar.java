@@ -55,6 +55,9 @@ final class OperandGrammar {
                 tokens.at("]") ? nodes.number("" + Integer.MAX_VALUE) : queries.expression())
             : nodes.function("subscript", array, index);
     tokens.expect("]");
+    if (tokens.at("[")) {
+      throw SqlException.unsupported("a subscript of several dimensions");
+    }
     return nodes.headedLike(array, "?column?", value);
   }
 

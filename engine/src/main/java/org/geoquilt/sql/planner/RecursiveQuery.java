@@ -1,6 +1,7 @@
 package org.geoquilt.sql.planner;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -137,6 +138,12 @@ final class RecursiveQuery {
     }
     Tokens step = new Tokens(body.subList(union + 1, body.size()));
     Set<Object> seen = !step.accept("distinct") && step.accept("all") ? null : new HashSet<>();
+    // The step is planned by itself, where such a name would mean a table.
+    if (!Collections.disjoint(WithItem.definedBy(body), WithItem.readBy(step.rest()))) {
+      throw SqlException.unsupported(
+          "a recursive term that reads a WITH query from inside its own brackets",
+          "Define that query beside the recursive one.");
+    }
     PlannedQuery first =
         QueryPlanner.renamed(queries.shown(inScope(body.subList(0, union))), names);
     List<Column> columns = first.columns();

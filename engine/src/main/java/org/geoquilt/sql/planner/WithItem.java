@@ -59,6 +59,12 @@ record WithItem(
         name, columns, start.subList(0, start.size() - tokens.rest().size()), body, readBy(body));
   }
 
+  /** The names that a WITH at the very start of a query defines. */
+  static List<String> definedBy(List<Token> query) {
+    Tokens tokens = new Tokens(query);
+    return tokens.accept("with") ? tokens.list(() -> parse(tokens).name) : List.of();
+  }
+
   static Set<String> readBy(List<Token> query) {
     NodeFactory nodes = new NodeFactory();
     new QueryGrammar(new Tokens(query), nodes).query();

@@ -87,7 +87,9 @@ record AggregateTranslator(RowScope row) {
    * A cast that changes nothing is the same key as its operand, so a set with one has the other.
    */
   private static ImmutableBitSet withIdleCasts(ImmutableBitSet set, GroupingSets node, Plan input) {
-    if (!(node.getInput() instanceof LogicalProject written && input instanceof Project project)) {
+    if (!(node.computesKeys()
+        && node.getInput() instanceof LogicalProject written
+        && input instanceof Project project)) {
       return set;
     }
     ImmutableBitSet.Builder keys = set.rebuild();

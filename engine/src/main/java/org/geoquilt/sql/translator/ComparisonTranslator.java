@@ -18,17 +18,35 @@ import org.geoquilt.sql.tree.CallMeaning;
 final class ComparisonTranslator {
   private ComparisonTranslator() {}
 
-  /** Each operand is the fields of a row, or one value. */
-  static Expr between(CallMeaning.Between how, List<List<Expr>> operands) {
-    List<Expr> value = operands.get(0);
-    Expr ascending = within(value, operands.get(1), operands.get(2));
+  /**
+   * The fields of a row constructor, or else one value. Only two constructors are compared field by
+   * field. Other rows, such as those of a table, are compared as records, in which NULLs are equal.
+   */
+  record Comparand(List<Expr> fields, boolean constructed) {
+    Expr value() {
+      return constructed
+          ? Expressions.record(
+              CallMeaning.Row.anonymous(fields.size()).names(),
+              fields.stream().map(RowScope::typed).toList())
+          : fields.getFirst();
+    }
+
+    Expr compare(String operator, Comparand other) {
+      return constructed && other.constructed
+          ? ComparisonTranslator.compare(operator, fields, other.fields)
+          : Expressions.call(operator, value(), other.value());
+    }
+  }
+
+  static Expr between(CallMeaning.Between how, Comparand value, Comparand low, Comparand high) {
+    Expr ascending = within(value, low, high);
     return how.symmetric()
-        ? Expressions.call("or", ascending, within(value, operands.get(2), operands.get(1)))
+        ? Expressions.call("or", ascending, within(value, high, low))
         : ascending;
   }
 
-  private static Expr within(List<Expr> value, List<Expr> low, List<Expr> high) {
-    return all(List.of(compare(">=", value, low), compare("<=", value, high)));
+  private static Expr within(Comparand value, Comparand low, Comparand high) {
+    return all(List.of(value.compare(">=", low), value.compare("<=", high)));
   }
 
   static Expr simpleCase(List<Expr> operands) {
@@ -95,25 +113,22 @@ final class ComparisonTranslator {
 
   /** Whether the function works on rows field by field. */
   static boolean takesRows(String function) {
-    return function.matches("=|<>|[<>]=?|in|is_(not_)?(null|distinct_from)");
+    return function.matches("=|<>|[<>]=?|in|is_(not_)?distinct_from");
   }
 
-  /** A function whose operands are rows. */
-  static Expr ofRows(String function, List<List<Expr>> rows) {
-    List<Expr> first = rows.getFirst();
-    return switch (function) {
-      case "in" -> any(rows.stream().skip(1).map(row -> compare("=", first, row)).toList());
-      case "is_null", "is_not_null" ->
-          all(first.stream().map(field -> Expressions.call(function, field)).toList());
-      default -> compare(function, first, rows.size() == 2 ? rows.getLast() : null);
-    };
+  /** A function whose first operand is a row constructor. */
+  static Expr ofRows(String function, List<Comparand> rows) {
+    Comparand first = rows.getFirst();
+    if (function.equals("in")) {
+      return any(rows.stream().skip(1).map(row -> first.compare("=", row)).toList());
+    } else if (rows.size() != 2) {
+      throw SqlException.unsupported("a row as a value");
+    }
+    return first.compare(function, rows.getLast());
   }
 
   /** Compares two rows field by field. */
   static Expr compare(String operator, List<Expr> left, List<Expr> right) {
-    if (right == null) {
-      throw SqlException.unsupported("a row as a value");
-    }
     if (left.size() != right.size()) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
     }
@@ -150,7 +165,7 @@ final class ComparisonTranslator {
         .toList();
   }
 
-  private static Expr all(List<Expr> terms) {
+  static Expr all(List<Expr> terms) {
     return terms.size() < 2 ? Expr.and(terms) : Expressions.call("and", terms);
   }
 

@@ -17,6 +17,7 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.translator.ComparisonTranslator.Comparand;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.Collations;
 import org.geoquilt.sql.tree.TypeName;
@@ -30,6 +31,7 @@ import org.geoquilt.sql.tree.TypeName;
 record ExpressionTranslator(
     RelationTranslator relations, RowScope row, Expr guard, boolean guardIsWhole) {
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
+  private static final Set<String> NULL_TESTS = Set.of("is_null", "is_not_null");
   private static final Set<Type> CAN_NAME = Set.of(Type.UNKNOWN, Type.TEXT, Type.OID);
   private static final Set<String> LISTS = Set.of("in", "array", "greatest", "least");
 
@@ -132,15 +134,12 @@ record ExpressionTranslator(
 
   /** The lower bound may give a parameter the type that the upper one needs. */
   private Expr between(CallMeaning.Between how, List<RexNode> operands) {
-    if (operands.stream().allMatch(ExpressionTranslator::isRow)) {
-      return ComparisonTranslator.between(how, operands.stream().map(this::fields).toList());
+    Comparand value = comparand(operands.get(0));
+    Comparand low = comparand(operands.get(1));
+    if (low.value().type() == Type.UNKNOWN) {
+      bindings().note(value.compare(">=", low));
     }
-    List<Expr> values = translate(operands.subList(0, 2));
-    if (values.getLast().type() == Type.UNKNOWN) {
-      bindings().note(Expressions.call(">=", values.getFirst(), values.getLast()));
-    }
-    values.add(translate(operands.getLast()));
-    return ComparisonTranslator.between(how, values.stream().map(List::of).toList());
+    return ComparisonTranslator.between(how, value, low, comparand(operands.get(2)));
   }
 
   /** The operands of CASE, COALESCE, AND or OR, each guarded by the tests that lead to it. */
@@ -197,12 +196,10 @@ record ExpressionTranslator(
     return PlanBuilder.concat(values, all.translate(operands.subList(count + 1, operands.size())));
   }
 
-  /** The values of a row, or the one value of anything else. */
-  List<Expr> fields(RexNode node) {
-    return translate(
-        OpaqueCalls.meaning(node) instanceof CallMeaning.Row how
-            ? OpaqueCalls.operands(node).subList(0, how.names().size())
-            : List.of(node));
+  Comparand comparand(RexNode node) {
+    boolean constructed = isConstructedRow(node);
+    return new Comparand(
+        translate(constructed ? OpaqueCalls.operands(node) : List.of(node)), constructed);
   }
 
   Expr condition(RexNode node, String clause) {
@@ -241,11 +238,16 @@ record ExpressionTranslator(
   }
 
   private Expr function(String name, List<RexNode> operands) {
-    if (ComparisonTranslator.takesRows(name) && !operands.isEmpty() && isRow(operands.getFirst())) {
+    if (NULL_TESTS.contains(name) && operands.size() == 1) {
+      return nullTest(name, operands.getFirst());
+    }
+    if (ComparisonTranslator.takesRows(name)
+        && !operands.isEmpty()
+        && isConstructedRow(operands.getFirst())) {
       if (OpaqueCalls.meaning(operands.getLast()) instanceof CallMeaning.Subquery) {
         throw SqlException.unsupported("comparing a row with a scalar subquery");
       }
-      return ComparisonTranslator.ofRows(name, operands.stream().map(this::fields).toList());
+      return ComparisonTranslator.ofRows(name, operands.stream().map(this::comparand).toList());
     }
     if (name.startsWith(Collations.BY_DEFAULT)) {
       return call(name.substring(Collations.BY_DEFAULT.length()), translate(operands));
@@ -261,6 +263,22 @@ record ExpressionTranslator(
         .call(name, arguments)
         .or(() -> NameCollation.call(name, arguments))
         .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
+  }
+
+  /** A row is NULL if all its fields are, and NOT NULL if none is. */
+  private Expr nullTest(String name, RexNode operand) {
+    if (OpaqueCalls.meaning(operand) instanceof CallMeaning.Row how) {
+      List<Expr> fields = translate(OpaqueCalls.operands(operand).subList(0, how.names().size()));
+      return ComparisonTranslator.all(
+          fields.stream().map(field -> Expressions.call(name, field)).toList());
+    }
+    Expr value = translate(operand);
+    if (value.type() != Type.RECORD) {
+      return Expressions.call(name, value);
+    }
+    return name.equals("is_null")
+        ? Expressions.call("is_not_false", Expressions.call(RecordFields.ALL_NULL, value))
+        : Expressions.call("is_false", Expressions.call(RecordFields.ANY_NULL, value));
   }
 
   /**
@@ -353,7 +371,7 @@ record ExpressionTranslator(
         : Expressions.call("array", elements);
   }
 
-  private static boolean isRow(RexNode node) {
-    return OpaqueCalls.meaning(node) instanceof CallMeaning.Row;
+  private static boolean isConstructedRow(RexNode node) {
+    return OpaqueCalls.meaning(node) instanceof CallMeaning.Row row && row.constructed();
   }
 }

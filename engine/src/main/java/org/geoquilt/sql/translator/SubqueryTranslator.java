@@ -107,7 +107,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     List<Expr> compared =
         how.operator() == null
             ? List.of()
-            : expressions.fields(OpaqueCalls.operands(call).getFirst()).stream()
+            : expressions.comparand(OpaqueCalls.operands(call).getFirst()).fields().stream()
                 .map(expressions::guarded)
                 .map(row::shared)
                 .toList();

@@ -45,10 +45,11 @@ public sealed interface CallMeaning {
    *
    * @param mayBeAbsent whether an outer join may have put NULLs in its place; a last operand is
    *     then NULL only if it has
+   * @param constructed false for the columns of a relation
    */
-  record Row(List<String> names, boolean mayBeAbsent) implements CallMeaning {
+  record Row(List<String> names, boolean mayBeAbsent, boolean constructed) implements CallMeaning {
     public static Row anonymous(int width) {
-      return new Row(IntStream.rangeClosed(1, width).mapToObj(i -> "f" + i).toList(), false);
+      return new Row(IntStream.rangeClosed(1, width).mapToObj(i -> "f" + i).toList(), false, true);
     }
   }
 

@@ -34,6 +34,7 @@ public final class NodeFactory {
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
   private final Set<SqlNode> unaliased = Sets.newIdentityHashSet();
+  private final Set<SqlNode> scalars = Sets.newIdentityHashSet();
   private final IdentityHashMap<SqlNode, Set<String>> hidden = new IdentityHashMap<>();
   private final List<String> withNames = new ArrayList<>();
   private final Set<String> freeNames = new HashSet<>();
@@ -187,6 +188,15 @@ public final class NodeFactory {
   /** Whether an item of FROM is a table or a WITH query that goes by its own name. */
   public boolean isUnaliased(SqlNode relation) {
     return unaliased.contains(relation);
+  }
+
+  public void noteScalar(SqlNode relation) {
+    scalars.add(relation);
+  }
+
+  /** Whether an item of FROM is a function of plain values. Its alias means those, and no row. */
+  public boolean isScalar(SqlNode relation) {
+    return scalars.contains(relation);
   }
 
   /** The names in the FROM clauses. Some may be those of queries in WITH. */
