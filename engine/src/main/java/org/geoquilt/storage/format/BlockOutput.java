@@ -19,6 +19,9 @@ public final class BlockOutput {
   private final ByteBuffer block = littleEndian(Blocks.BLOCK_BYTES);
   private final IntArrayList checksums = new IntArrayList();
 
+  /** Null once its table is being written. */
+  private SectorChecksums sectors = new SectorChecksums();
+
   /** Null unless it must be repeated. */
   private final Blocks original;
 
@@ -85,9 +88,17 @@ public final class BlockOutput {
   }
 
   /** Ends the body, and writes the footer and the trailer. */
-  public void finish(byte[] descriptor) throws IOException {
+  public void finish(byte[] described) throws IOException {
+    byte[] descriptor = original == null ? described : original.descriptor();
+    long end = align();
+    sectors.add(block.array(), block.position());
+    long[] table = sectors.table(descriptor);
+    sectors = null;
+    // The files of earlier builds have no table.
+    if (original == null || original.bodyBytes() != end + Long.BYTES) {
+      writeWords(table, table.length);
+    }
     // A last word of padding keeps the position of an empty field inside the body.
-    align();
     writeWord(0);
     long bodyBytes = position();
     flushBlock();
@@ -111,6 +122,9 @@ public final class BlockOutput {
     if (original != null) {
       original.verify(
           checksums.size(), MemorySegment.ofArray(block.array()).asSlice(0, block.position()));
+    }
+    if (sectors != null) {
+      sectors.add(block.array(), block.position());
     }
     checksums.add(checksum(block));
     out.write(block.array(), 0, block.position());

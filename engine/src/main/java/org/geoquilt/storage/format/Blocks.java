@@ -35,13 +35,13 @@ import org.geoquilt.storage.buffer.Page;
  *
  * <pre>
  * File    := Body Footer Trailer                      little-endian throughout
- * Body    := Magic:i32 Version:i32 byte* Zero:i64     cut into blocks of 64 KiB
+ * Body    := Magic:i32 Version:i32 byte* Table? Zero:i64     in blocks of 64 KiB; {@link SectorChecksums}
  * Footer  := BlockCrc:i32* Descriptor                 a CRC32C for each block; {@link SegmentDescriptor}
  * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
  * </pre>
  *
  * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its
- * checksum. Thread-safe.
+ * checksum. Thread-safe, unless it is {@link #ofDamaged}.
  */
 public final class Blocks {
   static final ValueLayout.OfChar CHAR = JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -74,6 +74,9 @@ public final class Blocks {
   /** For each block its latest page, which may have been evicted since; or null. */
   private final Page[] pages;
 
+  /** Null unless it is known to be damaged. */
+  private final SoundSectors sectors;
+
   private volatile boolean corrupt;
 
   /** Checks the trailer, the footer and the first block. */
@@ -86,7 +89,7 @@ public final class Blocks {
     this(source, name, version, true);
   }
 
-  /** For a salvage, which has a use for the other blocks even if the first is bad. */
+  /** For a salvage, which has a use for all that is sound, even in a bad block. */
   public static Blocks ofDamaged(BlockSource source, String name) {
     return ofDamaged(source, name, VERSION);
   }
@@ -109,6 +112,7 @@ public final class Blocks {
     MemorySegment.copy(footer, INT, 0, checksums, 0, checksums.length);
     descriptor = footer.asSlice((long) Integer.BYTES * checksums.length).toArray(JAVA_BYTE);
     pages = new Page[checksums.length];
+    sectors = needsFirstBlock ? null : new SoundSectors(source, bodyBytes, descriptor);
     if (needsFirstBlock) {
       verifyStored(0, new byte[length(0)]);
     } else if (isSound(0)) {
@@ -210,6 +214,18 @@ public final class Blocks {
     return page != null && !page.isEvicted() ? page : load(block);
   }
 
+  /** The same, for reading only these bytes of it. */
+  Page page(long position, int length) {
+    try {
+      return page(position);
+    } catch (SqlException bad) {
+      if (sectors == null) {
+        throw bad;
+      }
+      return sectors.page(position, length).orElseThrow(() -> bad);
+    }
+  }
+
   /** Copies values from an offset in a page to an array. It may be called again for the same. */
   interface Copier {
     void copy(MemorySegment page, long offset, int copiedBefore, int count);
@@ -221,7 +237,7 @@ public final class Blocks {
     for (int copied = 0; copied < count; ) {
       long from = position + ((long) copied << shift);
       int taken = Math.min(count - copied, (BLOCK_BYTES - ((int) from & IN_BLOCK)) >> shift);
-      Page page = page(from);
+      Page page = page(from, taken << shift);
       copier.copy(page.bytes, from & IN_BLOCK, copied, taken);
       copied += page.wasPresent() ? taken : 0;
     }

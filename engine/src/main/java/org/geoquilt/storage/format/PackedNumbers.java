@@ -63,7 +63,7 @@ final class PackedNumbers implements Numbers {
       return base;
     }
     while (true) {
-      Page page = blocks.page(offset + (bit >>> 3));
+      Page page = blocks.page((offset + (bit >>> 3)) & -Long.BYTES, Long.BYTES);
       long value = lane(page, bit);
       if (page.wasPresent()) {
         return value;

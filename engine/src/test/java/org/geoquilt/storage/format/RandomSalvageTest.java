@@ -2,7 +2,9 @@ package org.geoquilt.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +15,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.store.PartRef;
@@ -30,10 +31,12 @@ class RandomSalvageTest {
   private static final List<PartRef> PART = List.of(new PartRef(1, false, KeyRanges.ALL));
   private static final int WORKERS = 5;
   private static final int TILES = 12;
+  private static final int SECTOR = 512;
 
   @TempDir Path directory;
   private final List<SegmentStore> stores = new ArrayList<>();
   private final List<KeyRanges> assigned = new ArrayList<>();
+  private boolean withSectorChecksums = true;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 4));
@@ -120,11 +123,56 @@ class RandomSalvageTest {
   }
 
   @Test
-  @KnownBug(name = "wide-damage-in-every-replica", failsWith = "the keys that came back")
   void aFileWithoutItsFooterSettlesManyTies() throws IOException {
     assertThat(salvageBesideHalfAFile(0, 48))
         .as("the keys that came back")
         .isEqualTo(KeyRanges.ALL);
+  }
+
+  /** Whole sectors, so of several fields, and of the ids too. No vote could settle these. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twoCopiesMendEachOthersBadSectors(int seed) throws IOException {
+    Random random = new Random(seed);
+    RandomRows rows = RandomRows.of(random, 600, 0, seed % 2 == 0);
+    assigned.addAll(Collections.nCopies(WORKERS, KeyRanges.ALL));
+    store(rows);
+    for (int worker = 0; worker < 3; worker++) {
+      Files.delete(file(worker));
+    }
+    // Alternate sectors of the ids in one, and of a column in both.
+    long places = descriptor(3).numbers().get(SegmentFields.MIN_X).offset();
+    long values = descriptor(3).numbers().get(SegmentFields.values(1)).offset() / SECTOR;
+    for (int sector = 0; sector < places / SECTOR; sector += 2) {
+      overwrite(3, sector, random);
+    }
+    for (long sector = values; sector < values + 8; sector++) {
+      overwrite(3 + (int) sector % 2, sector, random);
+    }
+
+    assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whateverSectorsAreLostWhatComesBackIsRight(int seed) throws IOException {
+    Random random = new Random(seed);
+    RandomRows rows = place(random, RandomRows.of(random, 300, 0, seed % 2 == 0));
+    for (int worker = 0; worker < WORKERS; worker++) {
+      for (int bad = random.nextInt(1, 12); bad > 0; bad--) {
+        long sectors = Files.size(file(worker)) / SECTOR;
+        overwrite(worker, (long) (Math.pow(random.nextDouble(), 3) * sectors), random);
+      }
+    }
+
+    salvage(rows);
+  }
+
+  @Test
+  void filesOfEarlierBuildsVoteWithoutChecksumsOfSectors() throws IOException {
+    withSectorChecksums = false;
+
+    assertThat(salvageBesideHalfAFile(0, 48)).isEqualTo(KeyRanges.ALL);
   }
 
   /** Each of the others is one block, and has so many bad bytes in a field of its own. */
@@ -162,13 +210,47 @@ class RandomSalvageTest {
         assigned.set(worker, assigned.get(worker).union(KeyRanges.of(cuts[tile], cuts[tile + 1])));
       }
     }
+    store(rows);
+    return rows;
+  }
+
+  private void store(RandomRows rows) throws IOException {
     for (int worker = 0; worker < WORKERS; worker++) {
       KeyRanges keys = assigned.get(worker);
       try (SegmentStore store = SegmentStore.open(directory.resolve("w" + worker))) {
         store.add(1, out -> rows.part(1).writeTo(keys, out));
       }
+      if (!withSectorChecksums) {
+        removeSectorChecksums(file(worker));
+      }
     }
-    return rows;
+  }
+
+  /** For a file of one block. */
+  private static void removeSectorChecksums(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Blocks blocks = new SegmentFile(MemorySegment.ofArray(bytes), "a replica").blocks();
+    int end = (int) SectorChecksums.tableStart(blocks.bodyBytes() - Long.BYTES);
+    byte[] body = Arrays.copyOf(Arrays.copyOf(bytes, end), end + Long.BYTES);
+    try (OutputStream out = Files.newOutputStream(file)) {
+      out.write(body);
+      BlockOutput.writeFooter(
+          IntList.of(SectorChecksums.crc(body, 0, body.length)),
+          blocks.descriptor(),
+          body.length,
+          out);
+    }
+  }
+
+  /** With noise or with zeros. */
+  private void overwrite(int worker, long sector, Random random) throws IOException {
+    byte[] bytes = Files.readAllBytes(file(worker));
+    byte[] noise = new byte[SECTOR];
+    if (random.nextBoolean()) {
+      random.nextBytes(noise);
+    }
+    System.arraycopy(noise, 0, bytes, (int) sector * SECTOR, SECTOR);
+    Files.write(file(worker), bytes);
   }
 
   /** Each worker tries once. Checks what they then hold, and returns its keys. */
