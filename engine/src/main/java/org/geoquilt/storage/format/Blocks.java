@@ -112,7 +112,7 @@ public final class Blocks {
     MemorySegment.copy(footer, INT, 0, checksums, 0, checksums.length);
     descriptor = footer.asSlice((long) Integer.BYTES * checksums.length).toArray(JAVA_BYTE);
     pages = new Page[checksums.length];
-    sectors = needsFirstBlock ? null : new SoundSectors(source, bodyBytes, descriptor);
+    sectors = needsFirstBlock ? null : new SoundSectors(source, checksumsStart(), descriptor);
     if (needsFirstBlock) {
       verifyStored(0, new byte[length(0)]);
     } else if (isSound(0)) {
@@ -201,6 +201,11 @@ public final class Blocks {
 
   public long bodyBytes() {
     return bodyBytes;
+  }
+
+  /** Where the {@link SectorChecksums} begin, if it has any. */
+  public long checksumsStart() {
+    return SectorChecksums.tableStart(bodyBytes - Long.BYTES);
   }
 
   public byte[] descriptor() {

@@ -30,9 +30,9 @@ final class SoundSectors {
   private final BitSet bad = new BitSet();
   private final SequencedMap<Long, Partial> held = new LinkedHashMap<>(16, 0.75f, true);
 
-  SoundSectors(BlockSource source, long bodyBytes, byte[] descriptor) {
+  SoundSectors(BlockSource source, long table, byte[] descriptor) {
     this.source = source;
-    table = SectorChecksums.tableStart(bodyBytes - Long.BYTES);
+    this.table = table;
     sectorBytes = SectorChecksums.sectorBytes(table);
     salt = SectorChecksums.crc(descriptor, 0, descriptor.length);
   }

@@ -124,7 +124,10 @@ public final class Salvage implements SegmentShelf {
         witnesses.add(open(other));
         unchecked.put(witnesses.getLast(), open(other.unchecked()));
       } catch (SqlException e) {
-        LOG.info("of no use for a salvage: {}", e.getMessage());
+        LOG.info("without a footer of its own in a salvage: {}", e.getMessage());
+        if (e.state() == SqlState.DATA_CORRUPTED) {
+          witnesses.add(open(other.endingAs(file, segment.blocks().checksumsStart())));
+        }
       }
     }
     Volume scratch = directory.scratch();

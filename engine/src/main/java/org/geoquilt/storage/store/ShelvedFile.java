@@ -45,6 +45,27 @@ final class ShelvedFile implements BlockSource {
     return new ShelvedFile(shelf, name, size, arena, false);
   }
 
+  /**
+   * For one that has lost its footer: its bytes, followed by the checksums and the footer of a file
+   * that may be its equal. If it is not, nothing passes them.
+   */
+  ShelvedFile endingAs(ShelvedFile model, long checksumsStart) {
+    SegmentShelf joined =
+        new SegmentShelf() {
+          @Override
+          public Map<String, Long> files(long part) {
+            return Map.of(name, model.size);
+          }
+
+          @Override
+          public byte[] read(String file, long position, int length) throws IOException {
+            ShelvedFile from = position < checksumsStart ? ShelvedFile.this : model;
+            return from.shelf.read(from.name, position, length);
+          }
+        };
+    return new ShelvedFile(joined, name, model.size, arena);
+  }
+
   String name() {
     return name;
   }

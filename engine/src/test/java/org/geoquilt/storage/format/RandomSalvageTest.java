@@ -153,6 +153,24 @@ class RandomSalvageTest {
     assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
   }
 
+  /** As in a cluster of three workers. */
+  @Test
+  void anEqualFileWithoutItsFooterGivesItsSoundSectors() throws IOException {
+    Random random = new Random(1);
+    RandomRows rows = RandomRows.of(random, 600, 0, true);
+    assigned.addAll(Collections.nCopies(WORKERS, KeyRanges.ALL));
+    store(rows);
+    long lost = descriptor(0).numbers().get(SegmentFields.MIN_X).offset() / SECTOR + 1;
+    for (int worker = 1; worker < WORKERS; worker++) {
+      overwrite(worker, lost, random);
+    }
+    overwrite(0, lost + 1, random);
+    byte[] first = Files.readAllBytes(file(0));
+    Files.write(file(0), Arrays.copyOf(first, first.length / 2));
+
+    assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void whateverSectorsAreLostWhatComesBackIsRight(int seed) throws IOException {
@@ -230,7 +248,7 @@ class RandomSalvageTest {
   private static void removeSectorChecksums(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     Blocks blocks = new SegmentFile(MemorySegment.ofArray(bytes), "a replica").blocks();
-    int end = (int) SectorChecksums.tableStart(blocks.bodyBytes() - Long.BYTES);
+    int end = (int) blocks.checksumsStart();
     byte[] body = Arrays.copyOf(Arrays.copyOf(bytes, end), end + Long.BYTES);
     try (OutputStream out = Files.newOutputStream(file)) {
       out.write(body);
