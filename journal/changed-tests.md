@@ -76,3 +76,7 @@ Each was judged by someone who did not change it.
 
 - `SmallAnswersTest`, in 5d9084fc: as strict. It asserts one exact code for `Find_SRID` of an unknown column; 22023 is the documented one, and the other mend was dead code.
 - `EffectsTest`, in 2598418e: rightly changed. The held cursor had asserted that nothing is set, which was the bug. It must now be refused and set nothing, and a cursor without `HOLD` has its old place.
+
+## Foreign segments
+
+- `ForeignSegmentsTest` waits for the controller before it draws ids. A controller that took office meanwhile used one up, and the test's own check of its part's id failed once. No assertion has changed.

@@ -11,10 +11,10 @@ as text. A view of an earlier build keeps the types that it was made with.
 **Test** `OidAliasesTest`, and `CatalogForToolsTest.aRegclassPrintsAsAName`. `CommentsTest` had relied on the order by name, and now asks for it.
 
 **Cost** Such a result column has PostgreSQL's type, and was `oid` or `text`. A new view can have such a column, which an earlier build cannot read. `oid::regclass = 'name'`, which PostgreSQL
-rejects, is now rejected too, also in an old view. Speed: not measured.
+rejects, is now rejected too, but for an old view. Speed: not measured.
 
 **Attacked.** Someone who did not write the fix put such values through workers, joins, groups, windows, views, parameters, binary results, exports, a backup and an upgrade. A `UNION` with an `oid` printed numbers, which is mended. A
 column that `CREATE TABLE AS` made from one is text, and no longer joined with an `oid`; `=`, `<>` and `IN` now look it up (`SmallAnswersTest.aStoredRegclassJoinsWithAnOid`). `USING` and a cast to `oid` still fail.
 
 Another made 12 views and 2 materialised views of such values on 2ac506ec, and read them after an upgrade and from a backup of each build. Three that use a `regclass` as text, which PostgreSQL rejects, now fail, and `min` of one
-gives PostgreSQL's number. A restore names the three and leaves them out. From the earlier backup, which records no types, it also leaves out two views that use such a view's column as text. No table is affected.
+gives PostgreSQL's number. A restore names the three and leaves them out. From the earlier backup, which records no types, it also leaves out two views that use such a view's column as text. No table is affected. That is [mended](earlier-views-after-this-release.md).

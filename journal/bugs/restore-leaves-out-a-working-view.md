@@ -9,3 +9,7 @@
 **Test** `FaithfulRestoreTest.definitionsMayReadAParameterThatOtherSessionsLack`, `EarlierBackupTest.viewsAreMadeInAnOrderThatWorksOrAreLeftOut`.
 
 **Cost** None. An earlier backup has no query for such a materialised view, which stays a table.
+
+**Attacked.** Someone who did not write the fix backed up and restored 15 views, and materialised ones, that use parameters in casts, limits, names and recursions. Three were lost, as they give a missing parameter
+a value that fails, such as `LIMIT coalesce(current_setting('app.rows', true), '-1')::int`. Now no view counts as broken that fails after it has asked its session anything
+(`FaithfulRestoreTest.aViewMayFailForTheParametersOfOtherSessions`).

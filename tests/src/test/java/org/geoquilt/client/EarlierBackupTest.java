@@ -88,6 +88,41 @@ class EarlierBackupTest extends RestoreFixture {
     assertThat(sql.run("TABLE own")).containsExactly("mine");
   }
 
+  /** Once they are restored, they are as after an upgrade, and a second backup must keep them. */
+  @Test
+  void viewsMayUseTheAliasOfAnOidAsText() throws Exception {
+    table("t", "CREATE TABLE t (n integer)");
+    define(
+        "view",
+        "names",
+        "CREATE VIEW names (c) AS select oid :: regclass from pg_class where relname = 't'");
+    define("view", "loud", "CREATE VIEW loud (c) AS select upper ( c ) from names");
+    table(
+        "m",
+        "CREATE MATERIALIZED VIEW m (a) AS select upper ( atttypid :: regtype ) from pg_attribute"
+            + " where attrelid :: regclass = 't' and attnum > 0 WITH NO DATA",
+        "stale\n");
+    restore();
+    trip.run(backup.resolve("again"));
+    sql.run("REFRESH MATERIALIZED VIEW m");
+    assertThat(sql.run("SELECT * FROM names, loud, m")).containsExactly("t|T|INTEGER");
+    assertThat(sql.failure("CREATE VIEW v AS SELECT upper(oid::regclass) FROM pg_class"))
+        .isEqualTo("42883");
+  }
+
+  @Test
+  void aStarKeepsTheColumnsThatASystemTableHad() throws Exception {
+    define(
+        "view",
+        "v",
+        "CREATE VIEW v (\"position\", kind, name, sql, note) AS"
+            + " select * , 'mine' as note from system . definitions where name = 'v'");
+    restore();
+    trip.run(backup.resolve("again"));
+    assertThat(sql.run("SELECT kind, name, note FROM v")).containsExactly("view|v|mine");
+    assertThat(sql.failure("SELECT types FROM v")).isEqualTo("42703");
+  }
+
   @Test
   void definitionsMayExceedTheQuotaThatTheFirstReleaseLacked() throws Exception {
     String text = "x".repeat(1 << 20);

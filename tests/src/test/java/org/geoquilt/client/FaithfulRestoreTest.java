@@ -124,6 +124,21 @@ class FaithfulRestoreTest extends RestoreFixture {
   }
 
   @Test
+  void aViewMayFailForTheParametersOfOtherSessions() throws Exception {
+    try (SqlClient analyst = new SqlClient(cluster.connect())) {
+      analyst.run(
+          """
+          SET app.rows = 1;
+          CREATE VIEW v AS SELECT 7 AS n LIMIT coalesce(current_setting('app.rows', true), '-1')::int;
+          CREATE MATERIALIZED VIEW m AS TABLE v
+          """);
+      trip.run(backup);
+      analyst.run("REFRESH MATERIALIZED VIEW m");
+      assertThat(analyst.run("SELECT * FROM v, m")).containsExactly("7|7");
+    }
+  }
+
+  @Test
   void aViewKeepsTheTypesThatAnEarlierReleaseGaveIt() throws Exception {
     sql.run("CREATE TABLE t AS SELECT 'ash'::varchar(9) AS a");
     for (String kind : List.of("VIEW v", "MATERIALIZED VIEW m")) {

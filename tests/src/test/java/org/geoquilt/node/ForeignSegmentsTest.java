@@ -34,10 +34,12 @@ class ForeignSegmentsTest {
   /** It makes one part, always with the same id. */
   private static void load(TestCluster cluster, int value) throws SQLException {
     Catalog catalog = cluster.node(COORDINATOR).catalog();
-    while (!catalog.hasIssued(100)) {
-      catalog.newId();
-    }
     try (SqlClient analyst = new SqlClient(cluster.connect())) {
+      // This waits for the controller, whose term takes an id too.
+      analyst.run("CALL system.rebalance()");
+      while (!catalog.hasIssued(100)) {
+        catalog.newId();
+      }
       analyst.run("CREATE TABLE t AS SELECT " + value + " AS n");
     }
     assertThat(catalog.latest().parts()).extracting(Part::id).containsExactly(101L);

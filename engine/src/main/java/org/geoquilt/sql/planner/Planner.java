@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.function.Function;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -20,6 +19,7 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
@@ -86,8 +86,12 @@ public final class Planner {
 
   /** The rows that a materialised view should hold. */
   public static PlannedQuery planView(Table view, NameEnvironment environment) {
-    StatementBindings bindings =
-        new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
+    return planView(
+        view,
+        new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID));
+  }
+
+  private static PlannedQuery planView(Table view, StatementBindings bindings) {
     return bindings.plan(names -> new PlannedQuery(names.queryOf(view).result(), view.columns()));
   }
 
@@ -108,16 +112,39 @@ public final class Planner {
         PlanBuilder.concat(List.of(width), PlanBuilder.positions(0, table.namedColumns().size())));
   }
 
-  /** The columns that a query gives as that of a view. */
-  public static List<Column> columnsOfView(Statement.Query query, NameEnvironment environment) {
-    StatementBindings bindings =
-        new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
-    return SessionZone.withUtcLiterals(
-            () -> bindings.plan(names -> new QueryPlanner(environment, names).select(query)))
-        .columns()
-        .stream()
-        .filter(column -> !column.name().isEmpty())
-        .toList();
+  /** Fails if a view's query no longer gives its columns. */
+  public static void requireWorking(Table view, NameEnvironment environment) {
+    PlannedQuery _ = planView(view, describing(environment));
+  }
+
+  /** The columns that a view had in an earlier release, whose backup gives only their names. */
+  public static List<Column> columnsOfEarlierView(
+      Statement.CreateTableAs view, NameEnvironment environment) {
+    PlannedQuery all;
+    try {
+      all =
+          describing(environment)
+              .plan(
+                  earlier -> {
+                    earlier.takeAliasesAsText();
+                    return new QueryPlanner(environment, earlier).shown(view);
+                  });
+    } catch (SqlException error) {
+      if (!error.blamesStatement()) {
+        throw error;
+      }
+      all = describing(environment).plan(own -> new QueryPlanner(environment, own).shown(view));
+    }
+    List<String> names = all.columns().stream().map(Column::name).toList();
+    PlannedQuery own =
+        view.columns().isEmpty()
+            ? all
+            : QueryPlanner.keep(all, ViewQuery.positions(names, view.columns()));
+    return QueryPlanner.renamed(own, view.columns()).columns();
+  }
+
+  private static StatementBindings describing(NameEnvironment environment) {
+    return new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
   }
 
   /** The names of the tables and views that a query reads. */

@@ -19,11 +19,13 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
+import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -54,6 +56,8 @@ final class StatementBindings implements Bindings {
   private StatementClock clock = new StatementClock();
   private int viewDepth;
   private boolean iterates;
+  private boolean hasAliasOfOid;
+  private boolean aliasesAsText;
 
   /** The levels of nesting in all the views that lead here. */
   private int viewLevels;
@@ -144,12 +148,10 @@ final class StatementBindings implements Bindings {
     inner.clock = clock;
     inner.viewDepth = viewDepth + 1;
     inner.viewLevels = viewLevels + parsed.deepest();
-    return new ViewQuery(
-        view.name(),
-        SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, inner).algebra(query))
-            .root(),
-        inner,
-        typesOf(view.columns()));
+    RelationalAlgebra algebra =
+        SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, inner).algebra(query));
+    List<String> names = algebra.names().stream().map(ColumnNames::shown).toList();
+    return new ViewQuery(view.name(), algebra.root(), names, inner, view.columns());
   }
 
   private Optional<Relation> virtual(String schema, String name) {
@@ -240,7 +242,20 @@ final class StatementBindings implements Bindings {
     if (viewDepth > 0) {
       environment.requireNoEffect(function);
     }
-    return clock.call(environment, function, arguments);
+    Optional<Expr> call = clock.call(environment, function, arguments);
+    if (call.filter(value -> value.type().isNamedOid()).isEmpty()
+        || !(arguments.getFirst().type() == Type.OID || arguments.getFirst().type().isInteger())) {
+      return call;
+    }
+    hasAliasOfOid = true;
+    return aliasesAsText ? call.map(alias -> Expressions.cast(alias, Type.TEXT)) : call;
+  }
+
+  @Override
+  public boolean takeAliasesAsText() {
+    boolean changes = hasAliasOfOid && !aliasesAsText;
+    aliasesAsText = true;
+    return changes;
   }
 
   @Override

@@ -40,6 +40,13 @@ public interface Bindings {
         : Expressions.coerce(value, type);
   }
 
+  /**
+   * Earlier releases made a text of an OID that was cast to {@code regclass} or its like, and their
+   * views may use it so. This does too from now on. False if it changes no cast that was met so
+   * far.
+   */
+  boolean takeAliasesAsText();
+
   /** The types of the columns of USING, by number, filled in as their joins are translated. */
   Map<Integer, Type> usingTypes();
 

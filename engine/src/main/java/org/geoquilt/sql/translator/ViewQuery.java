@@ -1,8 +1,11 @@
 package org.geoquilt.sql.translator;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -18,27 +21,47 @@ import org.geoquilt.plan.PlanLimits;
  * View expansion: a view's query, which is translated where it is used, with no name of that
  * statement in scope.
  *
- * @param types those of its columns when it was created
+ * @param names those of the query's columns
+ * @param columns the view's, as they were when it was created
  */
-public record ViewQuery(String name, RelNode root, Bindings bindings, List<Type> types) {
+public record ViewQuery(
+    String name, RelNode root, List<String> names, Bindings bindings, List<Column> columns) {
   /** Its rows, in the order that it promises. */
   public Plan result() {
-    Plan rows = SessionZone.withUtcLiterals(() -> new RelationTranslator(bindings).result(root));
+    Plan rows = translated(() -> new RelationTranslator(bindings).result(root));
     return checked(OrderedPlan.unordered(rows), List.of()).plan();
   }
 
   /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
   OrderedPlan asTable(boolean repeatable, boolean ordered) {
     return checked(
-        SessionZone.withUtcLiterals(
+        translated(
             () -> new RelationTranslator(bindings, List.of(), repeatable).typed(root, ordered)),
         List.of(PlanBuilder.bigint(0)));
   }
 
+  private <T> T translated(Supplier<T> translation) {
+    try {
+      return SessionZone.withUtcLiterals(translation);
+    } catch (SqlException error) {
+      if (!error.blamesStatement() || !bindings.takeAliasesAsText()) {
+        throw error;
+      }
+      try {
+        return SessionZone.withUtcLiterals(translation);
+      } catch (SqlException _) {
+        throw error;
+      }
+    }
+  }
+
   private OrderedPlan checked(OrderedPlan rows, List<Expr> more) {
-    // A query of no columns has a hidden one.
-    List<Expr> columns = types.isEmpty() ? List.of() : rows.columns();
-    if (!fits(columns.stream().map(Expr::type).toList(), types)) {
+    List<Type> types = columns.stream().map(Column::type).toList();
+    List<Expr> values =
+        positions(names, columns.stream().map(Column::name).toList()).stream()
+            .map(rows.columns()::get)
+            .toList();
+    if (!fits(values.stream().map(Expr::type).toList(), types)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "the columns of view \"" + name + "\" have changed",
@@ -47,17 +70,34 @@ public record ViewQuery(String name, RelNode root, Bindings bindings, List<Type>
     }
     List<Expr> typed =
         IntStream.range(0, types.size())
-            .mapToObj(i -> Expressions.cast(columns.get(i), types.get(i)))
+            .mapToObj(i -> Expressions.cast(values.get(i), types.get(i)))
             .toList();
     return OrderedPlan.project(
         PlanLimits.checked(rows.plan()), PlanBuilder.concat(typed, more), rows.order());
   }
 
   /**
+   * Which of a query's columns are a view's. They are all, unless it has more: a hidden one, or
+   * those that a star over a system table has gained in a later release. Then names tell, if they
+   * can.
+   */
+  public static List<Integer> positions(List<String> given, List<String> stored) {
+    Set<String> wanted = Set.copyOf(stored);
+    List<Integer> named =
+        IntStream.range(0, given.size())
+            .filter(i -> wanted.contains(given.get(i)))
+            .boxed()
+            .toList();
+    return named.stream().map(given::get).toList().equals(stored)
+        ? named
+        : PlanBuilder.positions(0, given.size());
+  }
+
+  /**
    * Whether a query's columns can be assigned to a view's. They need not be the same, since an
    * earlier release may have given the query other types.
    */
-  public static boolean fits(List<Type> given, List<Type> stored) {
+  private static boolean fits(List<Type> given, List<Type> stored) {
     return given.size() == stored.size()
         && IntStream.range(0, given.size())
             .allMatch(i -> Casts.allows(given.get(i), stored.get(i), Casts.Context.ASSIGNMENT));

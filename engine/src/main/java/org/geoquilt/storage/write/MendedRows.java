@@ -109,7 +109,11 @@ final class MendedRows {
           Double.longBitsToDouble(number(MIN_Y, row)),
           number(ROW_ID, row));
     }
-    return borrow(new TieBreaks.Field(false, field), row, _ -> true, (fields, at) -> fields.number(field).get(at));
+    return borrow(
+        new TieBreaks.Field(false, field),
+        row,
+        _ -> true,
+        (fields, at) -> fields.number(field).get(at));
   }
 
   /** Files differ only in what they have of a giant's shape. */
@@ -124,7 +128,11 @@ final class MendedRows {
       hasIt = file -> file.coverage().contains(home);
     }
     return MemorySegment.ofBuffer(
-        borrow(new TieBreaks.Field(true, field), row, hasIt, (fields, at) -> fields.blob(field).get(at).asByteBuffer()));
+        borrow(
+            new TieBreaks.Field(true, field),
+            row,
+            hasIt,
+            (fields, at) -> fields.blob(field).get(at).asByteBuffer()));
   }
 
   private boolean isGiant(int row) {
@@ -160,7 +168,10 @@ final class MendedRows {
 
   /** If no good block has the value, then any guesses vote. */
   private <T> T borrow(
-      TieBreaks.Field field, int row, Predicate<SegmentFile> hasIt, BiFunction<SegmentFields, Integer, T> read) {
+      TieBreaks.Field field,
+      int row,
+      Predicate<SegmentFile> hasIt,
+      BiFunction<SegmentFields, Integer, T> read) {
     Multiset<T> votes = LinkedHashMultiset.create();
     for (DamagedCopy other : others) {
       int at = hasIt.test(other.file) ? find(row, other) : DamagedCopy.ABSENT;
@@ -175,7 +186,9 @@ final class MendedRows {
     own.guess(fields -> read.apply(fields, row)).ifPresent(votes::add);
     int most = votes.stream().mapToInt(votes::count).max().orElseThrow(this::lost);
     List<T> best = votes.elementSet().stream().filter(one -> votes.count(one) == most).toList();
-    return best.size() == 1 ? best.getFirst() : ties.choose(field, row, best.getFirst(), best.getLast());
+    return best.size() == 1
+        ? best.getFirst()
+        : ties.choose(field, row, best.getFirst(), best.getLast());
   }
 
   /** The number that a row has in another file. */

@@ -119,7 +119,7 @@ public final class DdlStatements {
     try {
       rules = viewOf(rows, view.materialised());
       if (columns == null) {
-        columns = Planner.describe(rows, new DescribingEnvironment(context), List.of()).columns();
+        columns = Planner.columnsOfEarlierView(rows, new DescribingEnvironment(context));
       }
     } catch (SqlException e) {
       if (!e.blamesStatement()) {

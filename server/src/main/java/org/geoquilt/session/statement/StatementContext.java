@@ -13,7 +13,6 @@ import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -45,7 +44,6 @@ import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.session.system.SystemTables;
 import org.geoquilt.session.system.SystemView;
 import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
@@ -86,7 +84,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final boolean copying;
 
   /** Whether what is being planned is the text of a view or a rule. */
-  private boolean defining;
+  private final boolean defining;
+
+  /** Whether a function of the session has been planned. */
+  private boolean askedSession;
 
   private SystemCatalog database;
   private boolean refreshing;
@@ -182,12 +183,15 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (defining) {
       requireNoEffect(function);
     }
-    return config
-        .call(function, arguments)
-        .or(
-            () ->
-                new SessionFunctions(settings, transaction, started, temporaryTables.wereMade())
-                    .call(function, arguments))
+    Optional<Expr> ofSession =
+        config
+            .call(function, arguments)
+            .or(
+                () ->
+                    new SessionFunctions(settings, transaction, started, temporaryTables.wereMade())
+                        .call(function, arguments));
+    askedSession |= ofSession.isPresent();
+    return ofSession
         .or(() -> signals.call(function, arguments))
         .or(() -> database().call(function, arguments));
   }
@@ -224,7 +228,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
                   this::allTables,
                   services.catalog().sequences(),
                   this::visibleAccounts,
-                  this::columnsOf)
+                  this::mayWork)
               .views());
       database =
           new SystemCatalog(
@@ -238,14 +242,18 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return database;
   }
 
-  private List<Column> columnsOf(String query) {
-    Statement.Query parsed = (Statement.Query) StatementParser.parse(query).getFirst();
-    boolean before = defining;
-    defining = true;
+  /** A view that fails for this session's parameters, user or clock may well work for another. */
+  private boolean mayWork(Table view) {
+    askedSession = false;
     try {
-      return Planner.columnsOfView(parsed, this);
-    } finally {
-      defining = before;
+      Planner.requireWorking(view, this);
+      return true;
+    } catch (SqlException e) {
+      if (!e.blamesStatement()) {
+        throw e;
+      }
+      return e.state() == SqlState.UNDEFINED_OBJECT
+          || (askedSession && e.state() != SqlState.INSUFFICIENT_PRIVILEGE);
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
@@ -19,14 +19,10 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Sequences;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
-import org.geoquilt.sql.translator.ViewQuery;
 
 /**
  * A schema-only dump: the statements that make a snapshot's tables again, empty, which is all that
@@ -34,13 +30,14 @@ import org.geoquilt.sql.translator.ViewQuery;
  * restore would lose it.
  *
  * @param accounts present if the reader may see verifiers
- * @param planning gives the columns of a query, or throws
+ * @param works whether a view's query may give its columns. It may name what is gone in ways that
+ *     nothing guards, such as a cast to regclass
  */
 public record SchemaDump(
     Supplier<Snapshot> snapshot,
     Sequences sequences,
     Supplier<Optional<Accounts>> accounts,
-    Function<String, List<Column>> planning) {
+    Predicate<Table> works) {
   public List<SystemView> views() {
     return List.of(
         new SystemView(
@@ -59,7 +56,7 @@ public record SchemaDump(
     List<Object[]> rows = new ArrayList<>();
     for (Table table : usedFirst(snapshot.get())) {
 
-      boolean broken = table.view().filter(view -> !gives(view, table)).isPresent();
+      boolean broken = table.view().isPresent() && !works.test(table);
       String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
       // The rows of a materialised view are kept even if its query cannot be.
       Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
@@ -104,26 +101,9 @@ public record SchemaDump(
     }
   }
 
-  /** A view may name what is gone in ways that nothing guards, such as a cast to regclass. */
-  private boolean gives(TableRule.View view, Table table) {
-    try {
-      return ViewQuery.fits(types(planning.apply(view.query())), types(table.namedColumns()));
-    } catch (SqlException e) {
-      if (!e.blamesStatement()) {
-        throw e;
-      }
-      // Another session may have the parameter that this one lacks.
-      return e.state() == SqlState.UNDEFINED_OBJECT;
-    }
-  }
-
   /** A view keeps its types, whatever a later release makes of its query. */
   private static String typesOf(Table view) {
     return view.namedColumns().stream().map(CatalogType::format).collect(joining(", "));
-  }
-
-  private static List<Type> types(List<Column> columns) {
-    return columns.stream().map(Column::type).toList();
   }
 
   /** All but the temporary tables, with each view after what it reads. */
