@@ -42,16 +42,16 @@ final class RowFitter {
 
   private List<Integer> filled;
 
+  /** The spatial columns that take the geometry. */
+  private int[] shaped;
+
   /** Shapes go to {@code srid} if their column does not demand another. */
   RowFitter(List<Column> columns, ColumnNaming naming, int srid, boolean makeValid) {
     this.columns = columns;
     this.makeValid = makeValid;
     modifiers = columns.stream().map(TypeModifierText::parse).toList();
     tiled = Column.tiledAmong(columns);
-    this.srid =
-        tiled >= 0 && modifiers.get(tiled) instanceof TypeModifiers.Shape shape && shape.srid() != 0
-            ? shape.srid()
-            : srid;
+    this.srid = srid;
     for (int at = 0; at < columns.size(); at++) {
       if (at != tiled) {
         positions.put(columns.get(at).name(), at);
@@ -74,11 +74,16 @@ final class RowFitter {
               : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
     }
     int[] own = names.of(fields).stream().mapToInt(this::position).toArray();
-    IntStream also =
+    int[] also =
         geometryFields.stream()
             .mapToInt(field -> positions.getOrDefault(naming.usual(field.name()), -1))
-            .map(at -> Ints.contains(own, at) ? -1 : at);
-    targets = IntStream.concat(IntStream.of(own), also).toArray();
+            .map(at -> Ints.contains(own, at) ? -1 : at)
+            .toArray();
+    targets = Ints.concat(own, also);
+    shaped =
+        IntStream.concat(IntStream.of(tiled), IntStream.of(also))
+            .filter(at -> at >= 0 && columns.get(at).type().isSpatial())
+            .toArray();
     filled =
         IntStream.range(0, columns.size())
             .filter(at -> !columns.get(at).serial() || Ints.contains(targets, at))
@@ -109,16 +114,20 @@ final class RowFitter {
     }
     for (int at : filled) {
       Column column = columns.get(at);
+      boolean isGeometry = Ints.contains(shaped, at);
       try {
         Object value =
-            at == tiled
-                ? placed(shape)
+            isGeometry
+                ? placed(shape, sridOf(at))
                 : texts[at] == null ? null : TextFormat.parse(column.type(), encodable(texts[at]));
         StoredValueCheck.check(column, modifiers.get(at).coerce(value));
-        if (at == tiled && value != null) {
+        if (isGeometry && value != null) {
           texts[at] = TextFormat.print(column.type(), value);
         }
       } catch (SqlException e) {
+        if (row.doubtful() >= 0 && targets[row.doubtful()] == at) {
+          throw row.cutShort(e);
+        }
         throw new SqlException(
             e.state(), "column " + column.name() + ": " + e.getMessage(), null, e);
       }
@@ -137,7 +146,13 @@ final class RowFitter {
     }
   }
 
-  private Geometry placed(Geometry shape) {
+  private int sridOf(int column) {
+    return modifiers.get(column) instanceof TypeModifiers.Shape shape && shape.srid() != 0
+        ? shape.srid()
+        : srid;
+  }
+
+  private Geometry placed(Geometry shape, int srid) {
     if (shape == null) {
       return null;
     }

@@ -2,7 +2,6 @@ package org.geoquilt.client.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
@@ -18,13 +17,12 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -32,25 +30,25 @@ import org.locationtech.jts.geom.Geometry;
 
 /** UTF-8 text under a header, separated by commas, tabs or semicolons. An empty field is NULL. */
 final class CsvInput {
-  private static final int MAX_HEADER_CHARACTERS = 1 << 20;
+  private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-  /** GBIF and eBird never quote a field, and their quotation marks need not pair up. */
-  private static final List<String> UNQUOTED_HEADERS =
-      List.of("gbifID\t", "GLOBAL UNIQUE IDENTIFIER\t");
-
-  private static final char NO_QUOTE = '\uFFFF';
+  /** What a cut may leave of a number or a time, or of a character's bytes. */
+  private static final Pattern FRAGMENT = Pattern.compile("(?s)[-+\\d][-+.:/\\d TeE]*|.*\0");
 
   private CsvInput() {}
 
   static void read(InputStream in, InputOptions hints, RowVisitor visitor) throws IOException {
     LastByte source = new LastByte(in);
-    try (CsvReader<CsvRecord> reader = open(source)) {
+    BufferedReader text = decoded(source);
+    CsvDialect dialect = CsvDialect.of(start(text));
+    try (CsvReader<CsvRecord> reader = open(text, dialect)) {
       PeekingIterator<CsvRecord> records = Iterators.peekingIterator(reader.iterator());
       while (records.hasNext() && isBlank(records.peek())) {
         records.next();
       }
+      Iterators.advance(records, dialect.declared() ? 1 : 0);
       if (!records.hasNext()) {
         throw new IllegalArgumentException("it is empty");
       }
@@ -63,7 +61,7 @@ final class CsvInput {
         if (names.size() == 1 || !isBlank(record)) {
           InputRow row = row(record, names.size(), shape);
           if (!records.hasNext() && !source.endsLine()) {
-            requireWhole(row, record.getFieldCount(), names.size(), shape);
+            row = withoutLineEnd(row, record.getFields(), names.size(), shape);
           }
           visitor.row(row);
         }
@@ -80,17 +78,22 @@ final class CsvInput {
   /**
    * A last row without a line end that looks cut is no bad row to set aside: others are missing.
    */
-  private static void requireWhole(InputRow row, int fields, int width, ShapeColumns shape) {
-    try {
-      if (fields < width || (fields == width && shape.positions().contains(width - 1))) {
-        var _ = row.shape().get();
-      }
-    } catch (SqlException e) {
-      throw new IllegalArgumentException(
-          "it seems to be cut short in %s, which has no line end: %s"
-              .formatted(row.place(), e.getMessage()),
-          e);
+  private static InputRow withoutLineEnd(
+      InputRow row, List<String> fields, int width, ShapeColumns shape) {
+    if (fields.size() > width) {
+      return row;
     }
+    if (fields.size() < width || shape.positions().contains(width - 1)) {
+      try {
+        var _ = row.shape().get();
+        return row;
+      } catch (SqlException e) {
+        throw row.cutShort(e);
+      }
+    }
+    return FRAGMENT.matcher(fields.getLast()).matches()
+        ? row.perhapsCutIn(width - 1 - shape.positions().size())
+        : row;
   }
 
   /** Remembers how the bytes that were read so far end. */
@@ -113,24 +116,34 @@ final class CsvInput {
     }
   }
 
-  private static CsvReader<CsvRecord> open(InputStream in) throws IOException {
+  /** Without a byte order mark. */
+  private static BufferedReader decoded(InputStream in) throws IOException {
     // No value may hold a NUL, so bytes that are not UTF-8 make a bad row, which has a line number.
     CharsetDecoder decoder =
         UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
     BufferedReader text = new BufferedReader(new InputStreamReader(in, decoder));
-    text.mark(MAX_HEADER_CHARACTERS);
-    String header = Objects.toString(text.readLine(), "");
-    text.reset();
-    if (header.indexOf(BYTE_ORDER_MARK) == 0) {
-      text.read();
+    text.mark(1);
+    if (text.read() != BYTE_ORDER_MARK) {
+      text.reset();
     }
-    char separator =
-        Collections.max(
-            List.of(',', '\t', ';'),
-            Comparator.comparingInt(each -> CharMatcher.is(each).countIn(header)));
+    return text;
+  }
+
+  /** Takes nothing from the text. */
+  private static String start(BufferedReader text) throws IOException {
+    CharBuffer start = CharBuffer.allocate(SNIFFED_CHARACTERS);
+    text.mark(SNIFFED_CHARACTERS);
+    while (start.hasRemaining() && text.read(start) >= 0) {
+      // A read may stop short.
+    }
+    text.reset();
+    return start.flip().toString();
+  }
+
+  private static CsvReader<CsvRecord> open(BufferedReader text, CsvDialect dialect) {
     return CsvReader.builder()
-        .fieldSeparator(separator)
-        .quoteCharacter(UNQUOTED_HEADERS.stream().anyMatch(header::contains) ? NO_QUOTE : '"')
+        .fieldSeparator(dialect.separator())
+        .quoteCharacter(dialect.quote())
         .allowUnclosedQuote(false)
         .skipEmptyLines(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)

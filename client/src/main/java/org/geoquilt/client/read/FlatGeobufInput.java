@@ -156,11 +156,24 @@ final class FlatGeobufInput {
       int kind =
           header.geometryType() == GeometryType.Unknown ? stored.type() : header.geometryType();
       requireRoom(stored, feature.getByteBuffer().capacity(), 0);
-      return Geometries.withSrid(GeometryConversions.deserialize(stored, kind), srid);
+      return Geometries.withSrid(deserialize(stored, kind), srid);
     } catch (RuntimeException e) {
       // The library throws this very class for a curve, and JTS a subclass for an open ring.
       throw InputRow.bad("its geometry cannot be read: " + e.getMessage());
     }
+  }
+
+  /** The library does not know collections. */
+  private static Geometry deserialize(org.wololo.flatgeobuf.generated.Geometry stored, int kind) {
+    if (kind != GeometryType.GeometryCollection) {
+      return GeometryConversions.deserialize(stored, kind);
+    }
+    return Geometries.factory(0)
+        .createGeometryCollection(
+            IntStream.range(0, stored.partsLength())
+                .mapToObj(stored::parts)
+                .map(part -> deserialize(part, part.type()))
+                .toArray(Geometry[]::new));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.client.read;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -65,6 +66,8 @@ final class GeoJsonInput {
     }
     if (assumed == null) {
       feature(line, members, srid(members));
+    } else if (members.path("type").asText().equals("Feature")) {
+      throw new IllegalArgumentException("line " + line + ": a Feature cannot have \"features\"");
     } else if (assumed != srid(members)) {
       throw new IllegalArgumentException(
           "its \"crs\" comes after its features; add --from-srid " + srid(members));
@@ -78,7 +81,11 @@ final class GeoJsonInput {
       ObjectNode object = JSON.createObjectNode();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();
-        object.set(name, tree(parser));
+        JsonNode value = tree(parser);
+        JsonNode earlier = object.replace(name, value);
+        if (earlier != null && !earlier.equals(value)) {
+          throw new JsonParseException(parser, "\"" + name + "\" is given two values");
+        }
       }
       return object;
     } else if (token == JsonToken.START_ARRAY) {
@@ -153,6 +160,13 @@ final class GeoJsonInput {
   private Geometry shape(JsonNode feature, int srid) {
     if (!feature.path("type").asText().equals("Feature")) {
       throw InputRow.bad("it is not a GeoJSON Feature");
+    }
+    JsonNode properties = feature.path("properties");
+    // PHP writes an empty object as an empty array.
+    if (feature.hasNonNull("properties")
+        && !properties.isObject()
+        && !List.of("[]", "").contains(text(properties))) {
+      throw InputRow.bad("its properties are not an object");
     }
     JsonNode geometry = feature.path("geometry");
     return feature.hasNonNull("geometry")

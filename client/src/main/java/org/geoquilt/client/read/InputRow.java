@@ -14,9 +14,26 @@ import org.locationtech.jts.geom.Geometry;
  * @param shape gives the geometry with its SRID, or null; throws SqlException if the row is bad,
  *     and then the values mean nothing
  * @param original the row as nearly as text can show it
+ * @param doubtful the position of a value that, if it is bad, shows that the file was cut; or -1
  */
 public record InputRow(
-    String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original) {
+    String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original, int doubtful) {
+  InputRow(String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original) {
+    this(place, values, shape, original, -1);
+  }
+
+  InputRow perhapsCutIn(int value) {
+    return new InputRow(place, values, shape, original, value);
+  }
+
+  /** The failure of a file whose last row this is. */
+  public IllegalArgumentException cutShort(SqlException sign) {
+    return new IllegalArgumentException(
+        "it seems to be cut short in %s, which has no line end: %s"
+            .formatted(place, sign.getMessage()),
+        sign);
+  }
+
   static SqlException bad(String reason) {
     return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, reason);
   }

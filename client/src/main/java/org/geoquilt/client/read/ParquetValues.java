@@ -2,6 +2,8 @@ package org.geoquilt.client.read;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -44,7 +46,7 @@ import org.geoquilt.data.type.Type;
 
 /** Parquet's types and values as PostgreSQL's. Lists, maps and structures become JSON. */
 final class ParquetValues {
-  static final ObjectMapper JSON = new ObjectMapper();
+  static final ObjectMapper JSON = JsonMapper.builder().disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
 
   /** Bytes that are not text. */
   record Bytes(byte[] bytes) {
@@ -135,6 +137,7 @@ final class ParquetValues {
         // Older writers repeat the element itself, and not a group around it.
         var repeated = type.getType(0);
         return repeated.isPrimitive() || repeated.asGroupType().getFieldCount() > 1
+ || List.of("array", type.getName() + "_tuple").contains(repeated.getName())
             ? value(group, 0)
             : entries(group).stream().map(entry -> value(entry, 0)).toList();
       }
@@ -160,8 +163,12 @@ final class ParquetValues {
               Long.toUnsignedString(number & (-1L >>> (Long.SIZE - integer.getBitWidth()))));
       case DecimalLogicalTypeAnnotation decimal -> BigDecimal.valueOf(number, decimal.getScale());
       case DateLogicalTypeAnnotation _ -> LocalDate.ofEpochDay(number).toString();
-      case TimeLogicalTypeAnnotation time ->
-          LocalTime.MIDNIGHT.plus(duration(number, time.getUnit())).toString();
+      case TimeLogicalTypeAnnotation time -> {
+        Duration elapsed = duration(number, time.getUnit());
+        yield elapsed.equals(Duration.ofDays(1))
+            ? "24:00:00"
+            : LocalTime.ofNanoOfDay(elapsed.toNanos()).toString();
+      }
       case TimestampLogicalTypeAnnotation time -> {
         Instant instant = Instant.EPOCH.plus(duration(number, time.getUnit()));
         yield (time.isAdjustedToUTC() ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC))

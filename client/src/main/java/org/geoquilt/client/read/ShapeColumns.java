@@ -42,7 +42,7 @@ record ShapeColumns(List<Integer> positions, int srid) {
   }
 
   private static int position(List<String> names, String name) {
-    return first(names, List.of(name))
+    return names.contains(name) ? names.indexOf(name) : first(names, List.of(name))
         .orElseThrow(
             () -> new IllegalArgumentException("no column \"" + name + "\" among " + names));
   }
