@@ -28,6 +28,9 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   private static final Map<String, String> STARTUP =
       Map.of("database", "geoquilt", "application_name", "console");
 
+  /** They are kept to the end of the request, and each row of a result can make one. */
+  private static final int MAX_NOTICES = 1024;
+
   private final Session session;
   private final StatementObserver activity;
   private final Runnable whenClosed;
@@ -137,7 +140,9 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
   @Override
   public void notice(Notice notice) {
-    notices.add(notice.message());
+    if (notices.size() < MAX_NOTICES) {
+      notices.add(notice.message());
+    }
   }
 
   @Override

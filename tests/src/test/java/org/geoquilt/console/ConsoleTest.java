@@ -376,6 +376,14 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void warningsDoNotPileUpWithoutBound() {
+    String sql = "BEGIN; SELECT pg_cancel_backend(-n) FROM generate_series(1, 9000) n";
+    JsonNode notices = run(sql).getLast().get("notices");
+    assertThat(notices.size()).isEqualTo(1025);
+    assertThat(notices.get(1024).asText()).contains("rolled back");
+  }
+
   private static int available(Socket socket) {
     try {
       return socket.getInputStream().available();

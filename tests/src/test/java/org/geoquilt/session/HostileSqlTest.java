@@ -127,6 +127,12 @@ class HostileSqlTest {
                     .collect(Collectors.joining())),
         Arguments.of("54000", "SELECT n FROM numbers ORDER BY n" + ", n + 1".repeat(2000)),
         Arguments.of("54000", "SELECT n FROM numbers GROUP BY n" + ", n + 1".repeat(2000)),
+        Arguments.of("54000", "SELECT n FROM numbers GROUP BY (n" + ", n + 1".repeat(2000) + ")"),
+        Arguments.of(
+            "54000",
+            "SELECT 1 FROM numbers GROUP BY ROLLUP (%1$s, %1$s)"
+                .formatted("(n" + ", n + 1".repeat(1000) + ")")),
+        Arguments.of("22007", "SELECT '0." + "9".repeat(DEEP) + " s'::interval"),
         Arguments.of("42704", "ALTER ROLE CURRENT_USER RESET a" + ".b".repeat(300)),
         Arguments.of(
             "54000",
@@ -162,6 +168,14 @@ class HostileSqlTest {
       assertThat(impatient.failure("SELECT repeat('a', 9000000) LIKE repeat('%a', 2000) || 'b'"))
           .isEqualTo("57014");
     }
+  }
+
+  /** The search for duplicates is planned within the commit, where no checkpoint is passed. */
+  @Test
+  void aKeyThatRepeatsAColumnIsSearchedByItOnce() throws SQLException {
+    analyst.run("CREATE TABLE twins AS SELECT 1 AS a FROM generate_series(1, 2)");
+    assertThatThrownBy(() -> analyst.run("CREATE UNIQUE INDEX ON twins (a, a, a)"))
+        .hasMessageContaining("Key (a)=(1)");
   }
 
   /** No checkpoint reaches these searches. Each of them took hours. */

@@ -17,7 +17,11 @@ import org.locationtech.jts.geom.Geometry;
  * @param doubtful the position of a value that, if it is bad, shows that the file was cut; or -1
  */
 public record InputRow(
-    String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original, int doubtful) {
+    String place,
+    List<String> values,
+    Supplier<Geometry> shape,
+    Supplier<String> original,
+    int doubtful) {
   InputRow(String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original) {
     this(place, values, shape, original, -1);
   }

@@ -26,7 +26,9 @@ final class ParquetInput {
       JsonNode description = geo.path("columns").path(Objects.toString(primary, ""));
       String boxes = description.at("/covering/bbox/xmin/0").asText(null);
       List<Type> fields =
-          file.fields().stream().filter(field -> field.isPrimitive() || !field.getName().equals(boxes)).toList();
+          file.fields().stream()
+              .filter(field -> field.isPrimitive() || !field.getName().equals(boxes))
+              .toList();
       List<String> names = fields.stream().map(Type::getName).toList();
       ShapeColumns shape =
           ShapeColumns.find(
@@ -71,7 +73,9 @@ final class ParquetInput {
     return hints;
   }
 
-  /** A type names its system by a code, by PROJJSON, or by the key under which the file has that. */
+  /**
+   * A type names its system by a code, by PROJJSON, or by the key under which the file has that.
+   */
   private static String code(String system, ParquetRecords file) throws IOException {
     String text =
         system.startsWith(BY_KEY)
@@ -92,9 +96,7 @@ final class ParquetInput {
       throw new IllegalArgumentException("its geometry is encoded as " + encoding + ", not as WKB");
     }
     int srid =
-        description.has("crs")
-            ? hints.sridOf(code(description.get("crs")))
-            : hints.sridOrLonLat();
+        description.has("crs") ? hints.sridOf(code(description.get("crs"))) : hints.sridOrLonLat();
     return new InputOptions(srid, primary, null, null);
   }
 }

@@ -46,7 +46,8 @@ import org.geoquilt.data.type.Type;
 
 /** Parquet's types and values as PostgreSQL's. Lists, maps and structures become JSON. */
 final class ParquetValues {
-  static final ObjectMapper JSON = JsonMapper.builder().disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
+  static final ObjectMapper JSON =
+      JsonMapper.builder().disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
 
   /** Bytes that are not text. */
   record Bytes(byte[] bytes) {
@@ -136,8 +137,9 @@ final class ParquetValues {
       case ListLogicalTypeAnnotation _ -> {
         // Older writers repeat the element itself, and not a group around it.
         var repeated = type.getType(0);
-        return repeated.isPrimitive() || repeated.asGroupType().getFieldCount() > 1
- || List.of("array", type.getName() + "_tuple").contains(repeated.getName())
+        return repeated.isPrimitive()
+                || repeated.asGroupType().getFieldCount() > 1
+                || List.of("array", type.getName() + "_tuple").contains(repeated.getName())
             ? value(group, 0)
             : entries(group).stream().map(entry -> value(entry, 0)).toList();
       }

@@ -42,9 +42,11 @@ record ShapeColumns(List<Integer> positions, int srid) {
   }
 
   private static int position(List<String> names, String name) {
-    return names.contains(name) ? names.indexOf(name) : first(names, List.of(name))
-        .orElseThrow(
-            () -> new IllegalArgumentException("no column \"" + name + "\" among " + names));
+    return names.contains(name)
+        ? names.indexOf(name)
+        : first(names, List.of(name))
+            .orElseThrow(
+                () -> new IllegalArgumentException("no column \"" + name + "\" among " + names));
   }
 
   private static Optional<Integer> first(List<String> names, List<String> wanted) {

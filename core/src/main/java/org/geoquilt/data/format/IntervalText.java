@@ -48,12 +48,16 @@ final class IntervalText {
   private static final List<CalendarUnit> ISO_UNITS =
       List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND);
 
+  /** It bounds the time that arithmetic on a number takes. PostgreSQL takes far fewer. */
+  private static final int MAX_CHARACTERS = Numerics.MAX_SCALE;
+
   private IntervalText() {}
 
   static Interval parse(byte[] bytes, int from, int to) {
     String text = new String(bytes, from, to - from, UTF_8).strip().toLowerCase(Locale.ROOT);
     Matcher iso = ISO.matcher(text);
-    Interval interval = iso.matches() ? parseIso(iso) : parseTerms(text);
+    Interval interval =
+        text.length() > MAX_CHARACTERS ? null : iso.matches() ? parseIso(iso) : parseTerms(text);
     if (interval == null) {
       throw InputErrors.invalid(Type.INTERVAL, bytes, from, to);
     }
@@ -143,11 +147,7 @@ final class IntervalText {
         .plus(new Interval(0, (int) days, 0));
   }
 
-  /** Within a numeric's limits, which bound the time that arithmetic on it takes. */
   private static BigDecimal decimal(String number) {
-    if (number.length() > Numerics.MAX_SCALE) {
-      throw new NumberFormatException("too long");
-    }
     return Numerics.checked(new BigDecimal(number));
   }
 

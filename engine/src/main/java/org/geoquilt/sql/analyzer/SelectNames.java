@@ -139,9 +139,19 @@ final class SelectNames {
     }
   }
 
+  private static long countKeys(SqlNode node) {
+    List<SqlNode> inner =
+        switch (node) {
+          case SqlNodeList list -> list;
+          case SqlCall call when AROUND_KEYS.contains(call.getKind()) -> call.getOperandList();
+          default -> null;
+        };
+    return inner == null ? 1 : inner.stream().mapToLong(SelectNames::countKeys).sum();
+  }
+
   private static SqlNode mapKeys(SqlNode node, UnaryOperator<SqlNode> rewrite) {
     if (node instanceof SqlNodeList list) {
-      if (list.size() > MAX_COLUMNS) {
+      if (Math.max(list.size(), countKeys(list)) > MAX_COLUMNS) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a query can sort or group by at most " + MAX_COLUMNS + " keys");

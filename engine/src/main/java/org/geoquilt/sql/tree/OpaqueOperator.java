@@ -14,6 +14,7 @@ import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.util.Optionality;
+import org.geoquilt.runtime.Checkpoint;
 
 /**
  * An operator of which Calcite knows only whether it aggregates, and whether it is the same as
@@ -53,6 +54,13 @@ public sealed interface OpaqueOperator {
     @Override
     public CallMeaning meaning() {
       return meaning;
+    }
+
+    /** Calcite compares expressions by it, in quadratic loops that have no poll of their own. */
+    @Override
+    public String getName() {
+      Checkpoint.poll();
+      return super.getName();
     }
 
     @Override

@@ -48,7 +48,11 @@ record DuplicateKeys(CommitQueries queries) implements Load.KeySearch {
 
   @Override
   public void run(Table table, Snapshot snapshot) {
-    for (TableRule.Key key : table.rules(TableRule.Key.class)) {
+    for (TableRule.Key declared : table.rules(TableRule.Key.class)) {
+      // An index may repeat a column without end, and nothing could stop the planning of that.
+      TableRule.Key key =
+          new TableRule.Key(
+              declared.name(), declared.columns().stream().distinct().toList(), declared.primary());
       Plan plan = firstDuplicate(table, key);
       String text = "-- search for duplicates in " + key.name();
       Optional<Batch> duplicate = queries.firstRows(plan, snapshot, text);

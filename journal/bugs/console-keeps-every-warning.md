@@ -1,0 +1,11 @@
+# The console kept every warning
+
+**Shown by** a download of `pg_cancel_backend(-n)` over a long series, which needs only `reader`: the gateway's live heap grew from 28 to 266 MB in 15 s, and in no budget.
+
+**Cause** [The bound on warnings](session-state-in-no-budget.md) is for one batch, after which the SQL port sends them. `ConsoleSession` keeps them to the end of the request.
+
+**Fix** It keeps 1,024.
+
+**Test** `ConsoleTest.warningsDoNotPileUpWithoutBound`.
+
+**Cost** Later notices of that request are dropped.
