@@ -9,3 +9,5 @@
 **Test.** `CatalogForToolsTest.findSridTakesAQualifiedNameAndFailsForAnUnknownColumn`.
 
 **Cost.** None.
+
+**Attacked.** About 25 calls were compared with PostGIS: mixed case, views, temporary tables, NULLs, arguments from `geometry_columns`, and a branch that is not taken. Only the documented SQLSTATE differed.

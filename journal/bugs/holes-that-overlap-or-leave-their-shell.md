@@ -12,9 +12,12 @@ a hole beyond the shell's box gives the shape an unbounded bulge, so that every 
 
 **Cost.** A polygon with holes is checked for validity when a function or a search of computed shapes prepares it, and a distance join on the globe decodes stored shapes that may have holes. Not measured.
 
-**Open** as `stray-holes-of-earlier-builds`. The catalog does not know of such a geography that an earlier build stored: after an upgrade from 2ac506ec a left join found 4 of its 8 points, and all 8 in a copy of the table.
-Only reading every row could tell. The bulge of all earlier geography polygons could be taken as unbounded, as [that of giants is](giant-geography-whose-parts-overlap.md), and that was measured on a table of 300,000 with such a bulge:
-six questions took as long as without, but a left join from 2,000 sorted rows took 2.7 and 3.6 s for 0.15 and 0.6, since each probe then reaches every row. Every upgraded table of valid polygons would pay that, for an invalid shape
-of which PostGIS itself says both: a point in such a hole was inside in its join, and outside as a constant. So it was not done.
+**Then** `stray-holes-of-earlier-builds`. The catalog does not know of such a geography that an earlier build stored: after an upgrade from 2ac506ec a left join found 4 of its 8 points, and all 8 in a copy of the table.
+Only the rows can tell. So the bulge of all earlier parts with shapes is taken as unbounded, as [that of giants was](giant-geography-whose-parts-overlap.md), unless the column's type excludes polygons.
+`TableIndex` has `rings_examined` in place of `overlaps_examined`. After such an upgrade all 8 were found. The tests are in `ChunkMessagesTest`.
+
+That **costs** until the table is copied with `CREATE TABLE AS`: its searches ask all its tiles, so one that is lost fails them all. A halo join first finds the shapes that really stray, and one at the gateway now does so too
+(`aJoinAtTheGatewayFetchesOnlyTheShapesThatStray`); it had fetched the whole table. On two workers, with 300,000 polygons, in single warm runs: a left join from 2,000 sorted rows took 1.1 s for the copy's 0.8, and 5.2 s without that step;
+an inner join 0.5 for 0.4, and a window as long. Summing up the parts anew in the controller would end the cost, but needs a new request and a part that changes under its id.
 
 **Attacked.** Holes that overlap, nest or cross the shell held PostGIS's points, in joins and row by row. Distances to the first and last kind differ from PostGIS's: here they are to the shell without its holes, as the documents say.

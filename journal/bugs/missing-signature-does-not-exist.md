@@ -9,3 +9,5 @@
 **Test.** `ExpressionsTest.aSignatureThatOnlyPostgisHasIsNotSupported`.
 
 **Cost.** None.
+
+**Attacked.** Of about 20 calls with other signatures, named arguments or wrong types, each had the answer or error of PostGIS, or 0A000.

@@ -16,7 +16,7 @@ and searches by boxes. Not measured.
 
 **Then** `zones-beyond-the-guard`: the join still failed for zones that are equal by `IS NOT DISTINCT FROM` or through a third table, and for geographies in a second column that declares no SRID, which were taken to be in WGS 84.
 The guard now takes either kind of equality, `TransitiveZones` hands the implied one down to a join that may compare several SRIDs, and such geographies may have any. So they too pay the cost above,
-if their join has an equality. The test is `otherWaysToKeepZonesApartDoToo`.
+if their join has an equality. A nearest join also failed if its condition compared other shapes than those that it measures; such a term now waits for the equalities. The test is `otherWaysToKeepZonesApartDoToo`.
 
 **Attacked.** Someone who did not write the fix compared about 460 random joins of zoned and second columns with PostGIS: inner, outer, semi and nearest joins, chains, `UPDATE` and `DELETE`. None gave other rows.
 A nearest join still failed (22023) if its condition compared shapes that were computed from the two; such a term now waits for the equalities (`theNearestRowOfAZoneIsFoundInIt`).

@@ -86,4 +86,9 @@ public final class Optimizer {
     task = new LongEdgeBroadcast(snapshot, gateway, LongEdgeBroadcast.BULGES).addTo(task);
     return new Gather(task, new Gather.Pruning(ranges, false));
   }
+
+  /** Adaptive, just before the gateway opens a spatial operator of its own. */
+  public static Plan adaptOwn(Plan plan, Snapshot snapshot, TaskContext gateway) {
+    return new LongEdgeBroadcast(snapshot, gateway, LongEdgeBroadcast.BULGES).addToOwn(plan);
+  }
 }

@@ -58,6 +58,30 @@ class IrregularShapesTest {
     cluster.close();
   }
 
+  /** One shape across the antimeridian makes the table's bulge unbounded, as an upgrade does. */
+  @Test
+  void aJoinAtTheGatewayFetchesOnlyTheShapesThatStray() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE patches AS
+          SELECT i AS id, ST_Expand(ST_Point(i % 100 / 5.0, i / 100 / 5.0, 4326), 0.01)::geography AS g
+          FROM generate_series(0, 9999) i
+          UNION ALL SELECT -1, 'POLYGON((179 0,-179 0,-179 1,179 1,179 0))'""");
+    answers(
+        """
+        SELECT count(p.id), min(p.id) AS fetched_least FROM (
+          SELECT ST_Point(CASE WHEN id = 0 THEN 180 ELSE id / 5.0 END, 0.4, 4326)::geography AS g
+          FROM fixes ORDER BY id LIMIT 5) q
+        LEFT JOIN patches p ON ST_DWithin(p.g, q.g, 100)""",
+        "5|-1");
+    List<String> bytes =
+        analyst.run(
+            "SELECT exchanged_bytes FROM system.queries WHERE sql LIKE '%fetched' || '_least%'");
+    assertThat(bytes)
+        .singleElement()
+        .satisfies(sum -> assertThat(Long.parseLong(sum)).isLessThan(200_000));
+  }
+
   @Test
   void nullShapesAreNotCountedInAJoinByEitherColumn() throws SQLException {
     String counts = "SELECT count(*), count(start), count(finish) FROM rides ";

@@ -281,6 +281,10 @@ class MixedSridsTest {
             + " AND a.zone = c.zone AND c.zone = d.zone AND d.zone = b.zone",
         "zoned a JOIN zoned b ON ST_DWithin(a.g, b.g, 0.1) WHERE EXISTS"
             + " (SELECT FROM zoned c WHERE c.zone = ST_SRID(a.g) AND c.zone = ST_SRID(b.g))",
+        "zoned a, zoned b, zoned c WHERE ST_Intersects(a.g, b.g) AND c.id = 0"
+            + " AND a.zone = c.zone AND b.zone::bigint IS NOT DISTINCT FROM c.zone",
+        "hidden a, LATERAL (SELECT FROM hidden b WHERE a.zone = b.zone AND ST_Intersects(a.g, b.g)"
+            + " ORDER BY a.place <-> b.place LIMIT 1) n",
         "zoned a JOIN zoned b ON ST_Intersects(a.g, b.g)"
             + " AND nullif(a.zone, 4326) IS NOT DISTINCT FROM nullif(b.zone, 4326)"
       })

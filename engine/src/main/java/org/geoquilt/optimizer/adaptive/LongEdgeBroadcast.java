@@ -5,16 +5,19 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.BufferedRows;
+import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
@@ -44,6 +47,29 @@ public record LongEdgeBroadcast(Snapshot snapshot, TaskContext gateway, List<Dou
       case NearestSearch search -> search.withEdge(addTo(search.edge()));
       case Plan other -> other;
     };
+  }
+
+  /**
+   * The same for the joins at the top of a plan that the gateway runs itself, but only where their
+   * halo would else be the whole table.
+   */
+  public Plan addToOwn(Plan plan) {
+    return switch (plan) {
+      case Filter _, Project _ -> plan.mapInputs(this::addToOwn);
+      case SpatialJoin(Plan input, JoinEdge edge) ->
+          new SpatialJoin(addToOwn(input), addIfUnbounded(edge));
+      case NearestSearch search -> search.withEdge(addIfUnbounded(search.edge()));
+      default -> plan;
+    };
+  }
+
+  /** A side's own edges may have broadcasts that are not values yet. */
+  private JoinEdge addIfUnbounded(JoinEdge edge) {
+    return edge.side() instanceof JoinSide.IndexedSide side
+            && side.edges().isEmpty()
+            && Math.min(side.geometry().bulge(), side.longEdged().bulge()) >= Geodesy.UNBOUNDED
+        ? addTo(edge)
+        : edge;
   }
 
   private JoinEdge addTo(JoinEdge given) {

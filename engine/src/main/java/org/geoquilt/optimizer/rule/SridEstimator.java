@@ -44,14 +44,14 @@ record SridEstimator(CardinalityEstimator estimates) {
 
   /** Whether some join in the plan has a condition on shapes that may have more than one. */
   boolean mayCompareSeveral(Plan plan) {
-    if (plan instanceof Join join) {
-      List<Expr> shapes =
-          join.condition().conjuncts().stream().flatMap(SridEstimator::shapesIn).toList();
-      if (!shapes.isEmpty() && mayDiffer(join, shapes)) {
-        return true;
-      }
-    }
-    return plan.inputs().stream().anyMatch(this::mayCompareSeveral);
+    return (plan instanceof Join join && mayDifferIn(join, join.condition()))
+        || plan.inputs().stream().anyMatch(this::mayCompareSeveral);
+  }
+
+  /** Whether the shapes in a term of a join's condition may have more than one between them. */
+  boolean mayDifferIn(Join join, Expr term) {
+    List<Expr> shapes = shapesIn(term).toList();
+    return !shapes.isEmpty() && mayDiffer(join, shapes);
   }
 
   private static Stream<Expr> shapesIn(Expr expression) {

@@ -36,6 +36,16 @@ record TransitiveZones(CardinalityEstimator estimates) {
         on);
   }
 
+  /** A cast between integers changes no value. */
+  private static Expr unwidened(Expr value) {
+    return value instanceof Expr.Call call
+            && call.function().equals("cast")
+            && call.type().isInteger()
+            && call.arguments().getFirst().type().isInteger()
+        ? call.arguments().getFirst()
+        : value;
+  }
+
   private Plan narrowed(Plan side, int first, Expr on) {
     BitSet columns = PlanBuilder.range(first, first + PlanBuilder.width(side));
     Map<Expr, Expr> partners = new HashMap<>();
@@ -49,7 +59,7 @@ record TransitiveZones(CardinalityEstimator estimates) {
           if (TransitiveFilters.compareAlike(own.type(), order.getLast().type())
               && !own.inputs().isEmpty()
               && Determinism.canPushTo(columns, own)) {
-            Expr earlier = partners.putIfAbsent(order.getLast(), own);
+            Expr earlier = partners.putIfAbsent(unwidened(order.getLast()), own);
             if (earlier != null) {
               implied.add(
                   Expressions.call(call.function(), earlier, own)

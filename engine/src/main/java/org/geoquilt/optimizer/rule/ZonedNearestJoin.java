@@ -31,10 +31,17 @@ record ZonedNearestJoin(CardinalityEstimator estimates) {
       return nearest;
     }
     List<Expr> shapes = ((Expr.Call) nearest.distance()).arguments().subList(0, 2);
-    if ((function.metric().isGeodesic() && shapes.getFirst().type() != Type.GEOGRAPHY)
-        || !SridGuard.hasKeys(pairs, shapes)
-        || !new SridEstimator(estimates).mayDiffer(pairs, shapes)) {
+    SridEstimator srids = new SridEstimator(estimates);
+    if (!SridGuard.hasKeys(pairs, shapes)) {
       return nearest;
+    } else if ((function.metric().isGeodesic() && shapes.getFirst().type() != Type.GEOGRAPHY)
+        || !srids.mayDiffer(pairs, shapes)) {
+      // Its condition may compare other shapes than those that it measures.
+      List<Expr> terms =
+          nearest.condition().conjuncts().stream()
+              .map(term -> srids.mayDifferIn(pairs, term) ? SridGuard.afterKeys(pairs, term) : term)
+              .toList();
+      return with(nearest, terms, nearest.distance());
     }
     Map<Expr, Expr> alike = inOneSrid(pairs, shapes);
     List<Expr> terms = new ArrayList<>();
@@ -42,16 +49,19 @@ record ZonedNearestJoin(CardinalityEstimator estimates) {
       Expr changed = comparing(alike, term);
       terms.add(changed.equals(term) ? SridGuard.afterKeys(pairs, term) : changed);
     }
-    Plan search =
-        new NearestJoin(
-            nearest.kind(),
-            nearest.left(),
-            nearest.right(),
-            Expr.and(terms),
-            comparing(alike, nearest.distance()),
-            nearest.tieBreaks(),
-            nearest.count());
+    Plan search = with(nearest, terms, comparing(alike, nearest.distance()));
     return new Union(PlanBuilder.concat(SridGuard.of(pairs, shapes), List.of(search)));
+  }
+
+  private static Plan with(NearestJoin nearest, List<Expr> terms, Expr distance) {
+    return new NearestJoin(
+        nearest.kind(),
+        nearest.left(),
+        nearest.right(),
+        Expr.and(terms),
+        distance,
+        nearest.tieBreaks(),
+        nearest.count());
   }
 
   /** A placing column with one SRID stays as it is, so that it is searched where it lies. */

@@ -122,7 +122,12 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
       Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
     return plan instanceof Gather stage
         ? gather(stage)
-        : StoredTableOperators.open(plan, context, opener);
+        : StoredTableOperators.open(adapted(plan), context, opener);
+  }
+
+  /** A spatial operator that runs here. A task's were adapted before it was sent. */
+  protected Plan adapted(Plan plan) {
+    return plan;
   }
 
   private BatchSource gather(Gather planned) {

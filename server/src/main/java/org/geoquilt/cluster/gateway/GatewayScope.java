@@ -24,6 +24,7 @@ import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.SpatialExchange;
@@ -160,6 +161,11 @@ public final class GatewayScope extends QueryScope {
   @Override
   public boolean isNarrow(KeyRanges ranges) {
     return layout().countTouching(ranges) * NARROW <= layout().tiles().size();
+  }
+
+  @Override
+  protected Plan adapted(Plan plan) {
+    return Optimizer.adaptOwn(plan, snapshot(), this);
   }
 
   @Override
