@@ -80,6 +80,10 @@ final class BenchCommand implements Callable<Integer> {
       @Mixin AtlasOptions data,
       @Option(names = "--writers", defaultValue = "4", description = "Loads of the sightings.")
           int writers,
+      // Gives PostGIS the indexes that a fair comparison needs; its gain from them was not
+      // measured. Off by default because Geoquilt needs none, and they took 298 s for 10 million
+      // sightings. Turn it on when the server is PostGIS. It has no journal entry; see
+      // docs/benchmarks.md.
       @Option(names = "--postgis", description = "Then build PostGIS's indexes.") boolean postgis)
       throws IOException, SQLException, InterruptedException {
     AtlasLoader loader = new AtlasLoader(target.server(), data.atlas(), writers);

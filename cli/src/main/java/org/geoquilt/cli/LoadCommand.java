@@ -52,12 +52,27 @@ final class LoadCommand implements Callable<Integer> {
   @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "Of any formats.")
   List<Path> files;
 
+  /**
+   * Gains a swap in which no reader sees the table empty; that was not measured against a TRUNCATE
+   * and a load. Off by default because it deletes the table's rows. Turn it on when the files are a
+   * new edition of the whole table. See journal/files.md.
+   */
   @Option(names = "--replace", description = "Swap the table's rows for these, in one step.")
   boolean replace;
 
+  /**
+   * Gains a load of polygons that would be refused; its gain and cost were not measured. Off by
+   * default because it changes the shapes. Turn it on when their source cannot be mended. How rows
+   * are checked is in journal/files.md.
+   */
   @Option(names = "--make-valid", description = "Repair invalid polygons, as ST_MakeValid does.")
   boolean makeValid;
 
+  /**
+   * Gains a load that one bad row does not stop; that was not measured. Off by default because a
+   * load that succeeds should hold every row. Give it when somebody will read the list. See
+   * journal/files.md.
+   */
   @Option(
       names = "--rejects",
       paramLabel = "FILE",

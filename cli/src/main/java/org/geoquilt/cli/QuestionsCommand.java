@@ -38,6 +38,10 @@ final class QuestionsCommand implements Callable<Integer> {
   @Option(names = "--timeout", defaultValue = "90", description = "Seconds for a statement.")
   int timeout;
 
+  /**
+   * Gains a verdict on each answer without a PostGIS; there is no figure, and no journal entry. Off
+   * by default because the answers on file fit one data set only. Turn it on with that one.
+   */
   @Option(
       names = "--check",
       description = "Against answers on file: scale 0.00025, seed 1, no mix.")
@@ -49,6 +53,10 @@ final class QuestionsCommand implements Callable<Integer> {
       description = "Check against this server, which has the same Atlas.")
   String reference;
 
+  /**
+   * Gains the questions' text; there is no figure, and no journal entry. Off by default because
+   * nothing is then run. Turn it on to ask them through another client.
+   */
   @Option(names = "--print", description = "Only print the SQL.")
   boolean print;
 

@@ -23,6 +23,11 @@ final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BACKUP", description = "What `backup` wrote.")
   Path backup;
 
+  /**
+   * Gains a trial of a backup without a cluster; the time saved was not measured. Off by default
+   * because it restores nothing. Turn it on after making or moving a backup. See
+   * journal/operating.md.
+   */
   @Option(
       names = "--check",
       description = "Only read and verify the whole backup. It needs no cluster.")

@@ -35,6 +35,11 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--only", paramLabel = "NODE", description = "Start just this node, as worker-2.")
   String only;
 
+  /**
+   * Gains a cluster that serves again without a lost coordinator; the time saved was not measured.
+   * Off by default because it can lose acknowledged loads. Turn it on only if the awaited
+   * coordinators can be neither started nor replaced. See journal/catalog.md.
+   */
   @Option(names = "--force-recover", description = "With --only coordinator-K: see `coordinator`.")
   boolean forceRecover;
 
@@ -44,6 +49,11 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "How many processors each worker uses.")
   Integer threads;
 
+  /**
+   * Gains encryption of every connection. Off by default because these nodes share one machine, and
+   * it cost about 2% of the mix's throughput, and more with small queries. Turn it on to try
+   * clients with TLS, or if loopback is not trusted. See journal/security.md.
+   */
   @Option(names = "--tls", description = "Issue certificates, and speak only TLS from now on.")
   boolean tls;
 

@@ -9,6 +9,11 @@ import org.geoquilt.error.SqlState;
 
 /**
  * A resource limit of a role: a parameter that only an administrator sets, by {@code ALTER ROLE}.
+ *
+ * <p>Each keeps one user from taking what the others need; that gain was not measured. All are off
+ * by default because they also stop sound, large queries, and no one value suits every cluster. Set
+ * them for roles whose queries nobody watches. See "Ceilings are for a user, not a session" in
+ * journal/administration.md.
  */
 public enum Ceiling {
   /** In milliseconds, of a statement, and of a query or cursor from its start. */

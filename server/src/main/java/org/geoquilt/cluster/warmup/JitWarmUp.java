@@ -24,7 +24,14 @@ import org.slf4j.LoggerFactory;
  * first analysts after a load or a restart would otherwise wait for it.
  */
 public final class JitWarmUp implements AutoCloseable {
-  /** A system property that is true on a worker whose idle time belongs to many others. */
+  /**
+   * A system property that is true on a worker whose idle time belongs to many others.
+   *
+   * <p>Skipping saves CPU: a worker had used 11 to 12 s by the end of a small load, and 23 s with
+   * the warm-up. It is off by default because the p99 of the first 10 s then rose from 2.1 to 2.2 s
+   * to 3.5 to 3.6 s. Turn it on with more than eight workers for each processor, as {@code up}
+   * does. See journal/warm-up.md.
+   */
   public static final String SKIP_PROPERTY = "geoquilt.skipRehearsal";
 
   /** With less than this, even slow code answers quickly. */

@@ -12,7 +12,15 @@ import java.util.Map;
  * others only so long, and nothing can deadlock.
  */
 public final class ThreadLimit {
-  /** The system property with the limit. Without it there is none. */
+  /**
+   * The system property with the limit. Without it there is none.
+   *
+   * <p>A limit of 3 took the most threads of a worker from 49 to 32, at 0.35 queries a second
+   * against 0.37 (one run each). It is off by default because it makes tasks wait, and a worker
+   * with a machine of its own has threads to spare. Set it where the workers together could reach
+   * the machine's limit on threads, as {@code up} does. See "Threads in a crowd" in
+   * journal/task-overhead.md.
+   */
   public static final String PROPERTY = "geoquilt.taskThreads";
 
   static final long PATIENCE = Duration.ofSeconds(30).toNanos();

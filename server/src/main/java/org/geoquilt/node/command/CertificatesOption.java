@@ -8,12 +8,23 @@ import picocli.CommandLine.Option;
 
 /** The option by which a command shows that it belongs to a cluster. */
 public final class CertificatesOption {
+  /**
+   * Gains encryption, and keeps strangers out of the nodes' ports, for about 2% of the mix's
+   * throughput. Off by default because somebody must issue the certificates. Give it to every node
+   * that listens beyond loopback. See journal/security.md.
+   */
   @Option(
       names = "--certificates",
       paramLabel = "DIR",
       description = "This machine's, from `geoquilt certificates`. With them, everything is TLS.")
   Path directory;
 
+  /**
+   * Saves TLS on calls and clients' connections; all of TLS cost about 2% of the mix's throughput,
+   * and this part was not measured alone. Off by default because rows then travel in the clear.
+   * Turn it on only where all nodes share one machine, as {@code up} does. See
+   * journal/administration.md.
+   */
   @Option(
       names = "--plain",
       description =

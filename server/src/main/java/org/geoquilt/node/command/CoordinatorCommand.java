@@ -53,6 +53,11 @@ public final class CoordinatorCommand extends NodeCommand {
       description = "How long a worker may be down before its tiles are rebuilt on others.")
   long repairAfter = ControlSettings.DEFAULT_GRACE_PERIOD.toSeconds();
 
+  /**
+   * Gains a cluster that serves again without a lost coordinator; the time saved was not measured.
+   * Off by default because it can lose acknowledged loads. Turn it on for one start, and only if
+   * the awaited coordinators can be neither started nor replaced. See journal/catalog.md.
+   */
   @Option(
       names = "--force-recover",
       description =

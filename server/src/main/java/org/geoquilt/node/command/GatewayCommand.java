@@ -19,11 +19,23 @@ public final class GatewayCommand extends NodeCommand {
 
   @Mixin ClientPorts ports;
 
-  /** It is the child of a coordinator, whose ZooKeeper server is listed first. */
+  /**
+   * It is the child of a coordinator, whose ZooKeeper server is listed first.
+   *
+   * <p>The gateway then ends with its parent; that gain was not measured. Off by default because
+   * one that is started by hand has no such parent. Only a coordinator turns it on. See "Gateways
+   * leave ZooKeeper's process" in journal/administration.md.
+   */
   @Option(names = "--supervised", hidden = true)
   boolean supervised;
 
-  /** That coordinator has no server: the list is of an outside ensemble. */
+  /**
+   * That coordinator has no server: the list is of an outside ensemble.
+   *
+   * <p>The gateway then awaits no neighbouring server's vote; there is no gain to measure. Off by
+   * default because coordinators usually have a server. Only one with {@code --zookeeper} turns it
+   * on. See the same part of journal/administration.md.
+   */
   @Option(names = "--outside-ensemble", hidden = true)
   boolean outsideEnsemble;
 

@@ -75,11 +75,21 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   @Mixin CertificatesOption tls;
 
+  /**
+   * Gains a cluster of several machines without certificates, and the 2% of throughput that TLS
+   * cost. Off by default because anyone who reaches a node can then read and change all data. Turn
+   * it on only in a network that none but trusted machines reach. See journal/security.md.
+   */
   @Option(
       names = "--insecure",
       description = "Listen beyond loopback without TLS. Whoever reaches a node owns the cluster.")
   boolean insecure;
 
+  /**
+   * Gains health checks and metrics, for no thread and 1 MiB on an idle worker. Off by default
+   * because a default port could take that of the next worker on the machine. Give it wherever
+   * something watches the nodes. See "The monitor" in journal/operating.md.
+   */
   @Option(
       names = "--monitor",
       paramLabel = "HOST:PORT",
@@ -92,7 +102,12 @@ public abstract class NodeCommand implements Callable<Integer> {
       description = "How long the work in progress may go on after SIGTERM.")
   long grace = USUAL_GRACE_SECONDS;
 
-  /** The launcher asks first, since a running JVM cannot change them. */
+  /**
+   * The launcher asks first, since a running JVM cannot change them.
+   *
+   * <p>Off by default because the node then does not start. It is for the launcher alone, so there
+   * is no gain to measure and no journal entry.
+   */
   @Option(names = "--print-jvm-options", hidden = true)
   boolean printJvmOptions;
 

@@ -12,6 +12,11 @@ public final class WorkerCommand extends NodeCommand {
   @Option(names = "--name", required = true, description = "Unique and lasting, as worker-7.")
   String name;
 
+  /**
+   * Keeps loads from filling a coordinator's disk: of 900 MiB, 112 stayed free where none had. Off
+   * by default because a worker with a disk of its own would waste that room. Turn it on where they
+   * share one, as {@code up} does. See journal/administration.md.
+   */
   @Option(names = "--shared-disk", description = "Leave room for a coordinator on the same disk.")
   boolean sharedDisk;
 

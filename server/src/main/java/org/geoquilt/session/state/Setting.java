@@ -33,12 +33,24 @@ public record Setting(
   public static final String IDLE_TIMEOUT = "idle_session_timeout";
   public static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
   public static final String GATHER_ROWS = "geoquilt.gather_rows";
+
+  /**
+   * Gains a load that is stored once however often it is sent; there is no figure for that. Off by
+   * default because only the client knows which loads are the same. Set it for any load that may be
+   * retried. See journal/load-labels.md.
+   */
   static final String LOAD_LABEL = "geoquilt.load_label";
 
   /** A write of at most so many rows passes through the gateway; the workers write a larger one. */
   public static final String SMALL_WRITE = "geoquilt.small_write_rows";
 
-  /** Such as 3/8: queries give only that shard of their rows. */
+  /**
+   * Such as 3/8: queries give only that shard of their rows.
+   *
+   * <p>It lets several sessions read one result side by side; that gain was not measured. Off by
+   * default because the other shards' rows are missing. Set it only in sessions that share a
+   * snapshot, as {@code backup} does. See "Reading in parallel" in journal/parallel-writes.md.
+   */
   public static final String RESULT_SHARD = "geoquilt.result_shard";
 
   static final String READ_ONLY = "transaction_read_only";
@@ -61,6 +73,8 @@ public record Setting(
               reported(USER, "", "(?!)"),
               new Setting("role", "none", false, "none"::equals, true),
               free("password_encryption", "scram-sha-256", "scram-sha-256"),
+              // Off, as in PostgreSQL. Set it to end statements that overrun. Its gain was not
+              // measured; how they are stopped is in journal/checkpoints.md.
               free(STATEMENT_TIMEOUT, "0", DURATION.pattern()),
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
@@ -68,6 +82,8 @@ public record Setting(
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free(RESULT_SHARD, "", "|[1-9]\\d{0,3}/[1-9]\\d{0,3}"),
               free(SMALL_WRITE, "32768", "\\d{1,6}"),
+              // Off, as in PostgreSQL. Turn it on in a session that must not write. There is no
+              // gain to measure; see journal/bugs/isolation-level-is-not-kept.md.
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
               free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),
