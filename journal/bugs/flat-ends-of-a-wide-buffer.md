@@ -27,4 +27,9 @@ No default buffer of an open line or a valid polygon was off, but for a distance
 A closed line is not the difference of two areas' buffers, since its inner curve can reach out beyond the outer one, and one that crosses itself had been left to JTS. A coarse round buffer with a false hole as small as a speck was built anew from circles, which are larger.
 `RawOffsets` now makes the curves of all lines, with the corners that GEOS 3.11 gives them, as read in its source. What those cancel in the middle of a closed line is given back, and a speck is filled.
 `ST_OffsetCurve` is such a curve unless it needs trimming. Of 9,148 buffers, 74 then differed other than by a filled hole, all of closed lines. In 73 PostGIS's is the smaller, in most by far, having lost its middle;
-the other has an overlapping spike there, and here has the area of PostGIS's buffer of the polygon. The tests are `andThatOfAThinClosedLine` and the two beside it. The speed was not measured.
+the other has an overlapping spike there, and here has the area of PostGIS's buffer of the polygon. The tests are `andThatOfAThinClosedLine` and the three beside it.
+Mitred buffers of rounded polygons were up to 0.15% too small for the same reason as the offset curve, so their rings are offset likewise: of 5,897 buffers of polygons, 52 had differed, and then none.
+In one run each on a busy machine, those took a third to a half more CPU. Lines were not measured.
+Someone else then compared 5,000 more, of polygons and collections. Of the 4,725 valid shapes, 10 had differed by over 0.1%, and then none. Of the 275 invalid ones, which cannot be stored, 37 had, and then 40.
+`ShapeSweepTest` showed that a triangle shrunk by its inner radius now left a speck, so vertices that all but coincide are merged (`aTriangleThatShrinksToAPointIsEmpty`).
+Where a turned polygon shrinks exactly to a line, rounding decides whether a sliver of no area is left, in PostGIS too: of 294 buffers chosen for that, 7 had differed in their number of parts, and now 16, with equal areas.

@@ -133,6 +133,23 @@ class ExtremeShapesTest {
   }
 
   @Test
+  void andAMitredOneOfAPolygonWithGentleCorners() {
+    Object buffer =
+        value(
+            "st_buffer",
+            new Expr.Constant(shape("POINT(0 0)").buffer(2, 32), Type.GEOMETRY),
+            Expressions.number("1000"),
+            new Expr.Constant("join=mitre", Type.TEXT));
+    assertThat(((Geometry) buffer).getArea()).isCloseTo(3154801, withinPercentage(0.1));
+  }
+
+  @Test
+  void aTriangleThatShrinksToAPointIsEmpty() {
+    Expr triangle = new Expr.Constant(shape("POLYGON((0 0,4 0,4 3,0 0))"), Type.GEOMETRY);
+    assertThat(((Geometry) value("st_buffer", triangle, Expressions.number("-1"))).isEmpty()).isTrue();
+  }
+
+  @Test
   void anOffsetCurveHasTwoVerticesAtAGentleOuterCorner() {
     Object curve =
         value(

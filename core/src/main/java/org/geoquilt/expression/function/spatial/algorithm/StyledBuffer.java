@@ -1,7 +1,7 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import org.locationtech.jts.algorithm.Area;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.Geodesy;
@@ -39,6 +39,9 @@ public record StyledBuffer(double distance, BufferParameters style) {
   /** A place that is nearer to a line than this share of the distance is not on its rim. */
   private static final double FAR = 0.99;
 
+  /** Vertices of a curve that are nearer than this share of the distance are one. */
+  private static final double SAME_PLACE = 1e-6;
+
   /** PostGIS leaves out a curve that is turned inside out only for a ring of fewer vertices. */
   private static final int FEW = 9;
 
@@ -47,11 +50,11 @@ public record StyledBuffer(double distance, BufferParameters style) {
     GeometryFactory factory = shape.getFactory();
     List<Geometry> parts = Geodesy.simpleParts(shape);
     if (parts.stream().noneMatch(this::hasCurves)) {
-      return offset(gathered(parts.stream().map(this::smoothed).toList(), factory), distance);
+      return BufferOp.bufferOp(gathered(parts, factory), distance, style);
     }
     Geometry buffer = within(parts, new RawOffsets(Math.abs(distance), style), factory);
     List<Geometry> loops =
-        parts.stream().filter(part -> hasCurves(part) && isLoop(path(part))).toList();
+        parts.stream().filter(part -> part instanceof LineString && hasCurves(part) && isLoop(path(part))).toList();
     return loops.isEmpty() ? buffer : withMiddles(buffer, gathered(loops, factory));
   }
 
@@ -120,15 +123,11 @@ public record StyledBuffer(double distance, BufferParameters style) {
         : null;
   }
 
-  private Geometry offset(Geometry shape, double by) {
-    return BufferOp.bufferOp(shape, by, style);
-  }
-
-  /** Whether it is a line with a corner, and has a buffer. */
+  /** Whether it has a corner, and may have a buffer. */
   private boolean hasCurves(Geometry part) {
-    return part instanceof LineString
-        && path(part).length > 2
-        && (style.isSingleSided() ? distance != 0 : distance > 0);
+    return part instanceof Polygon polygon
+        ? CoordinateArrays.isRing(path(polygon.getExteriorRing()))
+        : path(part).length > 2 && (style.isSingleSided() || distance > 0);
   }
 
   private boolean isLoop(Coordinate[] path) {
@@ -140,10 +139,10 @@ public record StyledBuffer(double distance, BufferParameters style) {
     List<Geometry> areas = new ArrayList<>();
     for (Geometry part : parts) {
       if (!hasCurves(part)) {
-        areas.add(offset(smoothed(part), distance));
+        areas.add(BufferOp.bufferOp(part, distance, style));
         continue;
       }
-      for (List<Coordinate> curve : curves(path(part), offsets)) {
+      for (List<Coordinate> curve : part instanceof Polygon polygon ? curves(polygon, offsets) : curves(path(part), offsets)) {
         CoordinateList ring = new CoordinateList(curve.toArray(Coordinate[]::new), false);
         ring.closeRing();
         if (ring.size() > 3) {
@@ -162,29 +161,6 @@ public record StyledBuffer(double distance, BufferParameters style) {
 
   private static Coordinate[] path(Geometry line) {
     return CoordinateArrays.removeRepeatedOrInvalidPoints(line.getCoordinates());
-  }
-
-  /** A polygon's rings are offset to one side only, so they can be smoothed beforehand. */
-  private Geometry smoothed(Geometry part) {
-    if (!(part instanceof Polygon polygon)) {
-      return part;
-    }
-    LinearRing[] holes = new LinearRing[polygon.getNumInteriorRing()];
-    Arrays.setAll(holes, hole -> smoothed(polygon.getInteriorRingN(hole), distance < 0));
-    return part.getFactory()
-        .createPolygon(smoothed(polygon.getExteriorRing(), distance > 0), holes);
-  }
-
-  private LinearRing smoothed(LinearRing ring, boolean outwards) {
-    Coordinate[] path = path(ring);
-    int side = Orientation.isCCWArea(path) == outwards ? Orientation.RIGHT : Orientation.LEFT;
-    Coordinate[] kept =
-        path.length < 4 ? path : withoutDents(path, side).toArray(Coordinate[]::new);
-    return kept.length < 4
-            || !CoordinateArrays.isRing(kept)
-            || Orientation.isCCWArea(kept) != Orientation.isCCWArea(path)
-        ? ring
-        : ring.getFactory().createLinearRing(kept);
   }
 
   /**
@@ -225,10 +201,55 @@ public record StyledBuffer(double distance, BufferParameters style) {
     return List.of(rim);
   }
 
+  private List<List<Coordinate>> curves(Polygon polygon, RawOffsets offsets) {
+    List<List<Coordinate>> curves = new ArrayList<>();
+    for (int number = -1; number < polygon.getNumInteriorRing(); number++) {
+      LinearRing ring = number < 0 ? polygon.getExteriorRing() : polygon.getInteriorRingN(number);
+      Coordinate[] path = path(ring);
+      boolean inwards = (number < 0) == (distance < 0);
+      if (path.length < 3 || (inwards && isEroded(ring))) {
+        if (number < 0) {
+          break;
+        }
+        continue;
+      }
+      List<Coordinate> curve =
+          offsets.around(
+              Orientation.isCCWArea(path) == inwards
+                  ? withoutDents(path, Orientation.LEFT)
+                  : withoutDents(path, Orientation.RIGHT).reversed());
+      if (!isInsideOut(curve, path)) {
+        curves.add(distance > 0 ? thinned(curve) : thinned(curve).reversed());
+      }
+    }
+    return curves;
+  }
+
+  /** So a ring that shrinks to a point leaves no speck of rounding errors. */
+  private List<Coordinate> thinned(List<Coordinate> curve) {
+    List<Coordinate> kept = new ArrayList<>();
+    for (Coordinate vertex : curve) {
+      if (kept.isEmpty() || kept.getLast().distance(vertex) >= SAME_PLACE * Math.abs(distance)) {
+        kept.add(vertex);
+      }
+    }
+    return kept;
+  }
+
+  /** Whether a ring plainly has no room for a circle with the distance as its radius. */
+  private boolean isEroded(LinearRing ring) {
+    Coordinate[] corners = ring.getCoordinates();
+    double room =
+        corners.length == 4
+            ? 2 * Area.ofRing(corners) / ring.getLength()
+            : ring.getEnvelopeInternal().minExtent() / 2;
+    return room < Math.abs(distance);
+  }
+
   private boolean isInsideOut(List<Coordinate> curve, Coordinate[] ring) {
     return ring.length < FEW
         && curve.stream()
-            .allMatch(vertex -> Distance.pointToSegmentString(vertex, ring) < FAR * distance);
+            .allMatch(vertex -> Distance.pointToSegmentString(vertex, ring) < FAR * Math.abs(distance));
   }
 
   /** The first edge stays. Each pass drops no two neighbours, and the last pass drops nothing. */
