@@ -92,6 +92,17 @@ class SmallAnswersTest {
   }
 
   @Test
+  void theSeparatorsOfAnotherLanguageAreNotKnown() throws SQLException {
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      other.run("SET lc_numeric = 'en_US.UTF-8'");
+      assertThat(other.run("SELECT to_char(1234.5, 'FM9G999D9')")).containsExactly("1,234.5");
+      other.run("SET lc_numeric = 'de_DE.UTF-8'");
+      assertThat(other.run("SELECT to_char(1234.5, 'FM9,999.9')")).containsExactly("1,234.5");
+      assertThat(other.failure("SELECT to_char(1234.5, 'FM9G999D9')")).isEqualTo("0A000");
+    }
+  }
+
+  @Test
   void aStoredRegclassJoinsWithAnOid() throws SQLException {
     client.run("CREATE TABLE chosen AS SELECT 't'::regclass AS r");
     assertThat(

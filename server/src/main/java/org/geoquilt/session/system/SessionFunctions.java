@@ -1,5 +1,7 @@
 package org.geoquilt.session.system;
 
+import com.google.common.base.CharMatcher;
+import java.util.regex.Pattern;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -23,9 +25,14 @@ public record SessionFunctions(
     Transaction transaction,
     Instant statementStarted,
     boolean hasTemporarySchema) {
+  private static final Pattern ENGLISH = Pattern.compile("(?i)(|c|posix|en_us|en_gb)(\\..*)?");
+
   public Optional<Expr> call(String function, List<Expr> arguments) {
     if (arguments.isEmpty()) {
       return Optional.ofNullable(withoutArguments(function));
+    }
+    if (function.equals("to_char")) {
+      requireKnownSeparators(arguments);
     }
     return Optional.ofNullable(
         switch (function) {
@@ -35,6 +42,18 @@ public record SessionFunctions(
                   isTrue(arguments.getFirst()) ? allSchemas() : List.of("public"), Type.TEXT_ARRAY);
           default -> null;
         });
+  }
+
+  /** The patterns G and D stand for the separators of {@code lc_numeric}. */
+  private void requireKnownSeparators(List<Expr> arguments) {
+    Type type = arguments.getFirst().type();
+    boolean ofNumber = type.isInteger() || type == Type.NUMERIC || type.storage() == Type.Storage.DOUBLE;
+    if (ofNumber
+        && !ENGLISH.matcher(settings.get("lc_numeric")).matches()
+        && !(arguments.getLast() instanceof Constant(String template, Type _)
+            && CharMatcher.anyOf("GDgd").matchesNoneOf(template))) {
+      throw SqlException.unsupported("the template patterns G and D under this lc_numeric", "Write a comma or a period.");
+    }
   }
 
   private List<String> allSchemas() {
