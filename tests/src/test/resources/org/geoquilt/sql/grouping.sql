@@ -158,3 +158,29 @@ SELECT z.name, ST_AsText(z.geom), count(*) FROM zones z JOIN spots s ON ST_Inter
   -- (name text, st_astext text, count int8) [east|POLYGON((10 0,10 2,12 2,12 0,10 0))|1, middle|POLYGON((2 2,2 8,8 8,8 2,2 2))|2, west|POLYGON((0 0,0 4,4 4,4 0,0 0))|4]
 SELECT FROM c HAVING EXISTS (SELECT FROM b WHERE b.id = c.value)
   -- error 42803
+SELECT id, k, s, grouping(k) FROM keyed GROUP BY id, ROLLUP (k)
+  -- (id int4, k int4, s text, grouping int4) [1|1|x|0, 1|null|x|1, 2|1|y|0, 2|null|y|1, 3|null|x|0, 3|null|x|1]
+SELECT * FROM keyed t GROUP BY t.id, GROUPING SETS ((k, s), ())
+  -- (id int4, k int4, s text) [1|1|x, 1|null|null, 2|1|y, 2|null|null, 3|null|null, 3|null|x]
+SELECT id, k::int FROM keyed GROUP BY id, ROLLUP (k::int)
+  -- (id int4, k int4) [1|1, 1|null, 2|1, 2|null, 3|null, 3|null]
+SELECT id, k, k::bigint AS wide FROM keyed GROUP BY id, ROLLUP (k::bigint)
+  -- (id int4, k int4, wide int8) [1|1|1, 1|1|null, 2|1|1, 2|1|null, 3|null|null, 3|null|null]
+SELECT id, k FROM keyed GROUP BY id, k::int
+  -- (id int4, k int4) [1|1, 2|1, 3|null]
+SELECT id, k FROM keyed GROUP BY (id, s)
+  -- (id int4, k int4) [1|1, 2|1, 3|null]
+SELECT id, k, s FROM keyed GROUP BY GROUPING SETS ((id, k), id)
+  -- (id int4, k int4, s text) [1|1|x, 1|null|x, 2|1|y, 2|null|y, 3|null|x, 3|null|x]
+SELECT id, k FROM keyed GROUP BY CUBE (id, s)
+  -- error 42803
+SELECT k, (percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY v))::text FROM a GROUP BY k
+  -- (k int4, percentile_cont text) [1|{12.5,15}, 2|null, 3|{20,20}, null|{40,40}]
+SELECT k, (percentile_disc(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY s) FILTER (WHERE id > 2))::text FROM a GROUP BY k
+  -- (k int4, percentile_disc text) [1|null, 2|{x,x}, 3|{z,z}, null|null]
+SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a
+  -- error 42803
+SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a GROUP BY k, ROLLUP (s)
+  -- (percentile_cont float8) [10, 12.5, 20, 20, 20, null, null, null, null]
+SELECT id, percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY id) FROM keyed GROUP BY id
+  -- (id int4, percentile_cont float8) [1|1, 2|2, 3|null]

@@ -166,3 +166,9 @@ SELECT k, GROUPING(k) FROM a GROUP BY ROLLUP (k) UNION ALL SELECT 9, 9
   -- (k int4, grouping int4) [1|0, 2|0, 3|0, 9|9, null|0, null|1]
 WITH RECURSIVE r(n) AS (WITH a AS (SELECT 2 AS id) SELECT id FROM a UNION ALL SELECT n + 2 FROM r WHERE n < 6) SELECT * FROM r
   -- (n int4) [2, 4, 6]
+SELECT (SELECT max(v) FROM b v WHERE v.id = 1) FROM a
+  -- (max int8) [40]
+SELECT (SELECT sum(v) FROM generate_series(1, 3) v(x) WHERE x = 1) FROM a
+  -- (sum numeric) [110]
+SELECT (SELECT count(v) FROM generate_series(1, 3) v), (SELECT count(v.*) FROM b v) FROM a
+  -- (count int8, count int8) [3|5, 3|5, 3|5, 3|5, 3|5, 3|5]

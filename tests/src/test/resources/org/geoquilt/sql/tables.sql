@@ -9,3 +9,5 @@ CREATE TABLE spots (id integer, kind text, n integer, geom geometry(Point, 4326)
 INSERT INTO spots VALUES (1, 'owl', 2, 'SRID=4326;POINT(1 1)'), (2, 'owl', 1, 'SRID=4326;POINT(3 3)'), (3, 'elk', 5, 'SRID=4326;POINT(3 3)'), (4, 'elk', NULL, 'SRID=4326;POINT(11 1.5)'), (5, 'fox', 1, 'SRID=4326;POINT(30 30)'), (6, 'fox', 3, NULL), (7, 'owl', 4, 'SRID=4326;POINT(4 1)');
 CREATE TABLE zones (id integer, name text, geom geometry(Polygon, 4326));
 INSERT INTO zones VALUES (1, 'west', ST_MakeEnvelope(0, 0, 4, 4, 4326)), (2, 'middle', ST_MakeEnvelope(2, 2, 8, 8, 4326)), (3, 'east', ST_MakeEnvelope(10, 0, 12, 2, 4326)), (4, 'far', ST_MakeEnvelope(-50, -50, -40, -40, 4326)), (4, 'far', ST_MakeEnvelope(-50, -50, -40, -40, 4326)), (5, 'unmapped', NULL);
+CREATE TABLE keyed (id integer PRIMARY KEY, k integer, s text);
+INSERT INTO keyed VALUES (1, 1, 'x'), (2, 1, 'y'), (3, NULL, 'x');

@@ -146,7 +146,8 @@ class ExtremeShapesTest {
   @Test
   void aTriangleThatShrinksToAPointIsEmpty() {
     Expr triangle = new Expr.Constant(shape("POLYGON((0 0,4 0,4 3,0 0))"), Type.GEOMETRY);
-    assertThat(((Geometry) value("st_buffer", triangle, Expressions.number("-1"))).isEmpty()).isTrue();
+    assertThat(((Geometry) value("st_buffer", triangle, Expressions.number("-1"))).isEmpty())
+        .isTrue();
   }
 
   @Test

@@ -56,12 +56,14 @@ final class AggregateLevels {
    */
   private record Level(
       Map<String, List<String>> relations, Set<String> unaliased, Map<Integer, SqlNode> received) {
-    boolean binds(SqlIdentifier name) {
+    boolean hasRelation(SqlIdentifier name) {
       String first = name.names.getFirst();
-      return relations.containsKey(first)
-          || unaliased.contains(TableName.ofKey(first).name())
-          || (name.isSimple()
-              && relations.values().stream().anyMatch(columns -> columns.contains(first)));
+      return relations.containsKey(first) || unaliased.contains(TableName.ofKey(first).name());
+    }
+
+    boolean hasColumn(SqlIdentifier name) {
+      return name.isSimple()
+          && relations.values().stream().anyMatch(columns -> columns.contains(name.getSimple()));
     }
   }
 
@@ -78,11 +80,14 @@ final class AggregateLevels {
   /** Returns what takes the node's place, and adds the levels that it reads to a set. */
   private SqlNode visit(SqlNode node, BitSet read) {
     switch (node) {
-      case SqlIdentifier name ->
-          IntStream.range(0, levels.size())
-              .filter(level -> levels.get(level).binds(name))
-              .max()
-              .ifPresent(read::set);
+      case SqlIdentifier name -> {
+        // A column of any query goes before a relation of the same name.
+        boolean isColumn = levels.stream().anyMatch(level -> level.hasColumn(name));
+        IntStream.range(0, levels.size())
+            .filter(i -> isColumn ? levels.get(i).hasColumn(name) : levels.get(i).hasRelation(name))
+            .max()
+            .ifPresent(read::set);
+      }
       case SqlNodeList list -> list.replaceAll(item -> visit(item, read));
       case SqlWith with -> within(with, () -> visit(with.body, read), item -> visit(item, read));
       case SqlSelect select -> visitSelect(select, read);

@@ -1,19 +1,24 @@
 package org.geoquilt.sql.analyzer;
 
+import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.validate.SqlValidator;
-import org.apache.calcite.sql.validate.SqlValidatorTable;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
@@ -29,25 +34,67 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
     if (group == null) {
       return;
     }
-    List<List<String>> grouped =
+    Set<List<String>> grouped = inEverySet(group);
+    Map<String, SourceTable> keyed = new HashMap<>();
+    relations(select.getFrom())
+        .forEach(
+            relation ->
+                keyedBy(relation, grouped)
+                    .ifPresent(table -> keyed.put(SqlValidatorUtil.alias(relation), table)));
+    // A key of a grouping set must stay NULL in the sets that lack it.
+    Set<List<String>> rolledUp =
         group.stream()
-            .filter(SqlIdentifier.class::isInstance)
-            .<List<String>>map(key -> ((SqlIdentifier) key).names)
-            .toList();
-    Set<String> aliases =
-        relations(select.getFrom())
-            .filter(relation -> isKeyed(relation, grouped))
-            .map(SqlValidatorUtil::alias)
+            .filter(item -> item.isA(SelectNames.SETS))
+            .flatMap(sets -> keyColumns(sets, keyed))
+            .filter(key -> !grouped.contains(key))
             .collect(Collectors.toSet());
     Stream.of(select.getSelectList(), select.getHaving(), select.getOrderList())
-        .flatMap(FunctionalDependency::unaggregatedColumns)
-        .filter(
-            column ->
-                column.size() == 2
-                    && aliases.contains(column.getFirst())
-                    && !grouped.contains(column))
+        .flatMap(clause -> unaggregatedColumns(clause, rolledUp))
+        .filter(column -> keyed.containsKey(column.getFirst()))
+        .filter(column -> !grouped.contains(column) && !rolledUp.contains(column))
         .distinct()
         .forEach(column -> group.add(NodeFactory.name(column.getFirst(), column.getLast())));
+  }
+
+  /** The columns that are keys of all the grouping sets. */
+  private static Set<List<String>> inEverySet(SqlNode keys) {
+    return switch (keys) {
+      case SqlIdentifier column -> Set.of(column.names);
+      case SqlNodeList list ->
+          list.stream().flatMap(key -> inEverySet(key).stream()).collect(Collectors.toSet());
+      case SqlCall call when call.getKind() == SqlKind.ROW ->
+          inEverySet(NodeFactory.list(call.getOperandList()));
+      case SqlCall call when call.getKind() == SqlKind.GROUPING_SETS ->
+          call.getOperandList().stream()
+              .map(FunctionalDependency::inEverySet)
+              .reduce((common, set) -> Set.copyOf(Sets.intersection(common, set)))
+              .orElse(Set.of());
+      default -> Set.of();
+    };
+  }
+
+  /** Those of the keyed tables' columns that are keys of some grouping set. */
+  private static Stream<List<String>> keyColumns(SqlNode keys, Map<String, SourceTable> keyed) {
+    return switch (keys) {
+      case SqlIdentifier column when keyed.containsKey(column.names.getFirst()) ->
+          Stream.of(column.names);
+      case SqlNodeList list -> list.stream().flatMap(key -> keyColumns(key, keyed));
+      case SqlCall call when call.isA(SelectNames.SETS) || call.getKind() == SqlKind.ROW ->
+          call.getOperandList().stream().flatMap(key -> keyColumns(key, keyed));
+      case SqlCall call
+          when OpaqueOperator.meaningOf(call) instanceof CallMeaning.Cast cast && !cast.ownKey() ->
+          keyColumns(call.operand(0), keyed)
+              .filter(name -> isIdle(cast, keyed.get(name.getFirst()), name.getLast()));
+      default -> Stream.empty();
+    };
+  }
+
+  /** A cast that changes nothing is the same key as its operand. */
+  private static boolean isIdle(CallMeaning.Cast cast, SourceTable table, String name) {
+    return table.definitions().stream()
+        .filter(column -> column.name().equals(name))
+        .anyMatch(
+            column -> column.type() == cast.type() && column.modifiers().equals(cast.modifiers()));
   }
 
   private static Stream<SqlNode> relations(SqlNode from) {
@@ -56,26 +103,39 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
         : Stream.ofNullable(from);
   }
 
-  private boolean isKeyed(SqlNode relation, List<List<String>> grouped) {
-    SqlValidatorTable table = validator.getNamespace(relation).getTable();
-    List<String> key =
-        table == null
-            ? List.of()
-            : tables.get(TableName.ofKey(table.getQualifiedName().getLast())).key();
-    return !key.isEmpty()
-        && key.stream()
-            .allMatch(
-                column -> grouped.contains(List.of(SqlValidatorUtil.alias(relation), column)));
+  private Optional<SourceTable> keyedBy(SqlNode relation, Set<List<String>> grouped) {
+    String alias = SqlValidatorUtil.alias(relation);
+    return Optional.ofNullable(validator.getNamespace(relation).getTable())
+        .map(table -> tables.get(TableName.ofKey(table.getQualifiedName().getLast())))
+        .filter(table -> !table.key().isEmpty())
+        .filter(
+            table -> table.key().stream().allMatch(key -> grouped.contains(List.of(alias, key))));
   }
 
-  private static Stream<List<String>> unaggregatedColumns(SqlNode node) {
+  /** A whole row keeps all its values in every set, which a row of the keys would not. */
+  private static Stream<List<String>> unaggregatedColumns(
+      SqlNode node, Set<List<String>> rolledUp) {
     return switch (node) {
       case SqlIdentifier column when column.names.size() == 2 ->
           Stream.of(
               List.of(TableName.ofKey(column.names.getFirst()).name(), column.names.getLast()));
-      case SqlNodeList list -> list.stream().flatMap(FunctionalDependency::unaggregatedColumns);
-      case SqlCall call when !(call.getOperator() instanceof OpaqueOperator.Aggregator) ->
-          call.getOperandList().stream().flatMap(FunctionalDependency::unaggregatedColumns);
+      case SqlNodeList list -> list.stream().flatMap(item -> unaggregatedColumns(item, rolledUp));
+      case SqlCall call
+          when OpaqueOperator.meaningOf(call) instanceof CallMeaning.Aggregation aggregate
+              && aggregate.takesFraction() ->
+          unaggregatedColumns(call.operand(1), rolledUp);
+      case SqlCall call when !(call.getOperator() instanceof OpaqueOperator.Aggregator) -> {
+        List<List<String>> columns =
+            call.getOperandList().stream()
+                .flatMap(operand -> unaggregatedColumns(operand, rolledUp))
+                .toList();
+        if (OpaqueOperator.meaningOf(call) instanceof CallMeaning.Row row
+            && !row.constructed()
+            && columns.stream().anyMatch(rolledUp::contains)) {
+          throw SqlException.unsupported("a whole row with a column that some grouping set lacks");
+        }
+        yield columns.stream();
+      }
       case null, default -> Stream.empty();
     };
   }

@@ -184,13 +184,21 @@ final class CallGrammar {
     return nodes.function(call.name(), arguments);
   }
 
+  /** Of no values there is no array. */
   private SqlNode forEachFraction(Aggregation call, List<SqlNode> operands) {
     List<SqlNode> percentiles = new ArrayList<>();
     for (SqlNode fraction : ((SqlCall) operands.get(1)).getOperandList()) {
       operands.set(1, fraction);
       percentiles.add(nodes.call(call, List.copyOf(operands)));
     }
-    return nodes.function("array", percentiles);
+    SqlNode count =
+        nodes.call(
+            new Aggregation("count", 1, false, call.filtered(), List.of()),
+            call.filtered() ? List.of(operands.get(0), operands.get(2)) : operands.subList(0, 1));
+    return nodes.function(
+        "case",
+        nodes.function(">", count, nodes.number("0")),
+        nodes.function("array", percentiles));
   }
 
   private SqlNode applied(Aggregation call, List<SqlNode> operands) {

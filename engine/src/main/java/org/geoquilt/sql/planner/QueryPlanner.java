@@ -78,9 +78,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
         tables.put(
             table,
             new SourceTable(
-                bindings.columns(table).stream().map(Column::name).toList(),
-                bindings.key(table),
-                bindings.isRecursive(table)));
+                bindings.columns(table), bindings.key(table), bindings.isRecursive(table)));
       }
     }
     RelationalAlgebra algebra = RelationalAlgebra.of(tree, nodes, tables);

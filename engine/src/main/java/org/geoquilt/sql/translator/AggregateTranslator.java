@@ -7,12 +7,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
@@ -45,6 +48,9 @@ record AggregateTranslator(RowScope row) {
         new RowScope(input.typed().plan(), arguments(input.plan()), List.of(), List.of());
     List<AggregateCall> calls = new ArrayList<>();
     for (var call : written) {
+      if (meaning(call).takesFraction()) {
+        requireGrouped(call.getArgList().get(1), node);
+      }
       List<Expr> operands = call.getArgList().stream().map(row::input).toList();
       AggregateCall typed =
           new AggregateTranslator(row).call(meaning(call), operands, input.order());
@@ -68,6 +74,26 @@ record AggregateTranslator(RowScope row) {
         readsTwice ? new Union(sets) : sets.getFirst(),
         width,
         SortKey.ascending(ordered ? order : List.of()));
+  }
+
+  /** A fraction is read from the rows here, where no key is NULL for being outside a set. */
+  private static void requireGrouped(int fraction, GroupingSets node) {
+    IntFunction<ImmutableBitSet> reads =
+        column ->
+            node.getInput() instanceof LogicalProject project
+                ? InputFinder.bits(project.getProjects().get(column))
+                : ImmutableBitSet.of(column);
+    if (!ImmutableBitSet.union(node.getGroupSet().asList().stream().map(reads::apply).toList())
+        .contains(reads.apply(fraction))) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "the fraction of a percentile must use only grouped columns");
+    }
+    for (int key : node.getGroupSet()) {
+      if (!node.written().stream().allMatch(set -> set.get(key))
+          && reads.apply(key).intersects(reads.apply(fraction))) {
+        throw SqlException.unsupported("a percentile by a key that some grouping set lacks");
+      }
+    }
   }
 
   /** any_value takes the row that arrives first. The mode is one that every run agrees on. */

@@ -63,6 +63,11 @@ public sealed interface CallMeaning {
     public int operandCount() {
       return argumentCount + (filtered ? 1 : 0) + order.size();
     }
+
+    /** Whether the second argument is a percentile's, which is one value for the whole group. */
+    public boolean takesFraction() {
+      return name.startsWith("percentile_") && argumentCount == 2;
+    }
   }
 
   /** The function's operands, then the keys of the partition, then those of the ordering. */

@@ -1,11 +1,11 @@
 package org.geoquilt.session.system;
 
 import com.google.common.base.CharMatcher;
-import java.util.regex.Pattern;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -47,12 +47,14 @@ public record SessionFunctions(
   /** The patterns G and D stand for the separators of {@code lc_numeric}. */
   private void requireKnownSeparators(List<Expr> arguments) {
     Type type = arguments.getFirst().type();
-    boolean ofNumber = type.isInteger() || type == Type.NUMERIC || type.storage() == Type.Storage.DOUBLE;
+    boolean ofNumber =
+        type.isInteger() || type == Type.NUMERIC || type.storage() == Type.Storage.DOUBLE;
     if (ofNumber
         && !ENGLISH.matcher(settings.get("lc_numeric")).matches()
         && !(arguments.getLast() instanceof Constant(String template, Type _)
             && CharMatcher.anyOf("GDgd").matchesNoneOf(template))) {
-      throw SqlException.unsupported("the template patterns G and D under this lc_numeric", "Write a comma or a period.");
+      throw SqlException.unsupported(
+          "the template patterns G and D under this lc_numeric", "Write a comma or a period.");
     }
   }
 

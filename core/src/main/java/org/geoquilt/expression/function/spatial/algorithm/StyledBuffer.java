@@ -1,10 +1,10 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.ArrayList;
-import org.locationtech.jts.algorithm.Area;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.algorithm.Area;
 import org.locationtech.jts.algorithm.Distance;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
@@ -54,7 +54,9 @@ public record StyledBuffer(double distance, BufferParameters style) {
     }
     Geometry buffer = within(parts, new RawOffsets(Math.abs(distance), style), factory);
     List<Geometry> loops =
-        parts.stream().filter(part -> part instanceof LineString && hasCurves(part) && isLoop(path(part))).toList();
+        parts.stream()
+            .filter(part -> part instanceof LineString && hasCurves(part) && isLoop(path(part)))
+            .toList();
     return loops.isEmpty() ? buffer : withMiddles(buffer, gathered(loops, factory));
   }
 
@@ -142,7 +144,10 @@ public record StyledBuffer(double distance, BufferParameters style) {
         areas.add(BufferOp.bufferOp(part, distance, style));
         continue;
       }
-      for (List<Coordinate> curve : part instanceof Polygon polygon ? curves(polygon, offsets) : curves(path(part), offsets)) {
+      for (List<Coordinate> curve :
+          part instanceof Polygon polygon
+              ? curves(polygon, offsets)
+              : curves(path(part), offsets)) {
         CoordinateList ring = new CoordinateList(curve.toArray(Coordinate[]::new), false);
         ring.closeRing();
         if (ring.size() > 3) {
@@ -249,7 +254,8 @@ public record StyledBuffer(double distance, BufferParameters style) {
   private boolean isInsideOut(List<Coordinate> curve, Coordinate[] ring) {
     return ring.length < FEW
         && curve.stream()
-            .allMatch(vertex -> Distance.pointToSegmentString(vertex, ring) < FAR * Math.abs(distance));
+            .allMatch(
+                vertex -> Distance.pointToSegmentString(vertex, ring) < FAR * Math.abs(distance));
   }
 
   /** The first edge stays. Each pass drops no two neighbours, and the last pass drops nothing. */

@@ -1,0 +1,12 @@
+# Beside a primary key, a grouping set kept the keys that it lacks
+
+**Shown by** No case; found beside PostgreSQL, and by whom is not recorded. In `SELECT id, k FROM keyed GROUP BY id, ROLLUP (k)`, with `id` the primary key, `k` was never NULL and `grouping(k)` always 0.
+
+**Cause** `FunctionalDependency` adds the columns that a key determines to `GROUP BY`. It also added those that were keys of some sets, which made them keys of all.
+
+**Fix** It leaves those alone, also under a cast that changes nothing. It now sees a primary key in brackets, or in each of the sets, where it gave 42803.
+The author found by trying that the table's whole row would then lose such a column, which it keeps in PostgreSQL. That is refused (0A000).
+
+**Test** The statements on `keyed` in the transcript `grouping`, and in `TranscriptsTest.refusesWhatItMightAnswerOtherwise`.
+
+**Cost** That refusal. Time was not measured.
