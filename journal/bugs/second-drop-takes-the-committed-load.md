@@ -4,8 +4,10 @@
 
 **Cause** Only [the first drop](label-does-not-cover-a-lone-drop.md) after the `SET` had a key.
 
-**Fix** A later one is passed over if the label's committed load wrote to its table, and the first attempt [recorded it](some-true-retries-fail.md); if it did not, it fails with 55000. Passing over all later drops would be worse: a table that the script fills by a second load, which has no label, would not be filled anew.
+**Fix** Once the label's load is committed, a later drop is passed over if the first attempt [recorded it](some-true-retries-fail.md). If it did not, the drop fails with 55000 where it would take a table of that load. A [second load](resent-script-doubles-its-second-load.md) into a table that was spared is refused.
 
 **Test** `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`.
 
-**Cost** That refusal. A later drop of any other table is carried out, like any statement without a label.
+**Cost** That refusal. A drop of any other table that was not recorded is carried out, like any statement without a label.
+
+**Attacked.** Someone who did not write the first fix, which only refused, sent random scripts of drops, definitions and loads, cut them anywhere, and sent them again. A later drop was carried out while the transaction that made its table again was passed over; hence the present rule.

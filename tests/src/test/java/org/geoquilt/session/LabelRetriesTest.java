@@ -224,6 +224,7 @@ class LabelRetriesTest {
       strings = {
         "DROP TABLE u|DROP TABLE t|CREATE TABLE t (n int)|CREATE TABLE u (n int)",
         "DROP TABLE t|CREATE TABLE t (n int)|DROP TABLE u|CREATE TABLE u (n int)",
+        "DROP TABLE t|DROP TABLE u|CREATE TABLE t (n int); CREATE TABLE u (n int)",
         "DROP TABLE t, u|CREATE TABLE t (n int)|CREATE TABLE u (m int)|ALTER TABLE u RENAME m TO n",
         "DROP TABLE t|CREATE TABLE t (k int, n text)|ALTER TABLE t DROP n|ALTER TABLE t ADD n int DEFAULT 0"
       })

@@ -85,15 +85,23 @@ record LabelledDrop(Catalog catalog, Settings settings) {
   }
 
   /**
-   * Whether a later definition names a table that has kept its rows, and may not be applied twice.
+   * Whether a later definition drops or names a table that an earlier run of the script has left,
+   * and so may not be applied twice. Ids grow with time.
    */
-  boolean altersKept(LoadSignature signature) {
+  boolean altersKept(LoadSignature signature, List<String> drops) {
     if (!settings.isAfterLabelledDrop()) {
       return false;
     }
-    Set<Long> loaded = record("").map(LoadRecord::tableIds).orElse(Set.of());
-    return firstIds(signature.script().orElseThrow().tables(), catalog.latest())
-        .anyMatch(id -> loaded.contains(id) || settings.sparedTables().contains(id));
+    Optional<LoadRecord> load = record("");
+    List<String> names =
+        Stream.concat(signature.script().orElseThrow().tables().stream(), drops.stream())
+            .filter(name -> !name.startsWith(Table.TEMPORARY))
+            .toList();
+    return firstIds(names, catalog.latest())
+        .anyMatch(
+            id ->
+                settings.sparedTables().contains(id)
+                    || load.filter(own -> id < own.id() || own.tableIds().contains(id)).isPresent());
   }
 
   private static Stream<Long> firstIds(Collection<String> names, Snapshot snapshot) {

@@ -308,7 +308,7 @@ public final class TransactionLabel {
     Optional<Table> ofLoad = drop.tableOfLoad(drops.isEmpty() ? List.of() : dropped);
     boolean mustPass = hasExcused() || ofLoad.isPresent();
     boolean mayPass =
-        mustPass || (covered ? !drop.startsAgain(signature, dropped) : drop.altersKept(signature));
+        mustPass || (covered ? !drop.startsAgain(signature, dropped) : drop.altersKept(signature, drops));
     Optional<LoadRecord> first = mayPass ? drop.repeatedBy(signature, covered) : Optional.empty();
     if (first.isEmpty() && mustPass) {
       throw ofLoad.map(drop::refusalToDrop).orElse(excused);
