@@ -21,6 +21,7 @@ final class Computation {
       Pattern.compile(
           "org\\.geoquilt\\.(expression|operator|scan|join|optimizer|sql)\\."
               + "|org\\.geoquilt\\.data\\.format\\.copy\\.(CopyReader|ColumnPrinter)"
+              + "|org\\.geoquilt\\.pgwire\\.PreparedCommand"
               + "|org\\.locationtech\\.jts\\.operation\\.");
 
   /** Any other code of ours, but for the values that everybody uses. */

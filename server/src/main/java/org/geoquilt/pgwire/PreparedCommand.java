@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.data.format.BinaryFormat;
@@ -15,6 +16,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.pgwire.MessageWriter.Signal;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.state.SessionMemory;
@@ -107,10 +109,15 @@ final class PreparedCommand {
     if (repeatsParameters && parameterTypes == null) {
       inferIfPossible();
     }
-    List<Expr.Constant> parameters = new ArrayList<>();
+    List<Supplier<Expr.Constant>> decoders = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      parameters.add(decode(i, message.value(), formats.isBinary(i)));
+      decoders.add(decoder(i, message.value(), formats.isBinary(i)));
     }
+    // Nothing may stop the binding of a COMMIT, which has no parameters.
+    List<Expr.Constant> parameters =
+        decoders.isEmpty()
+            ? List.of()
+            : session.interruptibly(() -> decoders.stream().map(Supplier::get).toList());
     FormatCodes resultFormats = FormatCodes.read(message);
     message.requireEnd();
     Portal portal = new Portal(session, command, parameters, resultFormats, this);
@@ -142,21 +149,25 @@ final class PreparedCommand {
     }
   }
 
-  private Expr.Constant decode(int index, byte[] bytes, boolean binary) {
+  /** Returns what decodes the value, which may take long. */
+  private Supplier<Expr.Constant> decoder(int index, byte[] bytes, boolean binary) {
     Type type = declaredType(index);
     if (type == Type.UNKNOWN && (binary || parameterTypes != null)) {
       List<Type> inferred = parameterTypes == null ? description().parameters() : parameterTypes;
       type = index < inferred.size() ? inferred.get(index) : type;
     }
-    if (bytes == null) {
-      return new Expr.Constant(null, type);
-    }
     Type known = type;
-    return new Expr.Constant(
-        binary
-            ? BinaryFormat.read(type, bytes, 0, bytes.length)
-            : session.inItsZone(() -> TextFormat.parse(known, bytes, 0, bytes.length)),
-        type);
+    if (bytes == null) {
+      return () -> new Expr.Constant(null, known);
+    }
+    return () -> {
+      Checkpoint.poll();
+      return new Expr.Constant(
+          binary
+              ? BinaryFormat.read(known, bytes, 0, bytes.length)
+              : TextFormat.parse(known, bytes, 0, bytes.length),
+          known);
+    };
   }
 
   /** With the tables as they are now. */

@@ -225,11 +225,7 @@ public final class Session implements Backend.Target, AutoCloseable {
    * Does work in the session's time zone. It gives way, and can be cancelled, wherever it computes.
    */
   public <T> T interruptibly(Supplier<T> work) {
-    return inItsZone(() -> Checkpoint.during(this::giveWay, work));
-  }
-
-  public <T> T inItsZone(Supplier<T> work) {
-    return SessionZone.during(settings.zone(), work);
+    return SessionZone.during(settings.zone(), () -> Checkpoint.during(this::giveWay, work));
   }
 
   public List<Command> parse(String sql) {

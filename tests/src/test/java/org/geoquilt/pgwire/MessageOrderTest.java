@@ -2,19 +2,24 @@ package org.geoquilt.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -241,6 +246,33 @@ class MessageOrderTest {
       for (Connection other : others) {
         other.abort(Runnable::run);
       }
+    }
+  }
+
+  /** Each of these numbers takes milliseconds to read, and is 0 at its scale. */
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readingParametersCanBeStopped() throws IOException {
+    int count = 200_000;
+    ByteBuffer array = ByteBuffer.allocate(20 + 14 * count);
+    array.putInt(1).putInt(0).putInt(Type.NUMERIC.oid()).putInt(count).putInt(1);
+    while (array.hasRemaining()) {
+      array.putInt(10).putShort((short) 1).putShort(Short.MIN_VALUE).putInt(0).putShort((short) 1);
+    }
+    short one = 1;
+    client.query("SET statement_timeout = 200");
+    client.message('P', "", "SHOW timezone", one, Type.NUMERIC_ARRAY.oid());
+    client.message('B', "", "", one, one, one, array.capacity(), array.array(), (short) 0);
+    assertThat(client.sync()).containsExactly("57014");
+  }
+
+  @Test
+  void aTimeBeyondItsDayIsRefused() throws IOException {
+    short one = 1;
+    for (long micros : List.of(-1L, 86_400_000_001L)) {
+      client.message('P', "", "SELECT $1", one, Type.TIME.oid());
+      client.message('B', "", "", one, one, one, Long.BYTES, Longs.toByteArray(micros), (short) 0);
+      assertThat(client.sync()).containsExactly("22008");
     }
   }
 

@@ -60,7 +60,7 @@ public final class BinaryFormat {
       case INTEGER -> (long) in.getInt();
       case OID -> Integer.toUnsignedLong(in.getInt());
       case BIGINT -> in.getLong();
-      case TIME -> Math.floorMod(in.getLong(), Times.MICROS_PER_DAY + 1);
+      case TIME -> readTime(in);
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
       case RECORD, REGCLASS, REGTYPE, REGNAMESPACE ->
           throw SqlException.unsupported("a " + type.sqlName() + " as input");
@@ -123,6 +123,14 @@ public final class BinaryFormat {
     byte[] bytes = new byte[length];
     in.get(bytes);
     return bytes;
+  }
+
+  private static long readTime(ByteBuffer in) {
+    long micros = in.getLong();
+    if (micros < 0 || micros > Times.MICROS_PER_DAY) {
+      throw Times.outOfRange("time");
+    }
+    return micros;
   }
 
   private static Interval readInterval(ByteBuffer in) {

@@ -2,6 +2,7 @@ package org.geoquilt.data.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.MonthDay;
 import java.util.regex.Matcher;
@@ -35,6 +36,7 @@ public final class StoredValues {
       case JSONB -> parse(type, bytes, Math.min(from + 1, to), to);
       case DATE ->
           BinaryFormat.whole(type, bytes, from, to, in -> in.getInt() + BinaryFormat.EPOCH_DAYS);
+      case TIME -> BinaryFormat.whole(type, bytes, from, to, ByteBuffer::getLong);
       case TIMESTAMP, TIMESTAMPTZ ->
           BinaryFormat.whole(
               type,
