@@ -152,12 +152,25 @@ public final class DmlStatements {
               BatchSource batches = reader.read(lines);
               drain(() -> input.endOf(batches.next()), checkpoint, append);
             } catch (SqlException failure) {
+              if (context.transaction().label().recordsLinesOf(failure)) {
+                skipAfter(failure, input, lines);
+                context.transaction().label().noteBadLines(failure, written, lines.sumOfHashes());
+              }
               context.transaction().excuse(failure, null);
               input.skip(lines);
             }
             return sign(context, reader.settings(), written, lines);
           }
         });
+  }
+
+  /** The client is told of the first failure. */
+  private static void skipAfter(SqlException failure, CountedInput input, CopyLines lines) {
+    try {
+      input.skip(lines);
+    } catch (SqlException later) {
+      throw failure;
+    }
   }
 
   /** Takes the lines of a retry that cannot be run, only to compare them. */
@@ -182,6 +195,7 @@ public final class DmlStatements {
   private static long sign(
       StatementContext context, List<String> meant, List<String> written, CopyLines lines) {
     long sum = lines.sumOfHashes();
+    context.transaction().label().noteLines(written, sum);
     context
         .transaction()
         .label()

@@ -18,6 +18,9 @@ final class FailedWrites {
   /** They are stored with the label. */
   private static final int MOST = 16;
 
+  /** In place of a position: some bad rows have found no room. */
+  private static final long MORE_BAD_ROWS = 0;
+
   private final Map<Long, String> states = new HashMap<>();
 
   /** Of those that find no room, only each SQLSTATE is kept, once. */
@@ -34,7 +37,16 @@ final class FailedWrites {
   void noteBadRow(long position, SqlException failure) {
     if (states.size() < MOST / 2) {
       note(position, failure);
+    } else {
+      states.put(MORE_BAD_ROWS, failure.state().code());
     }
+  }
+
+  /** Whether the earlier load is known to have had no bad row at this place. */
+  static boolean hadGoodRows(LoadRecord earlier, long position) {
+    return earlier.isTraced()
+        && !of(earlier).containsKey(position)
+        && !of(earlier).containsKey(MORE_BAD_ROWS);
   }
 
   void forget(long position) {

@@ -210,6 +210,27 @@ public final class TransactionLabel {
     }
   }
 
+  /** The same for a COPY whose lines have all been read, and have this sum of hashes. */
+  public void noteLines(List<String> words, long sum) {
+    if (recoverable) {
+      replayFailureAt(positionOfLines(words, sum));
+    }
+  }
+
+  /** Whether a COPY that has failed so must read its other lines, for {@link #noteBadLines}. */
+  public boolean recordsLinesOf(SqlException failure) {
+    return recoverable && current() != null && is(OF_VALUES, failure);
+  }
+
+  /** Throws the failure, unless the first attempt's COPY took the same lines. */
+  public void noteBadLines(SqlException failure, List<String> words, long sum) {
+    requireRowsWereGood(failure, positionOfLines(words, sum));
+  }
+
+  private long positionOfLines(List<String> words, long sum) {
+    return signature.script().orElseThrow().plusLines(words, sum).position(words);
+  }
+
   private void replayFailureAt(long position) {
     failedWrites.forget(position);
     Optional<SqlException> replay =
@@ -250,14 +271,14 @@ public final class TransactionLabel {
    * @param write null if the lines of a COPY, or a query, have failed
    */
   void excuse(SqlException failure, Statement write) {
-    boolean ofOwnValues =
-        is(OF_VALUES, failure)
-            && (write == null || StatementKinds.appendsValuesTo(write).isPresent());
-    if (recoverable && ofOwnValues && write != null) {
-      failedWrites.noteBadRow(position(write), failure);
-    }
-    if (is(NEVER_EXCUSED, failure) || (recoverable && ofOwnValues)) {
+    if (is(NEVER_EXCUSED, failure)) {
       throw failure;
+    }
+    if (recoverable
+        && is(OF_VALUES, failure)
+        && write != null
+        && StatementKinds.appendsValuesTo(write).isPresent()) {
+      requireRowsWereGood(failure, position(write));
     }
     Optional<LoadRecord> found = committedBefore(failure);
     if (found.isPresent() && recoverable && write != null) {
@@ -273,6 +294,17 @@ public final class TransactionLabel {
       throw failure;
     }
     excused = excused == null ? failure : excused;
+  }
+
+  /** Throws the failure, unless the first attempt got past these rows. */
+  private void requireRowsWereGood(SqlException failure, long position) {
+    Optional<LoadRecord> found = committedBefore(failure);
+    if (found.filter(first -> FailedWrites.hadGoodRows(first, position)).isEmpty()) {
+      failedWrites.noteBadRow(position, failure);
+      throw found.flatMap(first -> FailedWrites.replay(first, position))
+          .filter(first -> first.state() != failure.state())
+          .orElse(failure);
+    }
   }
 
   private static void requireFailureIsNew(SqlException failure, LoadRecord found, long position) {
