@@ -80,3 +80,8 @@ Each was judged by someone who did not change it.
 ## Foreign segments
 
 - `ForeignSegmentsTest` waits for the controller before it draws ids. A controller that took office meanwhile used one up, and the test's own check of its part's id failed once. No assertion has changed.
+
+## Labels of release 0.1
+
+- `EarlierLabelsTest.onlyARetrySucceeds`, not yet judged: under a label of 0.1, a true retry into a truncated table had to succeed, and so had other rows. Both must now get 55000; the retry must still succeed once the table has other rows.
+  The expected failure is narrowed to that case.

@@ -6,12 +6,17 @@
 
 **Fix** `RetryCheck` refuses where the catalog shows that it is another load: the table or the user was made after the upgrade, or the part that has the label's id is in a table which this load does not name, or it drops or truncates what the first did not. `StoredEffects` then asks the rows, whose ids begin with their load's: those that are left must be among the ones sent, a table that never lost a row must have all that were sent, no other table may have any, and no older row may be removed. A difference is 55000, "already committed", since a retry may compute other values.
 
-No fix can be complete. Deleted rows are compared too, for as long as their parts hold them. But once all of the first load's rows are truncated, rewritten or merged away, the cluster is in the same state whatever they were, so a late retry and as many other rows cannot be told apart. Refusing both would fail the retries that P6 promises and `faults/check --upgrade-from` sends, so both pass, with a warning.
-That was weighed again. The check sends twenty earlier loads, whether or not it has deleted them since, and each must succeed; and after an upgrade a client cannot know that its label is an old one, so P61 needs the same.
+No fix can be complete. Deleted rows are compared too, for as long as their parts hold them. But once all of the first load's rows are truncated, rewritten or merged away, the cluster is in the same state whatever they were, so a late retry and as many other rows cannot be told apart. Either the one is refused, against P6, or the other is acknowledged, against P8.
+
+- **If the table is empty, both get 55000**, "already committed". That is the likely mistake: to truncate a table, and load a corrected file under the old label.
+- **If it has other rows, both pass**, with a warning. That is the ordinary state of a table whose loads replace each other, and `faults/check --upgrade-from` requires that twenty earlier loads can be sent again, whether or not their rows were replaced since.
+  Refusing there too is one condition in `StoredEffects.requireRows`, but no check that allows it would be as strict as that one.
+
+A digest of each such load's rows, taken at the upgrade, was not built. It would scan every table before its first change, and could not help where the rows had gone before the upgrade.
 
 **Test** `EarlierLabelsTest`.
 
-**Cost** A new optional field in a user's entry. A retry under such a label stores its rows for a moment and runs queries, at worst over the ids of every table; not measured. A true retry that computes other values, as `SET n = n + 1` does, now gets 55000.
+**Cost** A new optional field in a user's entry. A retry under such a label stores its rows for a moment and runs queries, at worst over the ids of every table; not measured. A true retry that computes other values, as `SET n = n + 1` does, now gets 55000, and so does one whose table has been emptied since.
 
 **Attacked.** What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
 Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.

@@ -58,8 +58,17 @@ class EarlierLabelsTest {
 
       loader.run("DROP MATERIALIZED VIEW frozen, unfilled");
       loader.run("ALTER TABLE notes ALTER n TYPE bigint; TRUNCATE notes");
-      loader.run(LABEL + NOTES);
+      if (release.equals("release-0.1")) {
+        // With nothing to compare, one that would leave the table empty is not taken on trust.
+        assertThat(loader.failure(LABEL + NOTES.replace("two", "TWO"))).isEqualTo("55000");
+        assertThat(loader.failure(LABEL + NOTES)).isEqualTo("55000");
+      } else {
+        loader.run(LABEL + NOTES);
+      }
       assertThat(loader.run("TABLE notes")).isEmpty();
+      loader.run("INSERT INTO notes VALUES (4, 'four')");
+      loader.run(LABEL + NOTES);
+      assertThat(loader.run("SELECT n FROM notes")).containsExactly("4");
 
       loader.run("DROP TABLE notes; CREATE TABLE notes AS SELECT 0 AS n, 'nought'::text AS note");
       assertThat(loader.failure(LABEL + NOTES)).isEqualTo("42710");
@@ -124,7 +133,7 @@ class EarlierLabelsTest {
     StoredRelease.FIRST.unpackInto(directory);
     try (TestCluster cluster = new TestCluster(directory, 3, 4);
         SqlClient loader = logIn(cluster, "geoquilt")) {
-      loader.run("TRUNCATE notes");
+      loader.run("TRUNCATE notes; INSERT INTO notes VALUES (4, 'four')");
       assertThatThrownBy(
               () -> loader.run(LABEL + "INSERT INTO notes (n) VALUES (7), (8), (9)"),
               "as many other rows")

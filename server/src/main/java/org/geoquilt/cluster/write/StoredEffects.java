@@ -93,6 +93,8 @@ record StoredEffects(
           stored,
           "got other rows from the first attempt");
     }
+    // Whoever sends rows to an empty table may well mean to fill it again.
+    requireThat(left > 0 || stored.rows() > 0, stored, "is empty, with no rows left to compare");
     boolean hasLostNone = stored.id() < earlier.id() && stored.deletions() == 0;
     // Unlike a replacement of all rows, such a change is seldom sent again after the next one.
     boolean changesSome = deletes && own.table(stored.id()).orElseThrow().rows() > edit.addedRows();
