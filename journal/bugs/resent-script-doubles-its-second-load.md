@@ -6,7 +6,7 @@ It came with [the label of a drop](label-does-not-cover-a-lone-drop.md). An `ALT
 **Cause** The drop was passed over, but what followed it without a label went on as if the table were new.
 
 **Fix** The session remembers the tables that a repeated drop has spared, and refuses a load without a label into one (55000), until the label is reset. An empty table is exempt, and so is one with exactly the labelled load's rows,
-so a script that was cut off after that load can go on. A recorded definition that names a table of the first run is passed over.
+so a script that was cut off after that load can go on. That rule was [widened later](resent-script-carries-out-its-later-drop.md).
 
 **Test** `LabelRetriesTest.itsLaterLoadsAreNotAppliedTwiceToTablesThatItNoLongerDrops`, `aScriptOfManyDefinitionsCanBeSentAgain`.
 

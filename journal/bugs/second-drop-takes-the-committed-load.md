@@ -10,4 +10,4 @@
 
 **Cost** That refusal. A drop of any other table that was not recorded is carried out, like any statement without a label.
 
-**Attacked.** Someone who did not write the first fix, which only refused, sent random scripts of drops, definitions and loads, cut them anywhere, and sent them again. A later drop was carried out while the transaction that made its table again was passed over; hence the present rule.
+**Attacked.** Someone who did not write the first fix, which only refused, sent random scripts of drops, definitions and loads, cut them anywhere, and sent them again. A later drop was carried out while the transaction that made its table again was passed over; [the present rule](resent-script-carries-out-its-later-drop.md) passes over both.

@@ -11,11 +11,12 @@ Each definition between a labelled drop and its load has a key, made of its word
 A `COPY` that failed on its lines was not recorded, and so could not fail again once its table was gone. Now it reads the rest of them, and is known by their hash.
 And after a savepoint every bad value was passed on to the client, even if the first attempt had taken that row, and only then added a column or a `CHECK` (found by the author, by reading). Now the record decides, if it lists all bad rows.
 
-Two cases stay open, since they need more of the first attempt than 20,000 labels can keep:
+Three cases stay open, since they need more of the first attempt than 20,000 labels can keep:
 
 - A query of a table that the first attempt dropped has no true answer any more (55000), nor have the types of an `INSERT`'s parameters for it. One would have to keep every answer, of any size, or the table itself, which P55 forbids. An invented answer would be a wrong one.
+- Nor has `RETURNING` (55000; noted by the check of the promises). The first attempt's serial numbers and defaults are kept only in its rows, which may have changed since, and to return none would tell the client that none were stored.
 - After over 16 failures, or 8 bad rows, an error that the first attempt's effects cause cannot be told from one that it met too. That would take a bit for every statement of the load.
 
-**Test** In `LabelRetriesTest`: `aRetryMayUndoManyFailures`, `soDoesAWriteThatFailedWhileItWasDescribed` and `aScriptOfManyDefinitionsCanBeSentAgain`. `aRetryMayQueryATableThatItDrops` is expected to fail. For bad rows, `UndoneWritesTest`.
+**Test** In `LabelRetriesTest`: `aRetryMayUndoManyFailures`, `soDoesAWriteThatFailedWhileItWasDescribed` and `aScriptOfManyDefinitionsCanBeSentAgain`. `aRetryMayQueryATableThatItDrops` and `aRetryMayReturnItsRows` are expected to fail. For bad rows, `UndoneWritesTest`.
 
 **Cost** A row in `system.loads` for each such definition, which counts among the 20,000 labels. Under a label and after a savepoint, a `COPY` reports a bad line only at its end; and a load that sends a bad row which the first attempt did not send is no longer a retry (42710), even if it would have undone it.

@@ -42,6 +42,9 @@ record Procedures(GatewayServices services, Settings settings, Runnable checkpoi
         control.awaitMerged(
             Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
         String label = settings.takeLoadLabel();
+        if (label == null) {
+          transaction.label().requireNoneSpared(arguments);
+        }
         transaction.commitBy(
             "system.append",
             () ->

@@ -36,6 +36,8 @@ record RetriedStatements(Transaction transaction, Command command) {
     }
     if (statement instanceof Statement.DropTable drop) {
       transaction.label().noteDrop(drop.tables());
+    } else if (statement instanceof Statement.AlterTable alter && command.wording().dropsColumn()) {
+      transaction.label().noteDrop(List.of(alter.table()));
     }
     Optional<StatementResult> idle =
         statement instanceof Statement.CopyFrom copy

@@ -14,12 +14,16 @@ import org.geoquilt.sql.statement.Statement;
  *
  * @param digest the same whatever the spaces, comments and case. It is stored with the label
  * @param retypes whether it gives a column another type
+ * @param dropsColumn whether it is an ALTER TABLE that does
  * @param newNames the one that it gives a table by RENAME TO, if any
  * @param characters about what a transaction keeps of it
  */
-public record Wording(String digest, boolean retypes, List<String> newNames, int characters) {
+public record Wording(
+    String digest, boolean retypes, boolean dropsColumn, List<String> newNames, int characters) {
   private static final Pattern RETYPING =
       Pattern.compile(" alter (column )?(\"[^\"]*\"|\\S+) (set data )?type | updategeometrysrid ");
+  private static final Pattern DROPPING =
+      Pattern.compile(" drop (?!(constraint|default|not null|identity|expression)( |$))");
 
   /** Null unless the statement is a definition, a step of a restore or a TRUNCATE. */
   static Wording of(Statement statement, List<Token> tokens) {
@@ -34,6 +38,7 @@ public record Wording(String digest, boolean retypes, List<String> newNames, int
     return new Wording(
         Hashing.sha256().hashString(words, UTF_8).toString(),
         RETYPING.matcher(words).find(),
+        statement instanceof Statement.AlterTable && DROPPING.matcher(words).find(),
         IntStream.range(2, tokens.size())
             .filter(i -> tokens.get(i - 2).is("rename") && tokens.get(i - 1).is("to"))
             .mapToObj(i -> tokens.get(i).text())

@@ -261,6 +261,14 @@ class LabelRetriesTest {
   }
 
   @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "already committed")
+  void aRetryMayReturnItsRows() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(labelled(ONE + " RETURNING n"));
+    }
+  }
+
+  @Test
   void aRetryMayUndoManyFailures() throws SQLException {
     for (int attempt = 0; attempt < 2; attempt++) {
       ann.run(labelled("BEGIN; " + ONE + "; SAVEPOINT s"));

@@ -181,6 +181,11 @@ public final class Load implements AutoCloseable {
     return writes.edits().stream().filter(TableEdit::removes).map(TableEdit::table).toList();
   }
 
+  /** Whether it changes any table that is not temporary. */
+  public boolean changesLastingTables() {
+    return writes.edits().stream().map(TableEdit::defined).anyMatch(RetryCheck::lasts);
+  }
+
   /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */
   public void guardDrops() {
     for (TableEdit edit : List.copyOf(writes.edits())) {

@@ -3,10 +3,8 @@ package org.geoquilt.session.state;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -40,8 +38,10 @@ public final class Settings {
   /** The label, if it has named a drop since it was last set. */
   private String labelOfDrop;
 
-  /** See {@link LabelledDrop#noteSpared}. Their first ids, until the label is reset. */
-  private final Set<Long> sparedTables = new HashSet<>();
+  private ScriptProgress scriptProgress;
+
+  /** Any one that a {@link LabelledDrop} has spared since the label was last reset, or null. */
+  private String sparedTable;
 
   private final AccessControl access;
 
@@ -114,7 +114,7 @@ public final class Settings {
     if (key.equals(Setting.LOAD_LABEL) && accepted.equals(labelOfDrop)) {
       labelOfDrop = null;
     } else if (key.equals(Setting.LOAD_LABEL) && accepted.isEmpty()) {
-      sparedTables.clear();
+      sparedTable = null;
     }
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
@@ -172,7 +172,7 @@ public final class Settings {
   }
 
   public void resetAll() {
-    sparedTables.clear();
+    sparedTable = null;
     local.keySet().removeIf(key -> !Setting.isMode(key));
     current = Map.copyOf(initial);
   }
@@ -183,17 +183,24 @@ public final class Settings {
     return label.isEmpty() ? null : label;
   }
 
-  /** Whether the label has named a drop since it was set. It still names the next load. */
-  boolean isAfterLabelledDrop() {
-    return labelOfDrop != null && labelOfDrop.equals(loadLabel());
+  /** Present if the label has named a drop since it was set. It still names the next load. */
+  Optional<ScriptProgress> scriptProgress() {
+    return Optional.ofNullable(labelOfDrop)
+        .filter(label -> label.equals(loadLabel()))
+        .map(_ -> scriptProgress);
   }
 
-  Set<Long> sparedTables() {
-    return sparedTables;
+  Optional<String> sparedTable() {
+    return Optional.ofNullable(sparedTable);
   }
 
-  void noteLabelledDrop() {
+  void noteSpared(String table) {
+    sparedTable = table;
+  }
+
+  void noteLabelledDrop(ScriptProgress progress) {
     labelOfDrop = loadLabel();
+    scriptProgress = progress;
   }
 
   /**

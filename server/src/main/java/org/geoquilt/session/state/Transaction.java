@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -257,7 +256,7 @@ public final class Transaction implements AutoCloseable {
   /** The load, for a statement that adds rows to these tables or removes some. */
   public Load loadOfRows(String command, String... tables) {
     Load begun = load(command);
-    ownLabel.noteRowsOf(List.of(tables), this::definitions);
+    ownLabel.noteRowsOf(List.of(tables));
     return begun;
   }
 
@@ -392,13 +391,10 @@ public final class Transaction implements AutoCloseable {
     if (!hasWritten()) {
       return Optional.empty();
     }
-    Load.Outcome outcome;
-    if (!changesRows()) {
-      List<Table> dropped = load == null ? List.of() : load.dropped();
-      outcome = ownLabel.endDefinitions(dropped, key -> commitLoad(key, keys, counter));
-    } else {
-      outcome = ownLabel.hasExcused() ? ownLabel.repeat() : commitLoad(label, keys, counter);
-    }
+    Load.Outcome outcome =
+        changesRows()
+            ? ownLabel.endLoad(load, label, key -> commitLoad(key, keys, counter))
+            : ownLabel.endDefinitions(load, key -> commitLoad(key, keys, counter));
     if (outcome.repeated()) {
       ownLabel.requireNoRowsPromised();
     }

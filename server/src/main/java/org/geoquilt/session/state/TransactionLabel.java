@@ -5,11 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
@@ -66,15 +65,13 @@ public final class TransactionLabel {
     return failedWrites.addTo(signature);
   }
 
-  void noteRowsOf(List<String> tables, Supplier<Snapshot> definitions) {
+  void noteRowsOf(List<String> tables) {
     changesRows = true;
-    if (bind() == null) {
-      drop.requireNoneSpared(tables, definitions);
-    }
+    bind();
     signature = signature.plusTables(tables);
   }
 
-  /** The client has sent a DROP of tables or views, whatever comes of it. */
+  /** The client has sent a DROP of tables, views or their columns, whatever comes of it. */
   public void noteDrop(List<String> names) {
     drops.addAll(names);
   }
@@ -287,7 +284,7 @@ public final class TransactionLabel {
     if (found.isPresent()) {
       bind();
       earlier = earlier == null ? found.get() : earlier;
-    } else if (changesRows || drop.earlier().isEmpty()) {
+    } else if (changesRows || !drop.mayBeRetry(recoverable)) {
       if (recoverable && write != null && !is(PASSING, failure)) {
         failedWrites.note(position(write), failure);
       }
@@ -301,7 +298,8 @@ public final class TransactionLabel {
     Optional<LoadRecord> found = committedBefore(failure);
     if (found.filter(first -> FailedWrites.hadGoodRows(first, position)).isEmpty()) {
       failedWrites.noteBadRow(position, failure);
-      throw found.flatMap(first -> FailedWrites.replay(first, position))
+      throw found
+          .flatMap(first -> FailedWrites.replay(first, position))
           .filter(first -> first.state() != failure.state())
           .orElse(failure);
     }
@@ -321,7 +319,7 @@ public final class TransactionLabel {
   }
 
   /** Ends a transaction that {@link #hasExcused}: as a retry, or with an error. */
-  Load.Outcome repeat() {
+  private Load.Outcome repeat() {
     if (earlier == null || !isLoad()) {
       throw excused;
     } else if (earlier.signature().isEmpty()) {
@@ -334,26 +332,37 @@ public final class TransactionLabel {
   /**
    * Ends a transaction that is no load: as the retry of a {@link LabelledDrop}, or by committing it
    * under the key that it needs, which may be null.
+   *
+   * @param load null if a failure has discarded it
    */
-  Load.Outcome endDefinitions(List<Table> dropped, Function<String, Load.Outcome> commit) {
-    boolean covered = !drops.isEmpty() && drop.covers(dropped);
-    Optional<Table> ofLoad = drop.tableOfLoad(drops.isEmpty() ? List.of() : dropped);
-    boolean mustPass = hasExcused() || ofLoad.isPresent();
-    boolean mayPass =
-        mustPass || (covered ? !drop.startsAgain(signature, dropped) : drop.altersKept(signature, drops));
-    Optional<LoadRecord> first = mayPass ? drop.repeatedBy(signature, covered) : Optional.empty();
-    if (first.isEmpty() && mustPass) {
-      throw ofLoad.map(drop::refusalToDrop).orElse(excused);
+  Load.Outcome endDefinitions(Load load, Function<String, Load.Outcome> commit) {
+    List<Table> dropped = load == null || drops.isEmpty() ? List.of() : load.dropped();
+    boolean lasts = load != null && load.changesLastingTables();
+    if (settings.loadLabel() == null) {
+      drop.requireNoneSpared(tables(), dropped, false);
     }
-    first.ifPresent(_ -> drop.noteSpared(drops));
-    Load.Outcome outcome =
-        first
-            .map(found -> new Load.Outcome(found.version(), 0, true))
-            .orElseGet(() -> commit.apply(drop.freeKey(signature, covered)));
-    if (covered) {
-      settings.noteLabelledDrop();
+    return drop.end(new LabelledDrop.Step(signature, drops, dropped, lasts, excused), commit);
+  }
+
+  /** Ends a load, whose label may be null: as a retry, or by committing it. */
+  Load.Outcome endLoad(Load load, String label, Function<String, Load.Outcome> commit) {
+    if (label == null && load != null) {
+      drop.requireNoneSpared(tables(), load.dropped(), true);
+    }
+    Load.Outcome outcome = hasExcused() ? repeat() : commit.apply(label);
+    if (outcome.repeated()) {
+      drop.noteRetry(label, tables());
     }
     return outcome;
+  }
+
+  /** For {@code system.append} to and from these tables, without a label. */
+  public void requireNoneSpared(List<String> tables) {
+    drop.requireNoneSpared(tables, List.of(), true);
+  }
+
+  private Set<String> tables() {
+    return signature.script().orElseThrow().tables();
   }
 
   private static SqlException explain(SqlException failure, LoadRecord earlier) {

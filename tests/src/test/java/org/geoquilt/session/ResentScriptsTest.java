@@ -1,0 +1,113 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Scripts that set a label and then send several transactions, which bars divide here. Each run has
+ * its own session, and stops at its first error.
+ */
+class ResentScriptsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+  private static final String NEW_A = "DROP TABLE IF EXISTS a|CREATE TABLE a (n int)|";
+  private static final String NEW_B = "DROP TABLE IF EXISTS b|CREATE TABLE b (n int)|";
+  private static final String BOTH = "DROP TABLE IF EXISTS a|DROP TABLE IF EXISTS b|";
+  private static final String LOAD = "INSERT INTO a VALUES (1), (2)";
+  private static final String ARCHIVE =
+      "DROP TABLE IF EXISTS b|ALTER TABLE a RENAME TO b|CREATE TABLE a (n int)|";
+  private static final String NEW_COLUMN =
+      "ALTER TABLE a DROP COLUMN IF EXISTS z|ALTER TABLE a ADD z int|UPDATE a SET z = n";
+
+  private String label;
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ARCHIVE + LOAD,
+        "DROP VIEW IF EXISTS v|" + ARCHIVE + LOAD,
+        ARCHIVE + "DROP TABLE IF EXISTS b|" + LOAD,
+        BOTH + "CREATE TABLE a (n int); CREATE TABLE b (n int)|" + LOAD,
+        NEW_A + NEW_B + LOAD + "|SET geoquilt.load_label = '%s-2'|INSERT INTO b VALUES (3)",
+        NEW_A + "CREATE TEMP TABLE own (n int)|CREATE VIEW v AS TABLE a|" + LOAD + "|TABLE own",
+        NEW_COLUMN
+      })
+  void oneWhoseLoadsHaveLabelsGoesOnWhereverItWasCutOff(String script) throws SQLException {
+    List<String> steps = Splitter.on('|').splitToList(script);
+    List<String> once = runAfresh(steps);
+    for (int cut = 1; cut <= steps.size(); cut++) {
+      runAfresh(steps.subList(0, cut));
+      assertThat(send(steps)).as("cut off after %d", cut).isEmpty();
+      assertThat(contents()).as("cut off after %d", cut).isEqualTo(once);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        NEW_A
+            + LOAD
+            + "|CREATE TABLE c (n int)|INSERT INTO c VALUES (7)|CALL system.append('c', 'a')",
+        NEW_A + LOAD + "|" + NEW_B + "INSERT INTO b TABLE a; DELETE FROM a",
+        NEW_A + LOAD + "|TRUNCATE b|INSERT INTO b TABLE a; DELETE FROM a WHERE n = 1",
+        NEW_A + LOAD + "|" + NEW_COLUMN,
+        NEW_A + LOAD + "|DROP TABLE b|ALTER TABLE a RENAME TO b",
+        "CREATE TABLE c AS TABLE a|DROP TABLE b|ALTER TABLE c RENAME TO b"
+      })
+  void whatFollowsItsLastLabelIsNotHalfDoneAgain(String script) throws SQLException {
+    List<String> steps = Splitter.on('|').splitToList(script);
+    List<String> once = runAfresh(steps);
+    assertThat(send(steps)).isEqualTo("55000");
+    assertThat(contents()).isEqualTo(once);
+  }
+
+  private List<String> runAfresh(List<String> steps) throws SQLException {
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      client.run(
+          """
+          DROP TABLE IF EXISTS a, b, c CASCADE;
+          CREATE TABLE a AS SELECT 100 AS n; CREATE TABLE b AS SELECT 200 AS n""");
+    }
+    label = UUID.randomUUID().toString();
+    assertThat(send(steps)).isEmpty();
+    return contents();
+  }
+
+  /** Returns the SQLSTATE of the error, or nothing. */
+  private String send(List<String> steps) {
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      client.run("SET geoquilt.load_label = '" + label + "'");
+      for (String sql : steps) {
+        client.run(sql.formatted(label));
+      }
+      return "";
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+
+  /** Of a, b and v. */
+  private static List<String> contents() throws SQLException {
+    List<String> all = new ArrayList<>();
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      for (String name :
+          client.run("SELECT relname FROM pg_class WHERE relname IN ('a', 'b', 'v') ORDER BY 1")) {
+        all.add(name + client.run("SELECT * FROM " + name + " ORDER BY 1"));
+      }
+    }
+    return all;
+  }
+}
