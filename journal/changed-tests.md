@@ -85,3 +85,7 @@ Each was judged by someone who did not change it.
 
 - `EarlierLabelsTest.onlyARetrySucceeds`, not yet judged: under a label of 0.1, a true retry into a truncated table had to succeed, and so had other rows. Both must now get 55000; the retry must still succeed once the table has other rows.
   The expected failure is narrowed to that case.
+
+## Temporary tables
+
+- `TransactionsTest.aTemporaryTableIsItsSessionsAloneAndEndsWithIt`, not yet judged: it waits for the table to leave the stored catalog, since another session's `pg_tables` no longer lists it at all.

@@ -26,6 +26,14 @@ public record Snapshot(long version, List<Table> tables, Layout layout) {
         version, tables.stream().filter(table -> table.id() != id).toList(), layout);
   }
 
+  /** Without the temporary tables that go by their stored names. */
+  public Snapshot withoutTemporary() {
+    return tables.stream().noneMatch(Table::isTemporary)
+        ? this
+        : new Snapshot(
+            version, tables.stream().filter(table -> !table.isTemporary()).toList(), layout);
+  }
+
   /** The views that read the table or view of this name. */
   public List<Table> viewsOn(String name) {
     return tables.stream()

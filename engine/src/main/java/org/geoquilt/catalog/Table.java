@@ -33,6 +33,11 @@ public record Table(
     parts = List.copyOf(parts);
   }
 
+  /** Of a table under its stored name, which is not the one that its session uses. */
+  public boolean isTemporary() {
+    return name.startsWith(TEMPORARY);
+  }
+
   /** A table without rules that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
     this(

@@ -134,7 +134,10 @@ public final class Console implements AutoCloseable {
     access.require(Optional.of(Role.READER));
     try (SnapshotPin pin = access.pin()) {
       List<MapLayer> tables =
-          pin.snapshot().tables().stream().filter(Table::storesRows).map(MapLayer::of).toList();
+          pin.snapshot().withoutTemporary().tables().stream()
+              .filter(Table::storesRows)
+              .map(MapLayer::of)
+              .toList();
       return new Overview(tables, ExampleQuery.over(tables));
     }
   }
@@ -161,7 +164,7 @@ public final class Console implements AutoCloseable {
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     MapLayer layer;
     try (SnapshotPin pin = access.pin()) {
-      layer = MapLayer.of(pin.snapshot().requireTable(name));
+      layer = MapLayer.of(pin.snapshot().withoutTemporary().requireTable(name));
     }
     request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(session, layer, tile).draw());
   }

@@ -22,6 +22,7 @@ import org.geoquilt.security.Certificates;
 import org.geoquilt.security.LoginThrottle;
 import org.geoquilt.session.activity.Backends;
 import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.TemporaryTableSweeper;
 import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +63,13 @@ public final class Gateway {
     Membership membership = new Membership(node);
     node.leaveRoomForCatalog();
     node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));
-    serve(node, clients, console);
-    membership.join(Member.Role.GATEWAY, ThreadLocalRandom.current().nextLong());
+    long incarnation = ThreadLocalRandom.current().nextLong();
+    serve(node, incarnation, clients, console);
+    membership.join(Member.Role.GATEWAY, incarnation);
   }
 
   private static void serve(
-      Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+      Node node, long incarnation, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Thread.ofPlatform()
         .daemon()
         .name("warm-up")
@@ -97,9 +99,12 @@ public final class Gateway {
     driver.reportTo(metrics::queryEnded);
     Backends backends = new Backends(node.name(), node.client(), driver::otherGateways);
     backends.serveOn(node.server());
+    var sweeper = new TemporaryTableSweeper(catalog, loads, node.name(), incarnation);
+    node.repeatRarely(
+        "drop abandoned temporary tables", TemporaryTableSweeper.PAUSE, sweeper::sweep);
     GatewayServices services =
         new GatewayServices(
-            catalog, driver, loads, control, metrics, backends, new LoginThrottle());
+            catalog, driver, loads, control, metrics, backends, new LoginThrottle(), sweeper);
     Optional<Certificates.ServerTls> tls =
         node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     serveClients(node, clients, tls, services);

@@ -58,7 +58,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final Cancellation cancellation = new Cancellation();
   private final SessionMemory memory;
   private final Cursors cursors;
-  private final TemporaryTables temporaryTables = new TemporaryTables();
+  private final TemporaryTables temporaryTables;
   private final TransactionControl control;
   private final Backend backend;
   private final SignalFunctions signals;
@@ -79,6 +79,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.access = access;
     this.memory = new SessionMemory(access.name());
     this.cursors = new Cursors(memory);
+    this.temporaryTables = new TemporaryTables(services.sweeper());
     this.settings = new Settings(startup, access);
     this.pendingLabel = new PendingLabel(settings);
     this.control =
@@ -396,7 +397,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);
-    temporaryTables.dropAll(services);
+    temporaryTables.dropAll();
   }
 
   private void begin(Statement.Begin begin) {
@@ -436,7 +437,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       stopListening.run();
       cursors.close(null);
       control.abort();
-      temporaryTables.dropAll(services);
+      temporaryTables.close();
     }
   }
 }

@@ -298,7 +298,9 @@ class TransactionsTest {
       assertThat(bob.failure("TABLE scratch")).isEqualTo("42P01");
     }
     TestCluster.await(
-        () -> bob.sees("SELECT count(*) FROM pg_tables WHERE tablename LIKE '%scratch'", "0"));
+        () ->
+            CLUSTER.catalog().latest().tables().stream()
+                .noneMatch(table -> table.name().endsWith("scratch")));
   }
 
   @Test

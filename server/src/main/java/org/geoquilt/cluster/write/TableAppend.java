@@ -34,7 +34,7 @@ record TableAppend(String source, String target) {
   /** What was checked and is recorded with the label holds only for the tables that were seen. */
   private void requireSameTables(Snapshot seen, Snapshot latest) {
     for (String name : List.of(source, target)) {
-      if (seen.requireTable(name).id() != latest.requireTable(name).id()) {
+      if (seen.withoutTemporary().requireTable(name).id() != latest.requireTable(name).id()) {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access: another transaction replaced \"" + name + "\"",

@@ -70,7 +70,10 @@ record DependentViews(StatementContext context) {
   }
 
   private List<Table> on(Table table) {
-    return context.snapshot().viewsOn(context.storedName(table));
+    return context
+        .temporaryTables()
+        .besideOthers(context.transaction().definitions())
+        .viewsOn(context.storedName(table));
   }
 
   private static String dropFirst(List<Table> views) {

@@ -15,4 +15,5 @@ public record GatewayServices(
     ControlClient control,
     StatementObserver activity,
     Backends backends,
-    LoginThrottle logins) {}
+    LoginThrottle logins,
+    TemporaryTableSweeper sweeper) {}

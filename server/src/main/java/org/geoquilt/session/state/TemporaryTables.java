@@ -4,27 +4,24 @@ import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.SnapshotPin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Temporary tables by name mangling: they are ordinary tables whose names start with a prefix that
- * only this session has, and that it does not see.
+ * only this session has, and that it does not see. Other sessions do not see the tables at all.
  */
 public final class TemporaryTables {
   private static final Logger LOG = LoggerFactory.getLogger(TemporaryTables.class);
 
-  private final String prefix =
-      Table.TEMPORARY + Long.toHexString(ThreadLocalRandom.current().nextLong()) + "_";
+  private final TemporaryTableSweeper sweeper;
+  private final String prefix;
 
   /** The names that it has given, whether or not their tables are still there. */
   private final Set<String> names = new HashSet<>();
@@ -32,7 +29,13 @@ public final class TemporaryTables {
   /** Those of its tables that {@link #named} has met. */
   private final Set<Long> ids = new HashSet<>();
 
+  public TemporaryTables(TemporaryTableSweeper sweeper) {
+    this.sweeper = sweeper;
+    prefix = sweeper.newPrefix();
+  }
+
   public String storedName(String name) {
+    sweeper.keep(prefix);
     names.add(name);
     return prefix + name;
   }
@@ -48,6 +51,11 @@ public final class TemporaryTables {
 
   /** The tables as the session names them. Names have no schema here, so none may mean two. */
   public Snapshot named(Snapshot stored) {
+    return besideOthers(stored).withoutTemporary();
+  }
+
+  /** The same and other sessions' temporary tables, whose views hold what they read. */
+  public Snapshot besideOthers(Snapshot stored) {
     if (names.isEmpty()) {
       return stored;
     }
@@ -94,16 +102,20 @@ public final class TemporaryTables {
     }
   }
 
-  public void dropAll(GatewayServices services) {
-    if (names.isEmpty()) {
-      return;
+  public void dropAll() {
+    if (!names.isEmpty()) {
+      sweeper.drop(this::isOwn);
     }
-    try (SnapshotPin pin = services.catalog().pin();
-        Load load = services.loader().begin(pin.snapshot(), null)) {
-      pin.snapshot().tables().stream().filter(this::isOwn).forEach(table -> load.drop(table.id()));
-      load.commit(null);
+  }
+
+  /** At the session's end. What cannot be dropped now is swept up later. */
+  public void close() {
+    try {
+      dropAll();
     } catch (SqlException e) {
-      LOG.warn("the tables named {}* are left for DROP TABLE: {}", prefix, e.getMessage());
+      LOG.warn("the tables named {}* will be dropped later: {}", prefix, e.getMessage());
+    } finally {
+      sweeper.release(prefix);
     }
   }
 
