@@ -92,6 +92,21 @@ class SpillingJoinsTest {
         .containsExactly(answer);
   }
 
+  /** The rows are a number each, and would fit many times over. */
+  @Test
+  void withKeysThatAreComputedAndLong() throws SQLException {
+    String join =
+        """
+        SELECT count(*) FROM generate_series(1, 60000) a JOIN generate_series(1, 60000) b
+        ON repeat(md5(a::text), 21) = repeat(md5(b::text), 21)\
+        """;
+    assertThat(analyst.run(join)).containsExactly("60000");
+    assertThat(
+            analyst.run(
+                "SELECT spilled_bytes > 0 FROM system.queries WHERE sql = '%s'".formatted(join)))
+        .containsExactly("t");
+  }
+
   @Test
   void twiceInARow() throws SQLException {
     assertThat(

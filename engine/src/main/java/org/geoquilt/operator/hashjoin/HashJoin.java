@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.key.HashSpill;
@@ -87,23 +88,31 @@ public final class HashJoin extends ConcatenatedSource {
   /** Reads the right rows into the table, which gives true, or else to disk. */
   private boolean build() {
     BufferedRows held = new BufferedRows(plan.right().types());
+    BufferedRows heldKeys = new BufferedRows(keys.right().stream().map(Expr::type).toList());
+    Projection rightKeys = new Projection(keys.right());
+    List<Integer> computed = keys.computedOnTheRight();
+    long computedBytes = 0;
     long bytesPerRow = JoinHashTable.BYTES_PER_KEY * Math.max(1L, 2L * keys.left().size() - 1);
     for (Batch batch = right.next(); batch != null; batch = right.next()) {
       context.checkpoint();
-      held.add(batch);
-      long needed = 2 * held.bytes() + bytesPerRow * held.rows();
+      Batch rows = batch.flat();
+      Batch values = rightKeys.apply(rows).flat();
+      held.add(rows);
+      heldKeys.add(values);
+      computedBytes += HeapSize.of(values.select(computed));
+      long needed = 2 * (held.bytes() + computedBytes) + bytesPerRow * held.rows();
       if (!rightSpill.canDivide()) {
         memory.resize(needed);
       } else if (!memory.tryResize(needed)) {
-        Projection rightKeys = new Projection(keys.right());
-        spill(BatchSource.inSlices(held.drain()), rows -> spillRight(rows, rightKeys));
+        heldKeys.drain();
+        spill(BatchSource.inSlices(held.drain()), slice -> spillRight(slice, rightKeys));
         memory.close();
-        spill(right, rows -> spillRight(rows, rightKeys));
+        spill(right, rest -> spillRight(rest, rightKeys));
         return false;
       }
     }
     right.close();
-    table = new JoinHashTable(held.drain(), keys);
+    table = new JoinHashTable(held.drain(), heldKeys.drain(), keys);
     return true;
   }
 

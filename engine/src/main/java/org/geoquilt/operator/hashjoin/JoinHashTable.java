@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.key.RowCoder;
 import org.geoquilt.operator.key.RowsByCode;
 import org.geoquilt.operator.memory.OperatorContext;
@@ -24,9 +23,8 @@ final class JoinHashTable {
   private final int[] starts;
   private final int[] rowsInKeyOrder;
 
-  JoinHashTable(Batch rows, JoinKeys keys) {
+  JoinHashTable(Batch rows, Batch keyValues, JoinKeys keys) {
     this.rows = rows;
-    Batch keyValues = new Projection(keys.right()).apply(rows).flat();
     Batch strict = keyValues.select(keys.strict());
     int[] matchable =
         IntStream.range(0, rows.size()).filter(row -> !hasNull(strict, row)).toArray();

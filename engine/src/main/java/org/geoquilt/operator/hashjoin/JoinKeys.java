@@ -3,6 +3,7 @@ package org.geoquilt.operator.hashjoin;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
@@ -61,6 +62,14 @@ public record JoinKeys(List<Expr> left, List<Expr> right, List<Integer> strict, 
         || (a.isInteger() && b.isInteger())
         || (a.isString() && b.isString())
         || (a.storage() == Type.Storage.DOUBLE && b.storage() == Type.Storage.DOUBLE);
+  }
+
+  /** The positions of the right keys that are no plain column, and so take memory of their own. */
+  List<Integer> computedOnTheRight() {
+    return IntStream.range(0, right.size())
+        .filter(key -> !(right.get(key) instanceof Expr.Input))
+        .boxed()
+        .toList();
   }
 
   List<Type> types() {
