@@ -4,12 +4,12 @@
 
 **Cause.** Garbage collection knew the nodes' pins, but not that a lagging copy of the catalog still named the merge's sources. After the recovery it took the merged part for an aborted write's.
 
-**Fix.** `CopyPins`: twice a second each coordinator pins the version that its own disk has synced, and all later ones. If it stays behind for five seconds, another closes that span at the head. The span stays until
+**Fix.** `CopyPins`: twice a second each coordinator pins the version that its own disk has synced, and all later ones. If it is away and behind for five seconds, the leader closes that span at the head. The span stays until
 the coordinator is back or replaced. A limit of time would only have put the loss off; the limit is one of space, to the versions of a few seconds.
 
 A recovery also records the ids that it skips, and parts with those are never deleted.
 
-A coordinator that starts again [pins before it catches up](copy-that-caught-up-is-not-pinned.md). Not covered: one that catches up otherwise, or takes over five seconds for it, and dies within the second before it has moved its pin; and a directory restored from a backup, of which the cluster knows nothing.
+What a copy is sent when it returns is [pinned by the leader](resumed-copy-is-not-pinned.md). Not covered: a directory restored from a backup, of which the cluster knows nothing.
 
 **Test.** `ForcedRecoveryTest`, `CopyPinsTest`.
 

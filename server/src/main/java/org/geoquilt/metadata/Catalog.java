@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,9 +50,9 @@ public final class Catalog implements AutoCloseable {
     entries = new CatalogEntries(store);
     versions = new VersionReader(entries);
     pins = new SnapshotPins(entries, versions);
-    copyPins = new CopyPins(entries, versions);
     space = new CatalogSpace(entries);
     leases = new Leases(entries);
+    copyPins = new CopyPins(entries, versions, leases);
     loads = new LoadRecords(entries);
     members = new Members(entries);
     users = new UserStore(entries);
@@ -353,7 +355,7 @@ public final class Catalog implements AutoCloseable {
   /** What garbage collection must leave alone. It stays safe to act on, however late. */
   public Retention retention() {
     // In this order: a write that has ended by now is in the head that is read next, or aborted.
-    long firstOpenId = leases.firstOpenId();
+    long firstOpenId = Math.min(leases.firstOpenId(), copyPins.firstOpenId());
     Snapshot latest = latest();
     long head = latest.version();
     SnapshotPins.Pinned pinned = copyPins.with(pins.anywhere(head));
@@ -365,11 +367,9 @@ public final class Catalog implements AutoCloseable {
       }
     }
     snapshots.add(latest);
-    return Retention.of(
-        firstOpenId,
-        snapshots,
-        pinned::includes,
-        ForcedRecoveries.skippedIds(identity().orElseThrow()));
+    RangeSet<Long> inDoubt = TreeRangeSet.create(copyPins.idsInDoubt());
+    inDoubt.addAll(ForcedRecoveries.skippedIds(identity().orElseThrow()));
+    return Retention.of(firstOpenId, snapshots, pinned::includes, inDoubt);
   }
 
   /** A number that is kept outside the versions, such as a setting. */

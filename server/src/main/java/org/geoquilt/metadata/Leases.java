@@ -11,6 +11,7 @@ import java.util.function.LongFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,6 +142,18 @@ final class Leases {
   long firstOpenId() {
     long next = nextId();
     return openWrites().stream().reduce(next, Math::min);
+  }
+
+  /** The same, in one server's own copy. */
+  static long firstOpenId(StoreImage copy) {
+    long next =
+        copy.read(CatalogEntries.IDS)
+            .map(
+                data ->
+                    EntryFormat.decode(CatalogEntries.IDS, data, CatalogProto.Scalar.parser())
+                        .getValue())
+            .orElse(0L);
+    return copy.list(CatalogEntries.WRITES).stream().map(Long::valueOf).reduce(next, Math::min);
   }
 
   List<Long> openWrites() {

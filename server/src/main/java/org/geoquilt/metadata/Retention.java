@@ -23,8 +23,8 @@ import org.geoquilt.tiling.Layout;
  *     those that are not pinned, any but the first and the last of a layout may be missing. Only
  *     the latest has its rules and statistics
  * @param superseded the parts that came and went between two pins, so that nobody can read them
- * @param skippedIds those of the parts that a forced recovery lost. They are never garbage, since
- *     the copy of the catalog that was given up may still be found
+ * @param skippedIds those of the parts that another copy of the catalog may name: one that is away,
+ *     or that a forced recovery gave up, and that may still be found. They are not garbage
  */
 public record Retention(
     long firstOpenId, List<Snapshot> snapshots, Set<Long> superseded, RangeSet<Long> skippedIds) {
@@ -53,6 +53,7 @@ public record Retention(
       snapshot.parts().forEach(part -> ids.add(part.id()));
     }
     others.removeAll(readable);
+    others.removeIf(skippedIds::contains);
     return new Retention(firstOpenId, snapshots, others, skippedIds);
   }
 

@@ -1,9 +1,11 @@
 package org.geoquilt.node;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.WriteMark;
+import org.geoquilt.metadata.zookeeper.Leadership;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,8 @@ final class CopyMonitor {
 
   private final Node node;
   private final QuorumRejoin own;
+  private Optional<Leadership> term = Optional.empty();
+  private VoteWatch votesInTerm;
 
   private CopyMonitor(Node node, QuorumRejoin own) {
     this.node = node;
@@ -37,6 +41,7 @@ final class CopyMonitor {
         "watch its vote", VOTE_PAUSE, () -> node.reportSickness(votes.check(System.nanoTime())));
     node.repeat("measure the catalog", SPACE_PAUSE, monitor::reportSpace);
     node.repeat("make room in the catalog", SPACE_PAUSE, monitor::makeRoom);
+    node.repeat("watch its term", VOTE_PAUSE, monitor::stopIfLeadingWithoutDisk);
     return monitor;
   }
 
@@ -90,6 +95,22 @@ final class CopyMonitor {
   private void makeRoom() {
     if (bytes() > MOST_BYTES) {
       node.catalog().trimVersions(0);
+    }
+  }
+
+  /**
+   * A leader's disk may yet get every version since its last sync, so all of those are pinned. Each
+   * term is watched anew, since a server is also sick after a time without a quorum.
+   */
+  private void stopIfLeadingWithoutDisk() {
+    Optional<Leadership> now = own.leadership();
+    if (!now.equals(term)) {
+      term = now;
+      votesInTerm = new VoteWatch(this::applied, this::hasVotedFor, () -> {}, System.nanoTime());
+    } else if (now.isPresent()
+        && votesInTerm.check(System.nanoTime()).isPresent()
+        && bytes() > MOST_BYTES / 2) {
+      node.fail("its disk hangs, and the catalog would fill up if it went on leading");
     }
   }
 }

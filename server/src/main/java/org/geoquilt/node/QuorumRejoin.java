@@ -21,6 +21,7 @@ import org.geoquilt.metadata.CopyHistory;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.Leadership;
 import org.geoquilt.metadata.zookeeper.LogPosition;
 import org.geoquilt.metadata.zookeeper.RejoinRule;
 import org.geoquilt.metadata.zookeeper.RejoinRule.Verdict;
@@ -138,6 +139,14 @@ final class QuorumRejoin implements AutoCloseable {
   boolean isInQuorum() {
     EmbeddedZooKeeper running = server;
     return running != null && running.isInQuorum();
+  }
+
+  Optional<Leadership> leadership() {
+    return Optional.ofNullable(server).flatMap(EmbeddedZooKeeper::leadership);
+  }
+
+  int number() {
+    return number;
   }
 
   /** Whether its disk is sure to have this transaction. */

@@ -2,7 +2,9 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Snapshot;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class CopyPinsTest {
   private final Catalog catalog = new Catalog(new MemoryEnsemble().connect());
   private final CopyPins pins = catalog.copyPins();
+  private final Set<Integer> present = new HashSet<>();
 
   /** Commits, and the first coordinator keeps up. */
   private void commit(int count) {
@@ -26,11 +29,24 @@ class CopyPinsTest {
       long part = catalog.newId();
       try (Lease lease = catalog.openWrite()) {
         Snapshot next = catalog.update(lease, base -> new CatalogChange(change.apply(base, part)));
-        pins.advance(1, next.version());
+        advance(1, next.version());
       }
-      pins.closeStalled();
+      look();
       catalog.trim();
     }
+  }
+
+  private CopyPins.Progress at(long version) {
+    return new CopyPins.Progress(
+        version, catalog.openWrites().stream().findFirst().orElseGet(() -> catalog.newId() + 1));
+  }
+
+  private void advance(int coordinator, long version) {
+    pins.advance(coordinator, at(version));
+  }
+
+  private void look() {
+    pins.closeStalled(present::contains);
   }
 
   private List<Long> retained() {
@@ -40,19 +56,19 @@ class CopyPinsTest {
   @Test
   void aCopyThatIsAwayKeepsTheVersionsThatItMayHaveAndNoMoreUntilItIsBack() {
     commit(5);
-    pins.advance(2, 5);
+    advance(2, 5);
 
     commit(200);
     assertThat(retained()).contains(5L, 5L + CopyPins.STALLED_LOOKS).doesNotContain(4L, 30L, 100L);
 
-    pins.advance(2, 205);
+    advance(2, 205);
     assertThat(retained()).containsExactly(205L);
   }
 
   @Test
   void aCopyThatIsAwayKeepsNoLayoutThatCameAfterIt() {
     commit(5);
-    pins.advance(2, 5);
+    advance(2, 5);
     commit(200, CopyPinsTest::reweighed);
     int kept = retained().size();
     commit(200, CopyPinsTest::reweighed);
@@ -62,7 +78,7 @@ class CopyPinsTest {
   @Test
   void aTransactionBesideItStillKeepsEachLayoutSinceItsSnapshot() {
     commit(5);
-    pins.advance(2, 5);
+    advance(2, 5);
     commit(100, CopyPinsTest::reweighed);
     try (SnapshotPin _ = catalog.pin()) {
       catalog.maintain();
@@ -93,9 +109,9 @@ class CopyPinsTest {
   @Test
   void aCopyThatStoppedInAQuietTimeKeepsTheLastVersionBeforeIt() {
     commit(5);
-    pins.advance(2, 5);
+    advance(2, 5);
     for (int look = 0; look < 10 * CopyPins.STALLED_LOOKS; look++) {
-      pins.closeStalled();
+      look();
     }
 
     commit(100);
@@ -111,5 +127,69 @@ class CopyPinsTest {
     assertThat(List.of(before, before + 1, catalog.newId()))
         .filteredOn(catalog.retention().skippedIds()::contains)
         .containsExactly(before + 1);
+  }
+
+  @Test
+  void aCopyThatWasLedAgainKeepsWhatItWasSentBesideWhatItHad() {
+    commit(5);
+    advance(2, 5);
+    commit(100);
+    pins.lead(at(105), _ -> false);
+    commit(3);
+    pins.lead(at(108), led -> led == 2);
+    commit(100);
+    pins.lead(at(208), _ -> false);
+    catalog.trim();
+
+    assertThat(retained()).contains(5L, 105L, 108L).doesNotContain(50L, 104L, 135L);
+    advance(2, 208);
+    assertThat(retained()).containsExactly(208L);
+  }
+
+  @Test
+  void aCopyThatStillFollowsIsNotTakenForAway() {
+    commit(5);
+    advance(2, 5);
+    present.add(2);
+    commit(100);
+
+    assertThat(retained()).containsAll(LongStream.rangeClosed(5, 105).boxed().toList());
+  }
+
+  @Test
+  void aCopyThatStartsAndDiesAgainAndAgainKeepsNoMoreForIt() {
+    commit(5);
+    advance(2, 5);
+    commit(100);
+    for (int start = 0; start < 5; start++) {
+      pins.rejoin(2, 5);
+      pins.lead(at(catalog.latest().version()), _ -> true);
+      commit(30);
+      pins.lead(at(catalog.latest().version()), _ -> false);
+    }
+    pins.rejoin(2, 5);
+
+    assertThat(retained()).contains(5L).noneMatch(version -> version > 20 && version < 190);
+  }
+
+  /** A leader that is cut off logs commits that the others never hear of. */
+  @Test
+  void thePartsOfAWriteThatFailedAsACopyLeftAreKeptUntilItIsBack() {
+    commit(5);
+    long ended = catalog.newId();
+    long part;
+    try (Lease _ = catalog.openLoad(null)) {
+      part = catalog.newId();
+      advance(2, 5);
+    }
+    commit(1);
+    assertThat(catalog.retention().firstOpenId()).isLessThanOrEqualTo(part);
+
+    commit(100);
+    assertThat(List.of(ended, part, catalog.newId()))
+        .filteredOn(catalog.retention().skippedIds()::contains)
+        .containsExactly(part);
+    advance(2, 106);
+    assertThat(catalog.retention().skippedIds().isEmpty()).isTrue();
   }
 }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
@@ -115,7 +114,6 @@ class ForcedRecoveryTest {
 
   /** A server without a coordinator stands for one that was paused, and dies as it resumes. */
   @Test
-  @KnownBug(name = "resumed-copy-is-not-pinned", failsWith = "the version on its disk")
   void andSoIsOneThatCatchesUpWithoutAStart() {
     assertPinnedAfter(
         copies -> {

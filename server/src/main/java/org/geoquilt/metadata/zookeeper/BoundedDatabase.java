@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import java.time.Duration;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -7,11 +8,19 @@ import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.txn.MultiTxn;
 
 /**
- * Bounds in bytes the latest transactions that a server keeps for followers that are behind.
- * ZooKeeper keeps 500, of any size. A follower that lacks an earlier one is sent the whole tree.
+ * Bounds in bytes and in age the latest transactions that a server keeps for followers that are
+ * behind. ZooKeeper keeps 500, of any size. A follower that lacks an earlier one is sent the whole
+ * tree.
  */
 class BoundedDatabase extends ZKDatabase {
   static final long MOST_RECENT_BYTES = 8 << 20;
+
+  /**
+   * Less than it takes to close the pin of a copy that is away. Such a copy must get the whole
+   * tree, in one step: if it died within a run of transactions, it could be left at a version that
+   * is gone.
+   */
+  static final Duration MOST_RECENT_AGE = Duration.ofSeconds(3);
 
   BoundedDatabase(FileTxnSnapLog files) {
     super(files);
@@ -23,7 +32,10 @@ class BoundedDatabase extends ZKDatabase {
     try {
       super.addCommittedProposal(asLogged(request));
       long bytes = committedLog.stream().mapToLong(BoundedDatabase::bytesOf).sum();
-      while (bytes > MOST_RECENT_BYTES && committedLog.size() > 1) {
+      long oldest = request.getHdr().getTime() - MOST_RECENT_AGE.toMillis();
+      while (committedLog.size() > 1
+          && (bytes > MOST_RECENT_BYTES
+              || committedLog.element().getRequest().getHdr().getTime() < oldest)) {
         bytes -= bytesOf(committedLog.remove());
         minCommittedLog = committedLog.element().getZxid();
       }

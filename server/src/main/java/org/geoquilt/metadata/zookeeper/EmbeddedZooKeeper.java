@@ -20,7 +20,10 @@ import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
@@ -70,6 +73,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final IntPredicate mayFollow;
   private final Thread thread;
   private volatile FailStopPeer peer;
+  private volatile Leadership leadership;
   private volatile boolean closed;
 
   /** Call it before ZooKeeper's classes are first used, since they read these settings once. */
@@ -168,6 +172,11 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     return peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
   }
 
+  /** Its term, while it leads a quorum. */
+  public Optional<Leadership> leadership() {
+    return Optional.ofNullable(leadership).filter(_ -> isInQuorum());
+  }
+
   /** Whether it has synced this transaction since it started, or joined the epoch that it opens. */
   public boolean hasSynced(long transaction) {
     return peer.lastSynced() >= transaction || ZxidUtils.getCounterFromZxid(transaction) == 0;
@@ -182,6 +191,18 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
             public synchronized void start() {
               super.start();
               started.complete(null);
+            }
+
+            @Override
+            protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+              leadership = new Leadership(this, new LeaderZooKeeperServer(files, this, database()));
+              return leadership;
+            }
+
+            @Override
+            protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
+              leadership = null;
+              return super.makeFollower(files);
             }
 
             // The question takes time, and the peer's other threads need its lock meanwhile.

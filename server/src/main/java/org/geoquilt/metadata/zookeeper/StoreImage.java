@@ -1,6 +1,8 @@
 package org.geoquilt.metadata.zookeeper;
 
+import java.util.List;
 import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 
@@ -26,6 +28,15 @@ public final class StoreImage {
 
   public Optional<Integer> revision(String path) {
     return Optional.ofNullable(tree.getNode(path)).map(node -> node.stat.getVersion());
+  }
+
+  /** The names of an entry's children, in no order. */
+  public List<String> list(String path) {
+    try {
+      return tree.getChildren(path, null, null);
+    } catch (KeeperException.NoNodeException _) {
+      return List.of();
+    }
   }
 
   public Optional<byte[]> read(String path) {

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BoundedDatabaseTest {
   @TempDir File directory;
 
+  private long millisApart;
+
   private ZKDatabase after(int transactions, LongUnaryOperator mebibytes) throws IOException {
     FailStopPeer peer = new FailStopPeer(_ -> {});
     peer.setTxnFactory(new FileTxnSnapLog(directory, directory));
@@ -27,7 +29,7 @@ class BoundedDatabaseTest {
     for (long id = 1; id <= transactions; id++) {
       byte[] data = new byte[(int) mebibytes.applyAsLong(id) << 20];
       MultiTxn multi = new MultiTxn(List.of(new Txn(ZooDefs.OpCode.create, data)));
-      TxnHeader header = new TxnHeader(1, 1, id, 0, ZooDefs.OpCode.multi);
+      TxnHeader header = new TxnHeader(1, 1, id, id * millisApart, ZooDefs.OpCode.multi);
       peer.database().addCommittedProposal(new Request(1, 1, header.getType(), header, multi, id));
     }
     return peer.database();
@@ -41,6 +43,13 @@ class BoundedDatabaseTest {
         .containsExactly(17L, 18L, 19L, 20L);
     assertThat(database.getminCommittedLog()).isEqualTo(17);
     assertThat(database.getmaxCommittedLog()).isEqualTo(20);
+  }
+
+  @Test
+  void itKeepsOnlyTheLastFewSeconds() throws IOException {
+    millisApart = 2000;
+
+    assertThat(after(20, _ -> 0).getminCommittedLog()).isEqualTo(19);
   }
 
   @Test

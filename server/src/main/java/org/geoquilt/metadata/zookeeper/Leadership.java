@@ -1,0 +1,41 @@
+package org.geoquilt.metadata.zookeeper;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.StateSummary;
+
+/** One server's term as ZooKeeper's leader, which remembers whom it has led, however briefly. */
+public final class Leadership extends Leader {
+  private final Set<Integer> joined = ConcurrentHashMap.newKeySet();
+
+  Leadership(QuorumPeer self, LeaderZooKeeperServer server) throws IOException {
+    super(self, server);
+  }
+
+  /** Every follower passes here before it is sent anything. */
+  @Override
+  public void waitForEpochAck(long id, StateSummary state)
+      throws IOException, InterruptedException {
+    joined.add((int) id);
+    super.waitForEpochAck(id, state);
+  }
+
+  /** The numbers of the servers that follow now, or have begun to since the last call. */
+  public Set<Integer> takeFollowers() {
+    Set<Integer> followers = new HashSet<>();
+    for (LearnerHandler follower : getLearners()) {
+      followers.add(((Number) follower.getLearnerHandlerInfo().get("sid")).intValue());
+    }
+    for (int number : Set.copyOf(joined)) {
+      joined.remove(number);
+      followers.add(number);
+    }
+    return followers;
+  }
+}
