@@ -89,3 +89,7 @@ Each was judged by someone who did not change it.
 ## Temporary tables
 
 - `TransactionsTest.aTemporaryTableIsItsSessionsAloneAndEndsWithIt`, not yet judged: it waits for the table to leave the stored catalog, since another session's `pg_tables` no longer lists it at all.
+
+## The last replica
+
+- `DispatchTest.theLastReplicaAnswersAfterTwoDiedUnderTheTask`: not yet judged. The task used to kill only the first two workers. It now kills any that runs it outside a sandbox, and exactly two may be sent it so.

@@ -44,6 +44,7 @@ public final class Worker {
             memory,
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
+    TaskSandbox.serve(node, store);
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
     node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));

@@ -81,7 +81,7 @@ public final class IncomingCall<Q, A> {
   /** Sends the next answer of a server-streaming call, once the caller has room for it. */
   public void send(A answer) {
     byte[] message = RecordCodec.of(method.answer()).encode(answer);
-    beginAnswers();
+    acknowledge();
     for (int at = 0; at < Chunks.count(message); at++) {
       byte[] chunk = Chunks.get(message, at);
       mailbox.awaitRoom(call::isReady, chunk);
@@ -105,7 +105,7 @@ public final class IncomingCall<Q, A> {
         () ->
             run(
                 _ -> {
-                  beginAnswers();
+                  acknowledge();
                   mailbox.awaitRoom(() -> true, message);
                   for (int at = 0; at < Chunks.count(message); at++) {
                     call.sendMessage(Chunks.get(message, at));
@@ -113,7 +113,8 @@ public final class IncomingCall<Q, A> {
                 }));
   }
 
-  private synchronized void beginAnswers() {
+  /** Tells the caller that the handler is at work, as its first answer would. It does not wait. */
+  public synchronized void acknowledge() {
     if (!answering) {
       answering = true;
       call.sendHeaders(new Metadata());

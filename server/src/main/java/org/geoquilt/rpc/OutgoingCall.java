@@ -16,6 +16,7 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
   private final ClientCall<byte[], byte[]> call;
   private final Mailbox mailbox;
   private volatile boolean ended;
+  private volatile boolean acknowledged;
   private boolean closed;
 
   private final UnreadCalls.Call backlog = this::giveUp;
@@ -44,6 +45,11 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
     }
     call.start(
         new ClientCall.Listener<>() {
+          @Override
+          public void onHeaders(Metadata headers) {
+            acknowledged = true;
+          }
+
           @Override
           public void onMessage(byte[] chunk) {
             int bytes = mailbox.deliver(chunk);
@@ -176,6 +182,11 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
   /** Whether all has arrived, so that {@link #next} will not wait again. */
   public boolean hasEnded() {
     return ended;
+  }
+
+  /** Whether the handler has answered, or has said that it is at work. */
+  public boolean wasAcknowledged() {
+    return acknowledged;
   }
 
   public long bytesSent() {

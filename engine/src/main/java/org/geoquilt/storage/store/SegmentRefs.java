@@ -1,5 +1,8 @@
 package org.geoquilt.storage.store;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -27,6 +30,16 @@ public final class SegmentRefs implements AutoCloseable {
 
   public Spools spools() {
     return store.spools();
+  }
+
+  /**
+   * Makes symbolic links to a part's segments, which are good until this is closed. A store that is
+   * opened on them reads the same files, and whatever it deletes or sets aside is only a link.
+   */
+  public void link(long part, Path into) throws IOException {
+    for (StoredSegment stored : segments(part)) {
+      Files.createSymbolicLink(into.resolve(stored.path().getFileName()), stored.path());
+    }
   }
 
   /** The segments of a part. */

@@ -8,14 +8,16 @@ import java.util.Set;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.tiling.Layout;
 
 /**
  * Protection against a query of death: counts, for each key of one dispatch, the workers that were
  * lost while they were computing it. Nobody can tell the task that kills from the task that is
  * unlucky, so the rule suits both. After one loss a key goes straight to another replica. After two
- * it is <em>suspect</em>, and waits until its tile has a replica to spare. After {@link
- * #MOST_LOSSES} the query fails. Not thread-safe.
+ * it is <em>suspect</em>, and waits until its tile has a replica to spare. If none comes, it is
+ * computed in a sandbox, where it cannot take its worker along. After {@link #MOST_LOSSES} the
+ * query fails. Not thread-safe.
  */
 final class CrashLimit {
   static final int MOST_LOSSES = 5;
@@ -31,6 +33,8 @@ final class CrashLimit {
   private final Set<String> lost = new LinkedHashSet<>();
 
   private final QueryScope scope;
+
+  private KeyRanges sandboxed = KeyRanges.NONE;
 
   CrashLimit(QueryScope scope) {
     this.scope = scope;
@@ -48,12 +52,18 @@ final class CrashLimit {
     }
   }
 
+  /** How a task for these keys is to be run. */
+  RpcMethod.ServerStreaming<Task, TaskReply> methodFor(KeyRanges ranges) {
+    return sandboxed.intersects(ranges) ? Task.RUN_IN_SANDBOX : Task.RUN;
+  }
+
   private void awaitSpareReplicas(KeyRanges ranges) {
     KeyRanges suspect =
         byLosses.size() < 2 ? KeyRanges.NONE : ranges.minus(ranges.minus(byLosses.get(1)));
     for (long start = System.nanoTime(); !suspect.isEmpty() && endangersTile(suspect); ) {
-      if (System.nanoTime() - start > WAIT_LIMIT.toNanos()) {
-        throw refusal();
+      if (!sandboxed.isEmpty() || System.nanoTime() - start > WAIT_LIMIT.toNanos()) {
+        sandboxed = sandboxed.union(suspect);
+        return;
       }
       scope.await(
           () -> {

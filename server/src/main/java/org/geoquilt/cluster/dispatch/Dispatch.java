@@ -360,7 +360,7 @@ final class Dispatch implements BatchSource {
   private TaskAttempt launch(String worker, KeyRanges ranges) {
     TaskAttempt attempt =
         new TaskAttempt(scope, meter, backpressure, template.streams(), worker, ranges, news::add);
-    attempt.start(scope.task(template, ranges));
+    attempt.start(crashLimit.methodFor(ranges), scope.task(template, ranges));
     running.add(attempt);
     meter.addTask();
     scope.throwIfCancelled();

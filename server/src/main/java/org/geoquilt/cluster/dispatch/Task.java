@@ -31,4 +31,8 @@ public record Task(
     double shares) {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
+
+  /** The same, in a process apart from the worker's, for a task that may be what kills workers. */
+  public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN_IN_SANDBOX =
+      new RpcMethod.ServerStreaming<>("query/RunTaskInSandbox", Task.class, TaskReply.class);
 }

@@ -9,6 +9,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.rpc.RpcMethod;
 
 /**
  * One task sent to one worker. Its rows are buffered until it is too far ahead of their reader, and
@@ -62,10 +63,10 @@ final class TaskAttempt implements AutoCloseable {
   }
 
   /** Sends the task. Whatever happens, the attempt then ends. */
-  void start(Task task) {
+  void start(RpcMethod.ServerStreaming<Task, TaskReply> method, Task task) {
     scope.dispatcher().peers().sent(worker, task.shares());
     try {
-      call = scope.dispatcher().rpc().open(worker, Task.RUN, task, this::arrived);
+      call = scope.dispatcher().rpc().open(worker, method, task, this::arrived);
     } catch (RpcException | SqlException e) {
       scope.throwIfCancelled();
       // Unless this node has no room for it, the worker's address is unknown, or the catalog could
@@ -141,7 +142,7 @@ final class TaskAttempt implements AutoCloseable {
       }
       return new TaskReply.Unable("it stopped without saying why");
     } catch (RpcException e) {
-      lostWhileRunning = !cancelled && call.bytesReceived() > 0;
+      lostWhileRunning = !cancelled && call.wasAcknowledged();
       return unreachable(e);
     } catch (SqlException e) {
       return new TaskReply.Failed(e.state(), e.getMessage(), e.hint());

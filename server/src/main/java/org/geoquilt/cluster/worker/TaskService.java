@@ -53,6 +53,7 @@ public final class TaskService {
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
 
   private volatile Environment warmUp;
+  private volatile boolean keepsSpools = true;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
   public TaskService(
@@ -82,6 +83,11 @@ public final class TaskService {
     dispatcher.serveOn(server);
     server.serveDetached(Task.RUN, this::queue);
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
+  }
+
+  /** For a process that ends with its task: a write's rows go to the gateway, which stores them. */
+  public void keepNoSpools() {
+    keepsSpools = false;
   }
 
   /** Tells those who send tasks, with every answer, whether they had better go elsewhere. */
@@ -154,6 +160,7 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
+            keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =
         new TaskClaim(
@@ -204,6 +211,8 @@ public final class TaskService {
       WorkerScope scope,
       IncomingCall<Task, TaskReply> call,
       MemoryReservation plan) {
+    // So that the caller counts this worker's death against the task, however soon it comes.
+    call.acknowledge();
     TaskRunner run = new TaskRunner(scope);
     TaskReply.Outcome outcome;
     Runnable unregister = scope.memory().whenPreempted(reason -> stop(scope, handle, reason));

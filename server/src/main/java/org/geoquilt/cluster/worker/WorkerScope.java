@@ -52,6 +52,7 @@ final class WorkerScope extends QueryScope {
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
+  private final boolean keepsSpools;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
@@ -66,6 +67,7 @@ final class WorkerScope extends QueryScope {
       Consumer<TaskReply> caller,
       TaskScheduler.TaskHandle handle,
       SegmentRefs refs,
+      boolean keepsSpools,
       MemoryBudget memory) {
     super(
         dispatcher,
@@ -79,6 +81,7 @@ final class WorkerScope extends QueryScope {
     this.caller = caller;
     this.handle = handle;
     this.refs = refs;
+    this.keepsSpools = keepsSpools;
   }
 
   @Override
@@ -94,7 +97,7 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public Optional<Spools> spools() {
-    return Optional.of(refs.spools());
+    return Optional.of(refs.spools()).filter(_ -> keepsSpools);
   }
 
   private TableSegments view(long id) {

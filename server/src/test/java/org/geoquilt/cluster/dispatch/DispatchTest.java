@@ -19,7 +19,6 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.cluster.dispatch.ScriptedWorkers.Script;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.cluster.health.WorkerLoad;
@@ -148,23 +147,26 @@ class DispatchTest {
 
   @Test
   @Tag("slow")
-  @KnownBug(name = "last-replica-is-not-asked", failsWith = "failed in turn")
   void theLastReplicaAnswersAfterTwoDiedUnderTheTask() {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
     query = workers.newQuery();
-    AtomicInteger deaths = new AtomicInteger();
-    dieOfTheTask(deaths::incrementAndGet, name(0), name(1), name(2));
-    workers.scripts.replaceAll(
-        (_, dying) ->
-            (task, call) -> {
-              if (deaths.get() < 2) {
-                dying.run(task, call);
-              } else {
-                workers.answer(task, call);
-              }
-            });
+    dieOfTheTask(() -> {}, name(0), name(1), name(2));
+
     assertThat(rows(query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN)))
         .containsExactly(0L);
+    assertThat(workers.tasksReceived).as("tasks outside a sandbox").hasValue(2);
+  }
+
+  @Test
+  void aDeathCountsThoughTheTaskHadNotReportedYet() {
+    everyWorker(
+        (_, call) -> {
+          call.acknowledge();
+          throw new RpcException("worker", "died", null);
+        });
+
+    assertThatThrownBy(() -> rows(query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN)))
+        .hasMessageContaining("failed in turn");
   }
 
   @ParameterizedTest

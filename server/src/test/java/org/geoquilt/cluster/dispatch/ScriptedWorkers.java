@@ -88,6 +88,7 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
           tasksReceived.incrementAndGet();
           scripts.getOrDefault(name, this::answer).run(task, call);
         });
+    server.serve(Task.RUN_IN_SANDBOX, this::answer);
     server.serve(
         WorkerStatus.ASK,
         _ -> {
