@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.zookeeper.Ensemble;
@@ -34,6 +35,7 @@ public final class CommandRunner {
   private CommandRunner() {}
 
   public static void run(List<Class<?>> subcommands, String[] arguments) {
+    requireDecoded(arguments);
     CommandLine commands = new CommandLine(new CommandRunner());
     named(subcommands, arguments).forEach(commands::addSubcommand);
     commands.getCommandSpec().version(Monitor.RELEASE);
@@ -51,6 +53,16 @@ public final class CommandRunner {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler((failure, _, _) -> report(failure))
             .execute(arguments));
+  }
+
+  /** Java puts U+FFFD for the bytes that it cannot decode, which makes different names equal. */
+  private static void requireDecoded(String[] arguments) {
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf('\uFFFD') >= 0)) {
+      System.err.println(
+          "geoquilt: an argument is not text in the locale's encoding, %s. Set LC_ALL to a locale that has its characters."
+              .formatted(System.getProperty("native.encoding")));
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
   }
 
   /** Only the one that is named, since describing them all costs every node time and memory. */
