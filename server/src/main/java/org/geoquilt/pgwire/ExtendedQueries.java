@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.sql.planner.ColumnOrigin;
 
 /** The extended protocol: one connection's prepared statements and portals, by name. */
 final class ExtendedQueries {
@@ -67,7 +69,8 @@ final class ExtendedQueries {
     if (isStatement) {
       statement(name).describe(writer);
     } else if (!portals.containsKey(name)) {
-      writer.describeRows(session.cursorColumns(name), FormatCodes.TEXT);
+      List<Column> columns = session.cursorColumns(name);
+      writer.describeRows(columns, ColumnOrigin.none(columns.size()), FormatCodes.TEXT);
     } else if (!portal(name).describe(writer)) {
       writer.send(Signal.NO_DATA);
     }

@@ -21,6 +21,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;
+import org.geoquilt.session.system.SystemCatalog;
+import org.geoquilt.sql.planner.ColumnOrigin;
 
 /**
  * A write buffer with back pressure: the server's messages. They gather in a buffer until they are
@@ -143,15 +145,17 @@ final class MessageWriter {
     end();
   }
 
-  void describeRows(List<Column> columns, FormatCodes formats) {
+  void describeRows(List<Column> columns, List<ColumnOrigin> origins, FormatCodes formats) {
     begin('T');
     buffer.putShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);
       Type type = column.type() == Type.UNKNOWN ? Type.TEXT : column.type();
       putString(column.name());
-      buffer.putInt(0); // No table,
-      buffer.putShort(0); // and no column of it.
+      ColumnOrigin origin = origins.get(index);
+      buffer.putInt(
+          origin.equals(ColumnOrigin.NONE) ? 0 : (int) SystemCatalog.oidOfTable(origin.table()));
+      buffer.putShort(origin.number());
       buffer.putInt(type.oid());
       buffer.putShort(CatalogType.length(type));
       buffer.putInt(CatalogType.modifier(column));

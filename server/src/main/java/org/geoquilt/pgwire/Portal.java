@@ -17,6 +17,7 @@ import org.geoquilt.session.Session;
 import org.geoquilt.session.query.Cursor;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.ColumnOrigin;
 
 /** A command with its parameters. It runs once, and its rows may be fetched in several steps. */
 final class Portal implements AutoCloseable {
@@ -73,13 +74,16 @@ final class Portal implements AutoCloseable {
       return false;
     }
     List<Column> columns;
+    List<ColumnOrigin> origins;
     if (result instanceof StatementResult.Rows rows) {
       columns = rows.columns();
+      origins = rows.origins();
     } else {
       columns = session.columns(command, parameters.stream().map(Expr::type).toList());
+      origins = ColumnOrigin.none(columns.size());
       check(columns);
     }
-    writer.describeRows(columns, formats.requireFor(columns.size()));
+    writer.describeRows(columns, origins, formats.requireFor(columns.size()));
     return true;
   }
 
@@ -134,7 +138,11 @@ final class Portal implements AutoCloseable {
         // The cursor alone keeps the query, and lets go of it after the last row.
         result =
             new StatementResult.Rows(
-                rows.columns(), BatchSource.of(List.of()), rows.binary(), rows.tag());
+                rows.columns(),
+                rows.origins(),
+                BatchSource.of(List.of()),
+                rows.binary(),
+                rows.tag());
         check(rows.columns());
         FormatCodes preferred = rows.binary() ? FormatCodes.BINARY : FormatCodes.TEXT;
         formats = formats == null ? preferred : formats.requireFor(rows.columns().size());

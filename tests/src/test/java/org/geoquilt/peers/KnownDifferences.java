@@ -288,6 +288,10 @@ final class KnownDifferences {
     return List.of(
         entry("concavehull", refuses("of polygons"), "Not implemented: the hull of polygons."),
         entry(
+            "removerepeatedpoints",
+            refuses("of a multipoint"),
+            "Not implemented: a tolerance for the points of a multipoint."),
+        entry(
             "covers coveredby",
             refuses("other than a point"),
             "Not implemented: covering on geography."),

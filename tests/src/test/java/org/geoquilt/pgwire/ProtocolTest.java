@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.LocalDate;
@@ -209,6 +210,23 @@ class ProtocolTest {
       }
     }
     assertThat(found).containsExactly("numbers.n int4");
+  }
+
+  @Test
+  void aResultNamesTheColumnsThatItShowsUnchanged() throws SQLException {
+    analyst.run("CREATE TABLE keyed (v text, id serial); CREATE VIEW seen AS SELECT id FROM keyed");
+    String sql = "SELECT k.id AS key, v, v || '', s.id FROM keyed k, seen s ORDER BY 1";
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
+      for (ResultSetMetaData columns :
+          List.of(query.getMetaData(), query.executeQuery().getMetaData())) {
+        List<String> found = new ArrayList<>();
+        for (int i = 1; i <= columns.getColumnCount(); i++) {
+          found.add(
+              columns.getTableName(i) + " " + columns.isNullable(i) + columns.isAutoIncrement(i));
+        }
+        assertThat(found).containsExactly("keyed 0true", "keyed 1false", " 2false", "seen 1false");
+      }
+    }
   }
 
   @Test

@@ -197,6 +197,21 @@ class ToolsTest {
         .endsWith("True\nEPSG:4326 ['Fen', 'Old Wood'] True\nEPSG:4326 ['Old Wood'] True\n");
   }
 
+  @Test
+  void qgisReadsEveryTypeAndEdits() throws Exception {
+    try {
+      assertThat(python("qgis_edits.py").lines())
+          .containsSubsequence(
+              "[(False, [1, 2], ['a b'])]",
+              "True",
+              "[('dry', True), ('open', True)]",
+              "True [[2, '5c7800ff']]",
+              "['LineString (0 0, 9 0)']");
+    } finally {
+      analyst.run("DROP TABLE IF EXISTS ponds, brooks");
+    }
+  }
+
   private String psql(String... commands) throws Exception {
     List<String> words = new ArrayList<>(List.of("psql", "-X", "-At", "-v", "ON_ERROR_STOP=1"));
     for (String command : commands) {

@@ -168,6 +168,11 @@ public final class TextFormat {
     if (to - from >= 2 && text[from] == '\\' && text[from + 1] == 'x') {
       return Hex.decode(text, from + 2, to);
     }
+    return unescapeBytes(text, from, to);
+  }
+
+  /** The escape format of {@code bytea}: two backslashes are one, and one starts an octal byte. */
+  public static byte[] unescapeBytes(byte[] text, int from, int to) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     for (int at = from; at < to; at++) {
       if (text[at] != '\\') {

@@ -46,7 +46,6 @@ final class MissingOverloads {
           .put("st_minimumboundingcircle", List.of(GEOMETRY, INTEGER))
           .put("st_offsetcurve", List.of(GEOMETRY, DOUBLE, TEXT))
           .put("st_relate", List.of(GEOMETRY, GEOMETRY, INTEGER))
-          .put("st_removerepeatedpoints", List.of(GEOMETRY, DOUBLE))
           .put("st_scale", andDoubles(3, GEOMETRY))
           .put("st_scale", List.of(GEOMETRY, GEOMETRY))
           .put("st_scale", List.of(GEOMETRY, GEOMETRY, GEOMETRY))

@@ -8,8 +8,12 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 
-/** A logical plan, and the names and types of its columns. */
-public record PlannedQuery(Plan plan, List<Column> columns) {
+/** A logical plan, and the names, types and origins of its columns. */
+public record PlannedQuery(Plan plan, List<Column> columns, List<ColumnOrigin> origins) {
+  public PlannedQuery(Plan plan, List<Column> columns) {
+    this(plan, columns, ColumnOrigin.none(columns.size()));
+  }
+
   /** With each value in the {@linkplain Type#lasting type} in which a table keeps it. */
   public PlannedQuery lasting() {
     List<Expr> values =

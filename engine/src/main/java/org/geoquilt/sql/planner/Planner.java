@@ -81,7 +81,7 @@ public final class Planner {
     // The other uses of a parameter may have given the columns types that they will not have.
     return parameters.hasInferred() && repeats
         ? describe(statement, environment, parameters.types())
-        : new StatementDescription(parameters.types(), query.columns());
+        : new StatementDescription(parameters.types(), query.columns(), query.origins());
   }
 
   /** The rows that a materialised view should hold. */

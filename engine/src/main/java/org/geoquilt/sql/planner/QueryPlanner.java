@@ -26,6 +26,7 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.ColumnModifiers;
 import org.geoquilt.sql.translator.RelationTranslator;
 import org.geoquilt.sql.tree.ColumnNames;
@@ -106,12 +107,14 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   private PlannedQuery select(RelationalAlgebra algebra) {
     Plan plan = new RelationTranslator(bindings).result(algebra.root());
     List<Column> columns = new ArrayList<>();
+    List<ColumnOrigin> origins = new ArrayList<>();
     for (Expr column : PlanBuilder.columns(plan)) {
+      origins.add(bindings.originOf(ColumnLineage.of(algebra.root(), columns.size())));
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
       List<String> modifiers = new ColumnModifiers(bindings).of(algebra.root(), columns.size());
       columns.add(new Column(name, column.type(), modifiers, false));
     }
-    return new PlannedQuery(plan, columns);
+    return new PlannedQuery(plan, columns, origins);
   }
 
   /** A literal among its columns may still be of unknown type. */
@@ -154,7 +157,8 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
     List<Expr> values = positions.stream().map(PlanBuilder.columns(query.plan())::get).toList();
     return new PlannedQuery(
         PlanBuilder.project(query.plan(), values),
-        positions.stream().map(query.columns()::get).toList());
+        positions.stream().map(query.columns()::get).toList(),
+        positions.stream().map(query.origins()::get).toList());
   }
 
   static PlannedQuery renamed(PlannedQuery query, List<String> names) {

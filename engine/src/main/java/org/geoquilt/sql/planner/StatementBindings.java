@@ -31,6 +31,7 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.Bindings;
+import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -52,6 +53,7 @@ final class StatementBindings implements Bindings {
   private final Map<Integer, Type> usingTypes = new HashMap<>();
 
   private final Map<TableName, List<String>> keys = new HashMap<>();
+  private final Map<TableName, Table> stored = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
   private StatementClock clock = new StatementClock();
   private int viewDepth;
@@ -83,7 +85,7 @@ final class StatementBindings implements Bindings {
     String schema = bare ? TableName.PUBLIC : table.schema();
     Optional<Relation> found = bare ? virtual("pg_catalog", table.name()) : Optional.empty();
     if (found.isEmpty() && schema.equals(TableName.PUBLIC)) {
-      found = environment.snapshot().table(table.name()).map(stored -> stored(table, stored));
+      found = environment.snapshot().table(table.name()).map(known -> stored(table, known));
     }
     found.or(() -> virtual(schema, table.name())).ifPresent(it -> relations.put(table, it));
     return relations.containsKey(table);
@@ -94,6 +96,7 @@ final class StatementBindings implements Bindings {
     recursive.add(new TableName(null, name));
     TableName table = new TableName(null, name);
     views.remove(table);
+    stored.remove(table);
     relations.put(table, held(columns, () -> Batch.concat(typesOf(columns), rows)));
     return rows(table);
   }
@@ -133,6 +136,15 @@ final class StatementBindings implements Bindings {
   /** The columns of a stored table's primary key; none if there is no such thing. */
   List<String> key(TableName table) {
     return keys.getOrDefault(table, List.of());
+  }
+
+  /** None for a row's id, or a column of a system table. */
+  ColumnOrigin originOf(ColumnLineage lineage) {
+    return lineage instanceof ColumnLineage.Read(TableName name, int index)
+            && stored.containsKey(name)
+            && index < stored.get(name).columns().size()
+        ? new ColumnOrigin(stored.get(name).id(), index + 1)
+        : ColumnOrigin.NONE;
   }
 
   ViewQuery queryOf(Table view) {
@@ -188,6 +200,7 @@ final class StatementBindings implements Bindings {
   }
 
   private Relation stored(TableName name, Table table) {
+    stored.put(name, table);
     if (withRows && table.awaitsRows()) {
       throw new SqlException(
           SqlState.NOT_IN_PREREQUISITE_STATE,

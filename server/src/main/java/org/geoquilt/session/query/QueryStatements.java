@@ -33,7 +33,7 @@ public final class QueryStatements {
   public static StatementResult query(Statement.Query statement, StatementContext context) {
     PlannedQuery query = context.plan(statement);
     return new StatementResult.Rows(
-        query.columns(), context.start(query.plan()), false, n -> "SELECT " + n);
+        query.columns(), query.origins(), context.start(query.plan()), false, n -> "SELECT " + n);
   }
 
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {

@@ -7,6 +7,7 @@ import java.util.function.ToLongFunction;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.sql.planner.ColumnOrigin;
 
 /** What a command gives, or still needs. The caller closes any source in it. */
 public sealed interface StatementResult {
@@ -19,8 +20,18 @@ public sealed interface StatementResult {
    * @param binary whether the command asks for binary values, as a BINARY cursor does
    * @param tag the command tag, for a number of rows
    */
-  record Rows(List<Column> columns, BatchSource source, boolean binary, LongFunction<String> tag)
-      implements StatementResult {}
+  record Rows(
+      List<Column> columns,
+      List<ColumnOrigin> origins,
+      BatchSource source,
+      boolean binary,
+      LongFunction<String> tag)
+      implements StatementResult {
+    public Rows(
+        List<Column> columns, BatchSource source, boolean binary, LongFunction<String> tag) {
+      this(columns, ColumnOrigin.none(columns.size()), source, binary, tag);
+    }
+  }
 
   /** The receiver reads the client's data to its end, and returns the number of rows. */
   record CopyIn(int columnCount, ToLongFunction<InputStream> receiver) implements StatementResult {}

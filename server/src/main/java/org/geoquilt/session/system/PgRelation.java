@@ -25,7 +25,7 @@ record PgRelation(
   static final String TEMPORARY_SCHEMA = "pg_temp_1";
 
   /** Above the OIDs of types and views. */
-  private static final long FIRST_TABLE_OID = 20_000;
+  static final long FIRST_TABLE_OID = 20_000;
 
   private static final long FIRST_INDEX_OID = 1L << 31;
   private static final long FIRST_SEQUENCE_OID = 3L << 30;
@@ -35,7 +35,7 @@ record PgRelation(
 
   static PgRelation of(Table table, boolean temporary) {
     return new PgRelation(
-        FIRST_TABLE_OID + table.id(),
+        SystemCatalog.oidOfTable(table.id()),
         temporary ? TEMPORARY_SCHEMA : "public",
         table.name(),
         table.view().map(view -> view.materialised() ? "m" : "v").orElse("r"),

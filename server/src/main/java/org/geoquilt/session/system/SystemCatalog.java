@@ -86,6 +86,11 @@ public final class SystemCatalog {
     return schemas;
   }
 
+  /** Of the table or view with this id. */
+  public static long oidOfTable(long id) {
+    return PgRelation.FIRST_TABLE_OID + id;
+  }
+
   static int oidOfSchema(String schema) {
     return SCHEMAS.getOrDefault(schema, TEMPORARY_SCHEMA_OID);
   }

@@ -54,7 +54,9 @@ class LocaleTest {
   private String complaintAbout(String command, String variables) throws Exception {
     String line = "%s bash geoquilt \"$(printf '%s')\"".formatted(variables, command);
     ProcessBuilder shell =
-        new ProcessBuilder("bash", "-c", line).directory(release.toFile()).redirectErrorStream(true);
+        new ProcessBuilder("bash", "-c", line)
+            .directory(release.toFile())
+            .redirectErrorStream(true);
     shell.environment().keySet().removeIf(name -> name.matches("LANG.*|LC_.*"));
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Process process = shell.start();

@@ -41,6 +41,7 @@ public final class ArrayFunctions {
         .defineSet("generate_series", INTEGER, INTEGER)
         .optional(INTEGER)
         .returns(INTEGER_ARRAY, ArrayFunctions::series);
+    registry.define("boolout", BOOLEAN).returns(TEXT, row -> TextFormat.print(BOOLEAN, row.get(0)));
     for (Type type : Type.values()) {
       if (type.element() != null && type != Type.INT2VECTOR) {
         define(registry, type, type.element());
@@ -50,6 +51,8 @@ public final class ArrayFunctions {
   }
 
   private static void define(FunctionRegistry registry, Type type, Type element) {
+    // QGIS reads arrays with it, and booleans with boolout. PostgreSQL's give a cstring.
+    registry.define("array_out", type).returns(TEXT, row -> TextFormat.print(type, row.array(0)));
     registry.define("cardinality", type).returns(INTEGER, row -> row.array(0).size());
     registry
         .define("array_length array_upper", type, INTEGER)

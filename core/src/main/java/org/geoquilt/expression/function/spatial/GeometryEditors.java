@@ -45,6 +45,7 @@ public final class GeometryEditors {
     registry
         .define("st_force3d st_force3dz", GEOMETRY)
         .returns(GEOMETRY, row -> withDimensions(row.shape(0), Dimensions.XYZ));
+    registry.define("st_curvetoline", GEOMETRY).returns(GEOMETRY, row -> stroked(row.shape(0)));
     define(registry, "st_reverse", GeometryEditors::reverse);
     registry
         .define("st_normalize", GEOMETRY)
@@ -102,6 +103,14 @@ public final class GeometryEditors {
     registry
         .define("st_segmentize", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> Segmentize.of(row.shape(0), row.real(1), false));
+  }
+
+  /** No shape here is curved. But in PostGIS a collection of nothing comes out flat. */
+  private static Geometry stroked(Geometry shape) {
+    return GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION
+            && shape.getNumGeometries() == 0
+        ? withDimensions(shape, Dimensions.XY)
+        : shape;
   }
 
   private static void define(

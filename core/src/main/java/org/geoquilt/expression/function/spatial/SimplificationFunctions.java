@@ -54,7 +54,10 @@ public final class SimplificationFunctions {
                 row -> simplifyTogether(ShapeBuilders.compact(row.shape(0)), row.real(1))));
     registry
         .define("st_removerepeatedpoints", GEOMETRY)
-        .returns(GEOMETRY, row -> ifThinner(row.shape(0), Thinning.withoutRepeats(row.shape(0))));
+        .optional(DOUBLE)
+        .returns(
+            GEOMETRY,
+            row -> ifThinner(row.shape(0), Thinning.withoutNear(row.shape(0), row.real(1, 0))));
     for (FunctionRegistry.Definition snapping :
         List.of(
             registry.define("st_snaptogrid", GEOMETRY, DOUBLE).optional(DOUBLE),

@@ -10,6 +10,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.FunctionRegistry;
 
@@ -44,14 +45,17 @@ public final class ByteFunctions {
             TEXT,
             row ->
                 isHex(row.text(1)) ? HexFormat.of().formatHex(row.bytes(0)) : base64(row.bytes(0)));
-    registry
-        .define("decode", TEXT, TEXT)
-        .returns(
-            BYTEA,
-            row ->
-                isHex(row.text(1))
-                    ? HexFormat.of().parseHex(SPACE.removeFrom(row.text(0)))
-                    : Base64.getDecoder().decode(SPACE.removeFrom(row.text(0))));
+    registry.define("decode", TEXT, TEXT).returns(BYTEA, row -> decode(row.text(0), row.text(1)));
+  }
+
+  private static byte[] decode(String text, String encoding) {
+    if (encoding.equalsIgnoreCase("escape")) {
+      byte[] escaped = text.getBytes(UTF_8);
+      return TextFormat.unescapeBytes(escaped, 0, escaped.length);
+    }
+    return isHex(encoding)
+        ? HexFormat.of().parseHex(SPACE.removeFrom(text))
+        : Base64.getDecoder().decode(SPACE.removeFrom(text));
   }
 
   /** Every full line ends with a newline, the last one too. */

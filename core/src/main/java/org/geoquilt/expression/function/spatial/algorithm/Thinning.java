@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
@@ -78,6 +79,45 @@ public final class Thinning {
             shape instanceof MultiPoint
                 ? List.copyOf(new TreeSet<Geometry>(Geodesy.simpleParts(shape)))
                 : Geometries.parts(shape).stream().map(Thinning::withoutRepeats).toList());
+  }
+
+  /** Drops repeats, or with a positive tolerance each vertex so near to the last that was kept. */
+  public static Geometry withoutNear(Geometry shape, double tolerance) {
+    if (tolerance == 0) {
+      return withoutRepeats(shape);
+    } else if (shape instanceof MultiPoint && shape.getNumPoints() > 1) {
+      throw SqlException.unsupported("a tolerance for the repeated points of a multipoint");
+    } else if (shape instanceof GeometryCollection) {
+      return GeometryType.of(shape)
+          .collect(
+              shape.getFactory(),
+              Geometries.parts(shape).stream().map(part -> withoutNear(part, tolerance)).toList());
+    }
+    int fewest = shape instanceof Polygon ? RING_VERTICES : 2;
+    return tolerance > 0
+        ? thin(shape, true, (path, _) -> withoutNear(path, tolerance, fewest))
+        : withoutRepeats(shape);
+  }
+
+  /** Both ends stay. The last takes the place of an inner vertex that is near it. */
+  private static List<Coordinate> withoutNear(List<Coordinate> path, double tolerance, int fewest) {
+    List<Coordinate> kept = new ArrayList<>();
+    for (int i = 0; i < path.size(); i++) {
+      Coordinate vertex = path.get(i);
+      boolean canLoseOne = i > 0 && kept.size() + path.size() - i > fewest;
+      if (!canLoseOne || !isNear(vertex, kept.getLast(), tolerance)) {
+        kept.add(vertex);
+      } else if (i == path.size() - 1) {
+        kept.set(kept.size() - 1, vertex);
+      }
+    }
+    return kept;
+  }
+
+  private static boolean isNear(Coordinate one, Coordinate other, double tolerance) {
+    double across = one.x - other.x;
+    double up = one.y - other.y;
+    return across * across + up * up <= tolerance * tolerance;
   }
 
   /** Drops each vertex that equals the one before it, in Z and M too, while enough remain. */

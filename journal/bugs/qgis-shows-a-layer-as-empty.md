@@ -1,0 +1,12 @@
+# QGIS showed a layer as empty
+
+**Shown by** a table with a boolean or an array column, which QGIS showed without features and saved as an empty file; and by selecting with a rectangle, which found nothing. Found by the tester of clients.
+The tester and the author then both found the same for lines that are simplified on the server.
+
+**Cause** QGIS reads with `boolout`, `array_out`, `ST_CurveToLine` and `ST_RemoveRepeatedPoints` with a tolerance. Those were refused, and QGIS only logs the errors of its cursor.
+
+**Fix** They are defined, and so is `decode(..., 'escape')`, with which it writes a `bytea`. The first two give `text`, where PostgreSQL's give a `cstring`.
+
+**Test** `ToolsTest.qgisReadsEveryTypeAndEdits`; `ShapeSweepTest` for the two spatial ones.
+
+**Cost** None known.
