@@ -93,3 +93,7 @@ Each was judged by someone who did not change it.
 ## The last replica
 
 - `DispatchTest.theLastReplicaAnswersAfterTwoDiedUnderTheTask`: not yet judged. The task used to kill only the first two workers. It now kills any that runs it outside a sandbox, and exactly two may be sent it so.
+
+## The letters of a name
+
+- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, not yet judged: its two statements must now hold, in `holdsInPostgresql`. The expected failure has three others, which are still open.

@@ -1,10 +1,17 @@
-# A name has letters beyond ASCII in some places (open)
+# A name had letters beyond ASCII (partly open)
 
-**Shown by** No case; as `letters-of-a-name`. `'É'::name ~* 'é'` is true, and false in PostgreSQL, where a `name` has the collation "C". So it is with the classes of a regular expression, with `ILIKE ANY`, and with `upper`, `lower`,
-`initcap` and `ILIKE` of a text that a subquery, or constants alone, made from a name.
+**Shown by** No case; as `letters-of-a-name`. `'É'::name ~* 'é'` was true, and is false in PostgreSQL, where a `name` has the collation "C". So it was with the classes of a regular expression, with `ILIKE ANY`, and with `upper`, `lower`,
+`initcap` and `ILIKE` of a text that a subquery, a view, or constants alone, made from a name. The author found the same of comments, by trying.
 
-**Cause** Neither a column nor a constant carries a collation, and the regular expressions know only Unicode's letters.
+**Cause** Neither a column nor a constant carried a collation, and the regular expressions knew only Unicode's letters.
 
-**Tried** [Following the name within an expression](small-silent-differences.md) mended the four functions. To refuse the rest would fail every search of the catalogs by a pattern, as tools make them, once one table has such a name.
+**Fix** `NameCollation` derives the collation of each expression as it is typed, through subqueries, joins, groups, windows, set operations and views. Each function that sees letters has a variant for ASCII.
+Of 1,377 statements that cross 29 uses with 47 sources, 734 had differed from PostgreSQL, and then 3: the recursive one below, and two that fail for [another reason](../../docs/sql.md#known-differences).
 
-**Test** `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, which is expected to fail.
+**Still open** A column that is stored has no place for a collation: one that `CREATE TABLE AS` or a materialised view makes of a name's text, and a recursive query's, whose rows are held as a table.
+That needs a new field in the catalog, and `COLLATE` in definitions and backups. To refuse such columns would fail every copy of a catalog's names.
+A view's `COLLATE "C"` is not followed either, since the parser leaves it out of the tree; with it, the stored views that say `ORDER BY alias COLLATE "C"` would stop working.
+
+**Test** The transcript `letters`, and `SmallAnswersTest`, where `aNameHasOnlyAsciiLettersEverywhere` is expected to fail.
+
+**Cost** `COLLATE "default"` now makes an expression, as in PostgreSQL, so `ORDER BY` cannot put it after an output's alias. Planning time was not measured.

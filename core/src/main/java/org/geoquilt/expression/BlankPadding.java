@@ -7,6 +7,9 @@ import static org.geoquilt.data.type.Type.UNKNOWN;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.geoquilt.expression.function.text.regex.Alphabet;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 
@@ -18,7 +21,9 @@ final class BlankPadding {
   private static final Set<String> COMPARING =
       Set.of("=", "<>", "!=", "<", "<=", ">", ">=", "is_distinct_from", "is_not_distinct_from");
   private static final Set<String> SEEING =
-      Set.of("~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length");
+      Stream.of("~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length")
+          .flatMap(name -> Stream.of(name, Alphabet.ASCII.variantOf(name)))
+          .collect(Collectors.toUnmodifiableSet());
 
   private BlankPadding() {}
 

@@ -133,11 +133,28 @@ class SmallAnswersTest {
   @KnownBug(name = "letters-of-a-name", failsWith = "[\"f\"]")
   @ValueSource(
       strings = {
-        "SELECT 'É'::name !~* 'é'",
-        "SELECT upper(n) = 'é' FROM (SELECT 'é'::name::text) q(n)"
+        "WITH RECURSIVE r(n) AS (SELECT 'é'::name::text UNION TABLE r) SELECT upper(n) = 'é' FROM r",
+        "SELECT upper(n) = 'é' FROM made",
+        "SELECT upper(n) = 'é' FROM collated"
       })
   void aNameHasOnlyAsciiLettersEverywhere(String sql) throws SQLException {
-    assertThat(client.run(sql)).containsExactly("t");
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      other.run("CREATE TEMP TABLE made (n) AS SELECT 'é'::name::text");
+      other.run("CREATE TEMP VIEW collated (n) AS SELECT 'é' COLLATE \"C\"");
+      assertThat(other.run(sql)).containsExactly("t");
+    }
+  }
+
+  @Test
+  void aViewAndACommentKeepTheLettersOfAName() throws SQLException {
+    client.run("CREATE VIEW letters (n, t) AS SELECT 'é'::name::text, 'é'");
+    client.run("COMMENT ON VIEW letters IS 'é'");
+    assertThat(
+            client.run(
+                """
+                SELECT upper(n), upper(t), upper(description), upper(obj_description(objoid, 'pg_class'))
+                FROM letters, pg_description WHERE objoid = 'letters'::regclass"""))
+        .containsExactly("é|É|é|é");
   }
 
   @ParameterizedTest
@@ -147,6 +164,8 @@ class SmallAnswersTest {
         "SELECT clock_timestamp() > statement_timestamp() FROM (SELECT count(*) FROM t) q",
         "WITH w AS (SELECT clock_timestamp() AS at) SELECT a.at = b.at AND a.at > now() FROM w a, w b",
         "SELECT upper('é'::name) = 'é'",
+        "SELECT 'É'::name !~* 'é'",
+        "SELECT upper(n) = 'é' FROM (SELECT 'é'::name::text) q(n)",
         "SELECT initcap('éa'::name) = 'éA' AND 'É'::name NOT ILIKE 'é' AND 'A'::name ILIKE 'a'",
         "SELECT upper(relname::text || 'é') = 'Té' FROM pg_class WHERE relname = 't'",
         "SELECT upper('é'::name COLLATE \"default\") = 'É'",

@@ -37,6 +37,7 @@ record Transcript(List<Exchange> exchanges) {
           "order",
           "guards",
           "scalars",
+          "letters",
           "changes");
 
   private static final String ANSWER = "  -- ";

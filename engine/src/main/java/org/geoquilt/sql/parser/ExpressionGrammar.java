@@ -9,6 +9,7 @@ import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Use;
+import org.geoquilt.sql.tree.Collations;
 import org.geoquilt.sql.tree.NodeFactory;
 
 /**
@@ -244,7 +245,10 @@ final class ExpressionGrammar {
 
   private SqlNode collated(SqlNode value) {
     tokens.expect("collate");
-    nodes.collations().collate(value, tokens.dottedName().getLast());
-    return value;
+    String collation = tokens.dottedName().getLast();
+    nodes.collations().collate(value, collation);
+    return collation.equals("default")
+        ? nodes.headedLike(value, nodes.headingOf(value), nodes.function(Collations.BY_DEFAULT, value))
+        : value;
   }
 }

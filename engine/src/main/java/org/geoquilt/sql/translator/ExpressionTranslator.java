@@ -75,7 +75,13 @@ record ExpressionTranslator(
   Expr translate(RexNode node) {
     Expr value = valueOf(node);
     bindings().note(value);
+    relations.collation().derive(node, value.type());
     return value;
+  }
+
+  /** The variant of a call's function for the collation of its operands, which have been typed. */
+  String variant(String function, RexNode call, List<Expr> values) {
+    return relations.collation().resolve(function, OpaqueCalls.operands(call), values);
   }
 
   private Expr valueOf(RexNode node) {
@@ -99,12 +105,11 @@ record ExpressionTranslator(
       case CallMeaning.Captured captured -> row.captured(captured.index());
       case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
           Expressions.call(name, withNamesLookedUp(name, branches(node)));
-      case CallMeaning.Function function -> function(function.name(), operands);
+      case CallMeaning.Function function -> function(function.name(), node);
       case CallMeaning.Cast cast -> cast(operands.getFirst(), cast);
       case CallMeaning.Between between -> between(between, operands);
       case CallMeaning.SimpleCase _ -> ComparisonTranslator.simpleCase(branches(node));
-      case CallMeaning.ArrayComparison how ->
-          ComparisonTranslator.withArray(how, translate(operands));
+      case CallMeaning.ArrayComparison how -> withArray(how, node);
       case CallMeaning.Windowed window ->
           new WindowTranslator(row).add(window, windowOperands(window.function(), operands));
       case CallMeaning.Subquery _ -> new SubqueryTranslator(this).value(node);
@@ -237,7 +242,14 @@ record ExpressionTranslator(
     return Expressions.call("=", sides);
   }
 
-  private Expr function(String name, List<RexNode> operands) {
+  private Expr withArray(CallMeaning.ArrayComparison how, RexNode node) {
+    List<Expr> sides = translate(OpaqueCalls.operands(node));
+    return ComparisonTranslator.withArray(
+        new CallMeaning.ArrayComparison(variant(how.operator(), node, sides), how.all()), sides);
+  }
+
+  private Expr function(String name, RexNode node) {
+    List<RexNode> operands = OpaqueCalls.operands(node);
     if (NULL_TESTS.contains(name) && operands.size() == 1) {
       return nullTest(name, operands.getFirst());
     }
@@ -249,8 +261,8 @@ record ExpressionTranslator(
       }
       return ComparisonTranslator.ofRows(name, operands.stream().map(this::comparand).toList());
     }
-    if (name.startsWith(Collations.BY_DEFAULT)) {
-      return call(name.substring(Collations.BY_DEFAULT.length()), translate(operands));
+    if (name.equals(Collations.BY_DEFAULT)) {
+      return translate(operands.getFirst());
     }
     List<Expr> arguments =
         LISTS.contains(name)
@@ -261,8 +273,7 @@ record ExpressionTranslator(
     }
     return bindings()
         .call(name, arguments)
-        .or(() -> NameCollation.call(name, arguments))
-        .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
+        .orElseGet(() -> perOuterRow(call(variant(name, node, arguments), arguments), arguments));
   }
 
   /** A row is NULL if all its fields are, and NOT NULL if none is. */
@@ -366,6 +377,7 @@ record ExpressionTranslator(
                         ? bindings().coerce(e, element)
                         : Expressions.cast(e, element))
             .toList();
+    relations.collation().derive(operand, cast.type());
     return elements.isEmpty()
         ? new Expr.Constant(List.of(), cast.type())
         : Expressions.call("array", elements);

@@ -85,9 +85,9 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             ? new ExpressionTranslator(relations, RowScope.over(left, relations.captured()))
                 .translate(readByRight(node))
             : relations.captured();
+    List<Expr> references = relations.correlation(read).references();
     OrderedPlan right =
-        relations
-            .capturing(relations.correlation(read).references())
+        (isLateral(node) ? relations.capturing(references, readByRight(node)) : relations.capturing(references))
             .typed(node.getRight(), ordered);
     boolean lateral =
         isCorrelated(node)

@@ -38,10 +38,10 @@ import org.geoquilt.sql.tree.TableName;
  * @param repeatable whether the plan may run twice and must give the same rows, so that no LIMIT
  *     may take whichever rows arrive first
  */
-public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean repeatable) {
+public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean repeatable, NameCollation collation) {
   /** For a whole statement. */
   public RelationTranslator(Bindings bindings) {
-    this(bindings, List.of(), false);
+    this(bindings, List.of(), false, new NameCollation(bindings));
   }
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
@@ -98,7 +98,22 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
 
   /** For a subquery, which refers in this way to the values that it reads. */
   RelationTranslator capturing(List<Expr> references) {
-    return new RelationTranslator(bindings, references, repeatable);
+    return new RelationTranslator(bindings, references, repeatable, collation);
+  }
+
+  /** The same, given those values as this operator has them. */
+  RelationTranslator capturing(List<Expr> references, List<RexNode> values) {
+    return new RelationTranslator(bindings, references, repeatable, collation.capturing(values));
+  }
+
+  /** For the expressions of this operator. */
+  RelationTranslator at(RelNode node) {
+    return new RelationTranslator(bindings, captured, repeatable, collation.at(node));
+  }
+
+  /** For a view's query, which has no name of this statement in scope. */
+  RelationTranslator inView(Bindings view) {
+    return new RelationTranslator(view, List.of(), repeatable, collation.inView(view));
   }
 
   /** Values of this query's row, for a subquery to read. */
@@ -107,7 +122,7 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
   }
 
   RelationTranslator repeatableIf(boolean runsTwice) {
-    return new RelationTranslator(bindings, captured, repeatable || runsTwice);
+    return new RelationTranslator(bindings, captured, repeatable || runsTwice, collation);
   }
 
   OrderedPlan typed(RelNode node, boolean ordered) {
@@ -117,9 +132,9 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
   /** The relation; and its logical order, if {@code ordered} asks for it. */
   OrderedPlan translate(RelNode node, boolean ordered) {
     try {
-      return operator(node, ordered);
+      return at(node).operator(node, ordered);
     } catch (UnrepeatableOuterException _) {
-      return repeatableIf(true).operator(node, ordered);
+      return at(node).repeatableIf(true).operator(node, ordered);
     }
   }
 
@@ -183,7 +198,7 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
   private OrderedPlan table(TableName table, boolean ordered) {
     Optional<ViewQuery> view = bindings.view(table);
     if (view.isPresent()) {
-      return view.get().asTable(repeatable, ordered);
+      return view.get().asTable(this, ordered);
     }
     Plan rows = bindings.rows(table);
     int width = PlanBuilder.width(rows);
@@ -200,6 +215,6 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in VALUES");
     }
-    return ValuesTranslator.of(project.getProjects(), this);
+    return ValuesTranslator.of(project.getProjects(), at(project));
   }
 }

@@ -22,7 +22,7 @@ record SelectList(ExpressionTranslator expressions, List<RexNode> items, boolean
         !OpaqueCalls.find(items, WindowTranslator::isOrderSensitive).isEmpty();
     OrderedPlan input = relations.typed(project.getInput(), ordered || windowsSeeOrder);
     return new SelectList(
-        new ExpressionTranslator(relations, RowScope.over(input, relations.captured())),
+        new ExpressionTranslator(relations.at(project), RowScope.over(input, relations.captured())),
         items,
         ordered);
   }

@@ -111,7 +111,8 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {
       arguments.set(0, row().computed(arguments.getFirst()));
     }
-    return Expressions.call(FunctionRegistry.allOf(name), arguments);
+    String variant = expressions.variant(name, call, arguments);
+    return Expressions.call(FunctionRegistry.allOf(variant), arguments);
   }
 
   private RowScope row() {

@@ -118,7 +118,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     OrderedPlan rows =
         expressions
             .relations()
-            .capturing(correlation.references().subList(0, read.size()))
+            .capturing(correlation.references().subList(0, read.size()), OpaqueCalls.operands(closure))
             .repeatableIf(runsTwice && read.isEmpty())
             .typed(query, how.use() == Use.ARRAY);
     if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && rows.width() != 1) {
@@ -143,8 +143,10 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                         ? correlation.references().get(read.size() + i)
                         : compared.get(i))
             .toList();
+    CallMeaning.Subquery collated =
+        new CallMeaning.Subquery(how.use(), expressions.variant(how.operator(), call, sought));
     return new Prepared(
-        Use.ANY, how.use() == Use.ALL, subquery, comparison(how, sought, inner), List.of());
+        Use.ANY, how.use() == Use.ALL, subquery, comparison(collated, sought, inner), List.of());
   }
 
   /** A subquery is joined to all rows, so no guard could keep it from setting a parameter. */

@@ -33,10 +33,10 @@ public record ViewQuery(
   }
 
   /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
-  OrderedPlan asTable(boolean repeatable, boolean ordered) {
+  OrderedPlan asTable(RelationTranslator user, boolean ordered) {
     return checked(
         translated(
-            () -> new RelationTranslator(bindings, List.of(), repeatable).typed(root, ordered)),
+            () -> user.inView(bindings).typed(root, ordered)),
         List.of(PlanBuilder.bigint(0)));
   }
 
@@ -58,7 +58,7 @@ public record ViewQuery(
   private OrderedPlan checked(OrderedPlan rows, List<Expr> more) {
     List<Type> types = columns.stream().map(Column::type).toList();
     List<Expr> values =
-        positions(names, columns.stream().map(Column::name).toList()).stream()
+        positions().stream()
             .map(rows.columns()::get)
             .toList();
     if (!fits(values.stream().map(Expr::type).toList(), types)) {
@@ -74,6 +74,10 @@ public record ViewQuery(
             .toList();
     return OrderedPlan.project(
         PlanLimits.checked(rows.plan()), PlanBuilder.concat(typed, more), rows.order());
+  }
+
+  List<Integer> positions() {
+    return positions(names, columns.stream().map(Column::name).toList());
   }
 
   /**

@@ -16,43 +16,36 @@ import org.geoquilt.error.SqlException;
  * a column of any query in FROM or WITH.
  */
 public final class Collations {
-  /** Before the name of a function that must see Unicode's letters even in a {@code name}. */
-  public static final String BY_DEFAULT = "collate default ";
+  /** The function that gives its argument Unicode's letters, even if it is a {@code name}. */
+  public static final String BY_DEFAULT = "collate default";
 
   private static final Set<String> ASCII = Set.of("C", "POSIX", "ucs_basic");
   private static final Pattern SEES_LETTERS =
       Pattern.compile("upper|lower|initcap|regexp_.*|!?(~|~~?\\*)");
 
   private final Set<SqlNode> collated = Sets.newIdentityHashSet();
-  private final Set<SqlNode> byDefault = Sets.newIdentityHashSet();
   private boolean inColumn;
   private boolean seesLetters;
 
   public void collate(SqlNode value, String collation) {
     if (ASCII.contains(collation)) {
       collated.add(value);
-    } else if (collation.equals("default")) {
-      byDefault.add(value);
-    } else {
+    } else if (!collation.equals("default")) {
       throw SqlException.unsupported("the collation \"" + collation + "\"");
     }
   }
 
+  /** Whether it knows letters from other characters, as {@code substring} with a pattern does too. */
+  public static boolean seesLetters(String function) {
+    return SEES_LETTERS.matcher(function).matches();
+  }
+
   public void noteCall(String function, List<SqlNode> arguments) {
-    if (SEES_LETTERS.matcher(function).matches()
+    if (seesLetters(function)
         || (function.equals("substring") && arguments.size() == 2 && !isNumber(arguments.get(1)))) {
       seesLetters = true;
       refuseIf(inColumn || arguments.stream().anyMatch(this::isCollated));
     }
-  }
-
-  /** The name under which the function is translated. */
-  String resolve(String function, List<SqlNode> arguments) {
-    return !byDefault.isEmpty()
-            && function.matches("upper|lower|initcap|!?~~\\*")
-            && arguments.stream().anyMatch(argument -> holds(argument, byDefault))
-        ? BY_DEFAULT + function
-        : function;
   }
 
   void noteRelation(SqlNode query) {
@@ -66,17 +59,17 @@ public final class Collations {
   }
 
   private boolean isCollated(SqlNode node) {
-    return !collated.isEmpty() && holds(node, collated);
+    return !collated.isEmpty() && holds(node);
   }
 
-  private static boolean holds(SqlNode node, Set<SqlNode> sought) {
+  private boolean holds(SqlNode node) {
     List<SqlNode> parts =
         switch (node) {
           case SqlSelect select -> select.getSelectList();
           case SqlCall call -> call.getOperandList();
           case null, default -> List.of();
         };
-    return sought.contains(node) || parts.stream().anyMatch(part -> holds(part, sought));
+    return collated.contains(node) || parts.stream().anyMatch(this::holds);
   }
 
   private static void refuseIf(boolean reaches) {

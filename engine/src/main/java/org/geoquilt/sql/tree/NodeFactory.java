@@ -64,7 +64,7 @@ public final class NodeFactory {
 
   public SqlNode function(String name, List<SqlNode> operands) {
     collations.noteCall(name, operands);
-    CallMeaning function = new CallMeaning.Function(collations.resolve(name, operands));
+    CallMeaning function = new CallMeaning.Function(name);
     // It gives text here.
     if (name.equals("pg_typeof")
         && operands.size() == 1

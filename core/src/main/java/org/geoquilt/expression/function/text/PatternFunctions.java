@@ -5,6 +5,9 @@ import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.data.type.Type.TEXT_ARRAY;
 
+import com.google.common.base.Ascii;
+import java.util.function.UnaryOperator;
+import org.geoquilt.expression.function.text.regex.Alphabet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -28,49 +31,54 @@ public final class PatternFunctions {
   private PatternFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
-    for (String negation : List.of("", "!")) {
-      boolean wanted = negation.isEmpty();
-      test(registry, negation + "~~", wanted, PatternFunctions::like);
-      test(
-          registry,
-          negation + "~~*",
-          wanted,
-          pattern -> ignoringCase(like(TextFunctions.lower(pattern))));
-      test(registry, negation + "~", wanted, pattern -> finder(regex(pattern, "")));
-      test(registry, negation + "~*", wanted, pattern -> finder(regex(pattern, "i")));
-    }
+    test(registry, "~~", true, PatternFunctions::like);
+    test(registry, "!~~", false, PatternFunctions::like);
     registry
         .define("like_escape", TEXT, TEXT)
         .returns(TEXT, row -> withBackslash(row.text(0), row.text(1)));
-    registry
-        .define("substring", TEXT, TEXT)
-        .remembers(
-            TEXT, () -> matching(2, (_, match) -> match.find() ? groups(match).getFirst() : null));
-    registry
-        .define("regexp_like", TEXT, TEXT)
-        .optional(TEXT)
-        .remembers(BOOLEAN, () -> matching(2, (_, match) -> match.occurs()));
-    registry
-        .define("regexp_match", TEXT, TEXT)
-        .optional(TEXT)
-        .remembers(
-            TEXT_ARRAY, () -> matching(2, (_, match) -> match.find() ? groups(match) : null));
-    registry
-        .define("regexp_count", TEXT, TEXT)
-        .remembers(INTEGER, () -> matching(2, (_, match) -> count(match)));
-    registry
-        .define("regexp_split_to_array", TEXT, TEXT)
-        .optional(TEXT)
-        .remembers(TEXT_ARRAY, () -> matching(2, PatternFunctions::split));
-    registry
-        .defineSet("regexp_split_to_table", TEXT, TEXT)
-        .optional(TEXT)
-        .remembers(TEXT_ARRAY, () -> matching(2, PatternFunctions::split));
     registry.define("similar_to_escape", TEXT).returns(TEXT, row -> similarToRegex(row.text(0)));
+    defineIn(registry, Alphabet.UNICODE, TextFunctions::lower);
+    defineIn(registry, Alphabet.ASCII, Ascii::toLowerCase);
+  }
+
+  /** Those that know letters from other characters. */
+  private static void defineIn(
+      FunctionRegistry registry, Alphabet alphabet, UnaryOperator<String> lower) {
+    for (String negation : List.of("", "!")) {
+      boolean wanted = negation.isEmpty();
+      String symbol = alphabet.variantOf(negation + "~");
+      test(registry, symbol + "~*", wanted, pattern -> likeIgnoringCase(pattern, lower));
+      test(registry, symbol, wanted, pattern -> finder(new Regex(pattern, "", alphabet)));
+      test(registry, symbol + "*", wanted, pattern -> finder(new Regex(pattern, "i", alphabet)));
+    }
     registry
-        .define("regexp_replace", TEXT, TEXT, TEXT)
+        .define(alphabet.variantOf("substring"), TEXT, TEXT)
+        .remembers(
+            TEXT, () -> matching(alphabet, 2, (_, match) -> match.find() ? groups(match).getFirst() : null));
+    registry
+        .define(alphabet.variantOf("regexp_like"), TEXT, TEXT)
         .optional(TEXT)
-        .remembers(TEXT, () -> matching(REPLACE_FLAGS, PatternFunctions::replace));
+        .remembers(BOOLEAN, () -> matching(alphabet, 2, (_, match) -> match.occurs()));
+    registry
+        .define(alphabet.variantOf("regexp_match"), TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(
+            TEXT_ARRAY, () -> matching(alphabet, 2, (_, match) -> match.find() ? groups(match) : null));
+    registry
+        .define(alphabet.variantOf("regexp_count"), TEXT, TEXT)
+        .remembers(INTEGER, () -> matching(alphabet, 2, (_, match) -> count(match)));
+    registry
+        .define(alphabet.variantOf("regexp_split_to_array"), TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(TEXT_ARRAY, () -> matching(alphabet, 2, PatternFunctions::split));
+    registry
+        .defineSet(alphabet.variantOf("regexp_split_to_table"), TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(TEXT_ARRAY, () -> matching(alphabet, 2, PatternFunctions::split));
+    registry
+        .define(alphabet.variantOf("regexp_replace"), TEXT, TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(TEXT, () -> matching(alphabet, REPLACE_FLAGS, PatternFunctions::replace));
   }
 
   private static void test(
@@ -89,9 +97,9 @@ public final class PatternFunctions {
   }
 
   /** A body whose first argument is the text, its second the pattern, and another any flags. */
-  private static BoxedCall.Body matching(int flagsAt, BiFunction<Arguments, Regex, Object> use) {
+  private static BoxedCall.Body matching(Alphabet alphabet, int flagsAt, BiFunction<Arguments, Regex, Object> use) {
     LastValueCache<List<String>, Regex> patterns =
-        new LastValueCache<>(key -> regex(key.getFirst(), key.getLast()));
+        new LastValueCache<>(key -> new Regex(key.getFirst(), key.getLast(), alphabet));
     return row -> {
       String flags = row.text(flagsAt, "");
       String options = flagsAt == REPLACE_FLAGS ? flags.replace("g", "") : flags;
@@ -103,8 +111,9 @@ public final class PatternFunctions {
     return text -> pattern.in(text).occurs();
   }
 
-  private static Predicate<String> ignoringCase(Predicate<String> test) {
-    return text -> test.test(TextFunctions.lower(text));
+  private static Predicate<String> likeIgnoringCase(String pattern, UnaryOperator<String> lower) {
+    Predicate<String> test = like(lower.apply(pattern));
+    return text -> test.test(lower.apply(text));
   }
 
   private static Predicate<String> like(String pattern) {

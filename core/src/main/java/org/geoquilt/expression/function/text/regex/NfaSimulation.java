@@ -41,6 +41,7 @@ final class NfaSimulation {
   }
 
   private final Nfa nfa;
+  private final Alphabet alphabet;
   private Threads current;
   private Threads previous;
   private Arc[] arcs;
@@ -51,7 +52,8 @@ final class NfaSimulation {
   private int position;
   private long work;
 
-  NfaSimulation(Nfa nfa) {
+  NfaSimulation(Nfa nfa, Alphabet alphabet) {
+    this.alphabet = alphabet;
     this.nfa = nfa;
     this.current = new Threads(nfa.states());
     this.previous = new Threads(nfa.states());
@@ -130,7 +132,7 @@ final class NfaSimulation {
     current.add(state, origin);
     for (int i = first; i < current.size; i++) {
       for (Arc arc = arcsOf(current.states[i]); arc != null; arc = arc.next()) {
-        if (arc.label() instanceof Anchor anchor && anchor.holds(text, position)) {
+        if (arc.label() instanceof Anchor anchor && anchor.holds(text, position, alphabet)) {
           current.add(arc.target(), origin);
         }
       }

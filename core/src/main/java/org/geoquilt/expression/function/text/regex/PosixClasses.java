@@ -6,7 +6,13 @@ import java.util.function.IntPredicate;
 final class PosixClasses {
   private PosixClasses() {}
 
-  static IntPredicate named(String name, boolean ignoreCase) {
+  /** The control characters are the same in every locale. */
+  static IntPredicate named(String name, boolean ignoreCase, Alphabet alphabet) {
+    IntPredicate members = named(name, ignoreCase);
+    return name.equals("cntrl") ? members : members.and(alphabet::has);
+  }
+
+  private static IntPredicate named(String name, boolean ignoreCase) {
     return switch (name) {
       case "alpha" -> PosixClasses::isAlpha;
       case "digit" -> PosixClasses::isDigit;

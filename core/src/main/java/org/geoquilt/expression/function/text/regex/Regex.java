@@ -26,11 +26,15 @@ public final class Regex {
    * @param flags PostgreSQL's option letters, without g
    */
   public Regex(String pattern, String flags) {
-    RegexParser parser = new RegexParser(pattern, flags);
+    this(pattern, flags, Alphabet.UNICODE);
+  }
+
+  public Regex(String pattern, String flags, Alphabet alphabet) {
+    RegexParser parser = new RegexParser(pattern, flags, alphabet);
     Nfa nfa = new Nfa();
     this.whole = new RegexCompiler(nfa).compile(parser.parse(), nfa.newSubgraph());
     this.firstCharacters = nfa.firstCharacters(whole.graph());
-    this.simulation = new NfaSimulation(nfa);
+    this.simulation = new NfaSimulation(nfa, alphabet);
     this.groups = new int[2 * (parser.groups() + 1)];
   }
 

@@ -73,26 +73,26 @@ sealed interface RegexNode {
     WORD_BOUNDARY,
     NO_WORD_BOUNDARY;
 
-    boolean holds(String text, int at) {
+    boolean holds(String text, int at, Alphabet alphabet) {
       return switch (this) {
         case ANYWHERE -> true;
         case TEXT_START -> at == 0;
         case TEXT_END -> at == text.length();
         case LINE_START -> at == 0 || text.charAt(at - 1) == '\n';
         case LINE_END -> at == text.length() || text.charAt(at) == '\n';
-        case WORD_START -> !wordBefore(text, at) && wordAfter(text, at);
-        case WORD_END -> wordBefore(text, at) && !wordAfter(text, at);
-        case WORD_BOUNDARY -> wordBefore(text, at) != wordAfter(text, at);
-        case NO_WORD_BOUNDARY -> wordBefore(text, at) == wordAfter(text, at);
+        case WORD_START -> !wordBefore(text, at, alphabet) && wordAfter(text, at, alphabet);
+        case WORD_END -> wordBefore(text, at, alphabet) && !wordAfter(text, at, alphabet);
+        case WORD_BOUNDARY -> wordBefore(text, at, alphabet) != wordAfter(text, at, alphabet);
+        case NO_WORD_BOUNDARY -> wordBefore(text, at, alphabet) == wordAfter(text, at, alphabet);
       };
     }
 
-    private static boolean wordBefore(String text, int at) {
-      return at > 0 && PosixClasses.isWord(text.codePointBefore(at));
+    private static boolean wordBefore(String text, int at, Alphabet alphabet) {
+      return at > 0 && alphabet.isWord(text.codePointBefore(at));
     }
 
-    private static boolean wordAfter(String text, int at) {
-      return at < text.length() && PosixClasses.isWord(text.codePointAt(at));
+    private static boolean wordAfter(String text, int at, Alphabet alphabet) {
+      return at < text.length() && alphabet.isWord(text.codePointAt(at));
     }
   }
 

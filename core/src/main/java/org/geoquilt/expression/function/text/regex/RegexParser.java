@@ -20,13 +20,15 @@ final class RegexParser {
 
   private final String pattern;
   private final RegexOptions options;
+  private final Alphabet alphabet;
   private int at;
   private int depth;
   private int groups;
 
   /** Reads the options that may stand at the start of the pattern, and override the flags. */
-  RegexParser(String pattern, String flags) {
+  RegexParser(String pattern, String flags, Alphabet alphabet) {
     this.pattern = pattern;
+    this.alphabet = alphabet;
     String letters = flags;
     if (!flags.contains("q") && accept("***=")) {
       letters += "qt";
@@ -196,7 +198,7 @@ final class RegexParser {
     }
     at++;
     IntPredicate named =
-        PosixClasses.named(List.of("digit", "space", "word").get(index % 3), false);
+        PosixClasses.named(List.of("digit", "space", "word").get(index % 3), false, alphabet);
     return index < 3 ? named : named.negate();
   }
 
@@ -265,7 +267,7 @@ final class RegexParser {
 
   private IntPredicate member() {
     if (accept("[:")) {
-      return PosixClasses.named(until(":]", "brackets [] not balanced"), options.ignoreCase());
+      return PosixClasses.named(until(":]", "brackets [] not balanced"), options.ignoreCase(), alphabet);
     }
     if (accept("[=")) {
       return caseless(collatingElement("=]"));
@@ -306,11 +308,11 @@ final class RegexParser {
     return name[0];
   }
 
-  private static boolean isOtherCaseIn(IntPredicate range, int character) {
-    int lower = Character.toLowerCase(character);
-    int upper = Character.toUpperCase(character);
-    return (range.test(lower) && Character.toUpperCase(lower) == character)
-        || (range.test(upper) && Character.toLowerCase(upper) == character);
+  private boolean isOtherCaseIn(IntPredicate range, int character) {
+    int lower = alphabet.lower(character);
+    int upper = alphabet.upper(character);
+    return (range.test(lower) && alphabet.upper(lower) == character)
+        || (range.test(upper) && alphabet.lower(upper) == character);
   }
 
   private RegexNode literal(int character) {
@@ -319,8 +321,8 @@ final class RegexParser {
 
   /** The character, in either case if case is ignored. */
   private IntPredicate caseless(int character) {
-    int lower = options.ignoreCase() ? Character.toLowerCase(character) : character;
-    int upper = options.ignoreCase() ? Character.toUpperCase(character) : character;
+    int lower = options.ignoreCase() ? alphabet.lower(character) : character;
+    int upper = options.ignoreCase() ? alphabet.upper(character) : character;
     return other -> other == lower || other == upper;
   }
 
@@ -338,7 +340,7 @@ final class RegexParser {
   }
 
   private int skipSpace() {
-    while (options.expanded() && (peek(0) == '#' || PosixClasses.isSpace(peek(0)))) {
+    while (options.expanded() && (peek(0) == '#' || (alphabet.has(peek(0)) && PosixClasses.isSpace(peek(0))))) {
       if (next() == '#') {
         skipPast('\n');
       }
