@@ -68,23 +68,30 @@ Each was judged by someone who did not change it.
 
 - `SalvageTest`: stricter. The calls follow the new interface for peers, with the same damage and assertions. The lying peer still offers zeros for every block, and the test of unequal files must now pass.
 
-- `ExtremeShapesTest`, the bevelled loop: it expected the area of the polygon's buffer, 3,575,798. PostGIS's buffer of that very line has 3,582,717, which it now expects, within the same 0.1%.
-- `CatalogForToolsTest.aCoordinateSystemCanBeAdded`, a known bug, asked for what was never promised. `addingACoordinateSystemIsRefusedWithAWayOut` asks for the refusal.
-- `examined_differences.txt`: the buffer with one chord to a quarter circle has a new checksum. It has the same extra vertex as before.
+## Buffers and reference systems
+
+- `ExtremeShapesTest`, the bevelled loop: rightly changed, and as strict. It expected the area of the polygon's buffer, 3,575,798. PostGIS, asked again, gives that very line 3,582,717, which it now expects within the same 0.1%.
+- `CatalogForToolsTest.aCoordinateSystemCanBeAdded`, a known bug, became `addingACoordinateSystemIsRefusedWithAWayOut`: rightly changed, since no document of 2ac506ec promises that the list can be changed.
+  It is exact about the refusal, but it records a limit and no mend: `ogr2ogr -a_srs OGC:CRS84` still loads nothing.
+- `examined_differences.txt`: as strict. The buffer with one chord to a quarter circle has a new checksum, and that one answer alone is excused. Compared again, it has PostGIS's vertices and one more, which adds 2.4% to its area.
 
 ## Small answers
 
 - `SmallAnswersTest`, in 5d9084fc: as strict. It asserts one exact code for `Find_SRID` of an unknown column; 22023 is the documented one, and the other mend was dead code.
 - `EffectsTest`, in 2598418e: rightly changed. The held cursor had asserted that nothing is set, which was the bug. It must now be refused and set nothing, and a cursor without `HOLD` has its old place.
+- Both were judged again over all their changes from 2ac506ec to 6fa45325, with the same verdicts. PostgreSQL sets the parameter for the held cursor and not for the other, and does what the four statements once refused must now do.
+  Those of `small-silent-differences` went from an expected failure to a plain test. All else is added or reformatted.
+- `SimulatedStatement`: as strict. It passes `GivenSerials.NONE` where a receipt took 0; no workload, seed or assertion changed.
+- `ScalingLawTest`: stricter than before, when it did not run, and with the same limits and seed. It is still weak: any breach is the expected failure, so a question that newly stops scaling goes unnoticed.
 
 ## Foreign segments
 
-- `ForeignSegmentsTest` waits for the controller before it draws ids. A controller that took office meanwhile used one up, and the test's own check of its part's id failed once. No assertion has changed.
+- `ForeignSegmentsTest`: as strict, and the race was the test's own. It waits for the controller before it draws ids. A controller that took office meanwhile used one up, and the check of its part's id failed once. No assertion or fault has changed.
 
 ## Labels of release 0.1
 
-- `EarlierLabelsTest.onlyARetrySucceeds`, not yet judged: under a label of 0.1, a true retry into a truncated table had to succeed, and so had other rows. Both must now get 55000; the retry must still succeed once the table has other rows.
-  The expected failure is narrowed to that case.
+- `EarlierLabelsTest.onlyARetrySucceeds`: a trade. Under a label of 0.1, a true retry into a truncated table had to succeed, and so had other rows. Both must now get 55000; the retry must still succeed once the table has other rows.
+  The expected failure is narrowed to that case. It is stricter about other rows, which were lost, and looser about the true retry, whose old assertion was right by the promise that a retry succeeds. The two cannot be told apart, and losing rows is worse.
 
 ## Temporary tables
 
@@ -92,7 +99,7 @@ Each was judged by someone who did not change it.
 
 ## The last replica
 
-- `DispatchTest.theLastReplicaAnswersAfterTwoDiedUnderTheTask`: not yet judged. The task used to kill only the first two workers. It now kills any that runs it outside a sandbox, and exactly two may be sent it so.
+- `DispatchTest.theLastReplicaAnswersAfterTwoDiedUnderTheTask`: stricter, and no longer an expected failure. The task used to kill only the first two workers. It now kills any that runs it outside a sandbox, and exactly two may be sent it so.
 
 ## The letters of a name
 

@@ -7,10 +7,10 @@ import static org.geoquilt.data.type.Type.UNKNOWN;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
-import org.geoquilt.expression.function.text.regex.Alphabet;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.text.regex.Alphabet;
 import org.geoquilt.expression.ir.Expr;
 
 /**

@@ -248,7 +248,8 @@ final class ExpressionGrammar {
     String collation = tokens.dottedName().getLast();
     nodes.collations().collate(value, collation);
     return collation.equals("default")
-        ? nodes.headedLike(value, nodes.headingOf(value), nodes.function(Collations.BY_DEFAULT, value))
+        ? nodes.headedLike(
+            value, nodes.headingOf(value), nodes.function(Collations.BY_DEFAULT, value))
         : value;
   }
 }

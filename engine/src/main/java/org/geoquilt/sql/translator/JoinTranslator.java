@@ -87,7 +87,9 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             : relations.captured();
     List<Expr> references = relations.correlation(read).references();
     OrderedPlan right =
-        (isLateral(node) ? relations.capturing(references, readByRight(node)) : relations.capturing(references))
+        (isLateral(node)
+                ? relations.capturing(references, readByRight(node))
+                : relations.capturing(references))
             .typed(node.getRight(), ordered);
     boolean lateral =
         isCorrelated(node)

@@ -39,7 +39,8 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
 
   /** What has been derived in a statement and its views, unless it was the default. */
   static final class Known {
-    private final IdentityHashMap<RelNode, Map<RexNode, Derivation>> byOperator = new IdentityHashMap<>();
+    private final IdentityHashMap<RelNode, Map<RexNode, Derivation>> byOperator =
+        new IdentityHashMap<>();
   }
 
   NameCollation(Bindings bindings) {
@@ -106,7 +107,8 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
           when name.endsWith("obj_description") && operands.size() == 2 ->
           Derivation.NAME;
       case null, default ->
-          strongest(Stream.concat(Stream.of(nameIf(type == Type.NAME)), operands.stream().map(this::of)));
+          strongest(
+              Stream.concat(Stream.of(nameIf(type == Type.NAME)), operands.stream().map(this::of)));
     };
   }
 

@@ -38,7 +38,8 @@ import org.geoquilt.sql.tree.TableName;
  * @param repeatable whether the plan may run twice and must give the same rows, so that no LIMIT
  *     may take whichever rows arrive first
  */
-public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean repeatable, NameCollation collation) {
+public record RelationTranslator(
+    Bindings bindings, List<Expr> captured, boolean repeatable, NameCollation collation) {
   /** For a whole statement. */
   public RelationTranslator(Bindings bindings) {
     this(bindings, List.of(), false, new NameCollation(bindings));

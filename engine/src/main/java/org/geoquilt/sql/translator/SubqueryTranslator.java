@@ -118,7 +118,8 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     OrderedPlan rows =
         expressions
             .relations()
-            .capturing(correlation.references().subList(0, read.size()), OpaqueCalls.operands(closure))
+            .capturing(
+                correlation.references().subList(0, read.size()), OpaqueCalls.operands(closure))
             .repeatableIf(runsTwice && read.isEmpty())
             .typed(query, how.use() == Use.ARRAY);
     if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && rows.width() != 1) {

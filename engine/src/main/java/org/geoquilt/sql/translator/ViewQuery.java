@@ -35,8 +35,7 @@ public record ViewQuery(
   /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
   OrderedPlan asTable(RelationTranslator user, boolean ordered) {
     return checked(
-        translated(
-            () -> user.inView(bindings).typed(root, ordered)),
+        translated(() -> user.inView(bindings).typed(root, ordered)),
         List.of(PlanBuilder.bigint(0)));
   }
 
@@ -57,10 +56,7 @@ public record ViewQuery(
 
   private OrderedPlan checked(OrderedPlan rows, List<Expr> more) {
     List<Type> types = columns.stream().map(Column::type).toList();
-    List<Expr> values =
-        positions().stream()
-            .map(rows.columns()::get)
-            .toList();
+    List<Expr> values = positions().stream().map(rows.columns()::get).toList();
     if (!fits(values.stream().map(Expr::type).toList(), types)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,

@@ -35,7 +35,9 @@ public final class Collations {
     }
   }
 
-  /** Whether it knows letters from other characters, as {@code substring} with a pattern does too. */
+  /**
+   * Whether it knows letters from other characters, as {@code substring} with a pattern does too.
+   */
   public static boolean seesLetters(String function) {
     return SEES_LETTERS.matcher(function).matches();
   }

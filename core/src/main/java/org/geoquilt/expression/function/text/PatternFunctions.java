@@ -6,13 +6,12 @@ import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.data.type.Type.TEXT_ARRAY;
 
 import com.google.common.base.Ascii;
-import java.util.function.UnaryOperator;
-import org.geoquilt.expression.function.text.regex.Alphabet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -20,6 +19,7 @@ import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.LastValueCache;
+import org.geoquilt.expression.function.text.regex.Alphabet;
 import org.geoquilt.expression.function.text.regex.Regex;
 import org.geoquilt.runtime.HeapGuard;
 
@@ -54,7 +54,10 @@ public final class PatternFunctions {
     registry
         .define(alphabet.variantOf("substring"), TEXT, TEXT)
         .remembers(
-            TEXT, () -> matching(alphabet, 2, (_, match) -> match.find() ? groups(match).getFirst() : null));
+            TEXT,
+            () ->
+                matching(
+                    alphabet, 2, (_, match) -> match.find() ? groups(match).getFirst() : null));
     registry
         .define(alphabet.variantOf("regexp_like"), TEXT, TEXT)
         .optional(TEXT)
@@ -63,7 +66,8 @@ public final class PatternFunctions {
         .define(alphabet.variantOf("regexp_match"), TEXT, TEXT)
         .optional(TEXT)
         .remembers(
-            TEXT_ARRAY, () -> matching(alphabet, 2, (_, match) -> match.find() ? groups(match) : null));
+            TEXT_ARRAY,
+            () -> matching(alphabet, 2, (_, match) -> match.find() ? groups(match) : null));
     registry
         .define(alphabet.variantOf("regexp_count"), TEXT, TEXT)
         .remembers(INTEGER, () -> matching(alphabet, 2, (_, match) -> count(match)));
@@ -97,7 +101,8 @@ public final class PatternFunctions {
   }
 
   /** A body whose first argument is the text, its second the pattern, and another any flags. */
-  private static BoxedCall.Body matching(Alphabet alphabet, int flagsAt, BiFunction<Arguments, Regex, Object> use) {
+  private static BoxedCall.Body matching(
+      Alphabet alphabet, int flagsAt, BiFunction<Arguments, Regex, Object> use) {
     LastValueCache<List<String>, Regex> patterns =
         new LastValueCache<>(key -> new Regex(key.getFirst(), key.getLast(), alphabet));
     return row -> {

@@ -267,7 +267,8 @@ final class RegexParser {
 
   private IntPredicate member() {
     if (accept("[:")) {
-      return PosixClasses.named(until(":]", "brackets [] not balanced"), options.ignoreCase(), alphabet);
+      return PosixClasses.named(
+          until(":]", "brackets [] not balanced"), options.ignoreCase(), alphabet);
     }
     if (accept("[=")) {
       return caseless(collatingElement("=]"));
@@ -340,7 +341,8 @@ final class RegexParser {
   }
 
   private int skipSpace() {
-    while (options.expanded() && (peek(0) == '#' || (alphabet.has(peek(0)) && PosixClasses.isSpace(peek(0))))) {
+    while (options.expanded()
+        && (peek(0) == '#' || (alphabet.has(peek(0)) && PosixClasses.isSpace(peek(0))))) {
       if (next() == '#') {
         skipPast('\n');
       }
