@@ -171,6 +171,46 @@ class IsolationLevelsTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE nests RENAME TO late; CREATE TABLE nests AS TABLE late | SELECT 1",
+        "CREATE TABLE copies AS TABLE nests"
+            + " | ALTER TABLE nests RENAME TO late; ALTER TABLE copies RENAME TO nests",
+        "CREATE TABLE copies AS TABLE nests | ALTER TABLE nests ALTER id TYPE bigint;"
+            + " ALTER TABLE nests RENAME TO late; ALTER TABLE copies RENAME TO nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | DROP TABLE nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | TRUNCATE nests",
+        "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
+        "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
+        "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"
+            + " | TRUNCATE nests"
+      })
+  void norHoweverItWasCopiedOrIsReplaced(String before, String after) throws SQLException {
+    ann.run("BEGIN; " + before);
+    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    assertThatThrownBy(() -> ann.run(after + "; COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    assertThat(bob.run(IDS)).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
+            + " | INSERT INTO copies TABLE nests; TRUNCATE nests",
+        "ALTER TABLE nests RENAME TO late | CREATE TABLE copies AS TABLE late",
+        "UPDATE nests SET id = id | CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
+      })
+  void aCopyThatHasTheLoadIsNoConflict(String before, String after) throws SQLException {
+    ann.run("BEGIN; " + before);
+    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    ann.run(after + "; COMMIT");
+    assertThat(bob.run("SELECT id FROM copies ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"BEGIN", REPEATABLE})
   void aLoadThatCameAfterTheDropIsNotDestroyedByTheCommit(String begin) throws SQLException {
     ann.run(begin + "; DROP TABLE nests");

@@ -195,6 +195,11 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  /** If it renames this table, its commit fails if others have written to it since that state. */
+  public void guardIfRenamed(Table earlier) {
+    writes.guardIfRenamed(earlier);
+  }
+
   /** Fails with 40001 if others had written to the table, or replaced it, since that state. */
   public void requireUnchangedSince(Table earlier) {
     Optional<Table> now = writes.base().table(earlier.name());

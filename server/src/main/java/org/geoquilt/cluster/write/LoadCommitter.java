@@ -326,6 +326,7 @@ final class LoadCommitter {
 
   /** The next version, or an error if the write set conflicts with what others have committed. */
   private Snapshot validate(Snapshot head) {
+    writes.requireGuarded(head);
     Snapshot next = writes.applyTo(head);
     ViewConflicts.requireNone(next, writes.applyToBase(), head);
     if (writes.edits().stream().anyMatch(edit -> keys.needsSearch(edit, head))) {

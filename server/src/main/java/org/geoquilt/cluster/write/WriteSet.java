@@ -1,17 +1,22 @@
 package org.geoquilt.cluster.write;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.storage.store.PartRef;
 
 /** A load's write set: what it does to each table, on top of the snapshot that it reads. */
 final class WriteSet {
   private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
+
+  /** Tables that must still have these rows at the commit. */
+  private final List<Table> guarded = new ArrayList<>();
 
   private final LoadStatistics statistics = new LoadStatistics();
 
@@ -84,6 +89,25 @@ final class WriteSet {
             && RetryCheck.first(edit.table()) != RetryCheck.first(old.table())) {
           put(edit.succeeding(old.table().ancestry().replacingAfter(base.version())));
         }
+      }
+    }
+  }
+
+  /** See {@link Load#guardIfRenamed}. The table, or its altered copy, may have the new name. */
+  void guardIfRenamed(Table earlier) {
+    long first = RetryCheck.first(base.table(earlier.name()).orElse(earlier));
+    if (edits.values().stream()
+        .filter(edit -> !edit.removes() && RetryCheck.first(edit.table()) == first)
+        .anyMatch(edit -> !edit.defined().name().equals(earlier.name()))) {
+      guarded.add(earlier);
+    }
+  }
+
+  /** For the snapshot that the commit follows. */
+  void requireGuarded(Snapshot head) {
+    for (Table earlier : guarded) {
+      if (head.table(earlier.id()).filter(now -> now.hasRowsOf(earlier)).isEmpty()) {
+        throw TableEdit.conflict("wrote to", earlier);
       }
     }
   }

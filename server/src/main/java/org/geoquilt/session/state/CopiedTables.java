@@ -1,9 +1,10 @@
 package org.geoquilt.session.state;
 
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 
@@ -14,8 +15,13 @@ import org.geoquilt.cluster.write.Load;
 final class CopiedTables {
   private final Map<Long, Table> sources = new HashMap<>();
 
+  /** Those that it has emptied since. Their next copy has all that is in them. */
+  private final Set<Long> emptied = new HashSet<>();
+
   void note(Table source) {
-    sources.putIfAbsent(source.id(), source);
+    if (emptied.remove(source.id()) || !sources.containsKey(source.id())) {
+      sources.put(source.id(), source);
+    }
   }
 
   boolean isEmpty() {
@@ -27,19 +33,27 @@ final class CopiedTables {
    * It may have another id than its original: that was altered, or others have put it in its place.
    */
   void requireComplete(Optional<Table> own, Optional<Table> committed, Load load) {
-    for (Table source : List.copyOf(sources.values())) {
+    for (Table source : sources.values()) {
       if (own.filter(table -> table.ancestry().first() == source.ancestry().first()).isPresent()
           || committed.filter(table -> table.name().equals(source.name())).isPresent()) {
         load.requireUnchangedSince(source);
-        sources.remove(source.id());
+        emptied.add(source.id());
       }
     }
+  }
+
+  /** For the commit. To rename the original is also to make room for its copy. */
+  void guardRenamed(Load load) {
+    sources.values().forEach(load::guardIfRenamed);
   }
 
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
     Map<Long, Table> kept = Map.copyOf(sources);
+    Set<Long> keptEmptied = Set.copyOf(emptied);
     return () -> {
+      emptied.clear();
+      emptied.addAll(keptEmptied);
       sources.clear();
       sources.putAll(kept);
     };

@@ -18,10 +18,15 @@ public final class StatementKinds {
         || statement instanceof Statement.Deallocate;
   }
 
-  public static boolean storesQuery(Statement statement) {
-    return statement instanceof Statement.Insert
-        || statement instanceof Statement.CreateTableAs
-        || statement instanceof Statement.Temporary(Statement.CreateTableAs _);
+  /** Whether it stores in another table what it reads of the one with this name. */
+  public static boolean storesRowsOf(Statement statement, String table) {
+    return switch (statement) {
+      case Statement.Insert _, Statement.CreateTableAs _, Statement.Refresh _ -> true;
+      case Statement.Update update -> !update.table().equals(table);
+      case Statement.CreateView view -> view.materialised();
+      case Statement.Temporary temporary -> storesRowsOf(temporary.creation(), table);
+      case null, default -> false;
+    };
   }
 
   /** Whether it counts as a transaction's first query, as in PostgreSQL. */

@@ -409,6 +409,7 @@ public final class Transaction implements AutoCloseable {
     // one.
     if (statements > 1) {
       load.guardDrops();
+      copied.guardRenamed(load);
     }
     String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
     try {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -80,8 +81,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether it declares a cursor, which has no effect until it is read. */
   private final boolean declaring;
 
-  /** Whether it stores what it reads. */
-  private final boolean copying;
+  /** Whether it stores what it reads of a table. */
+  private final Predicate<String> copies;
 
   /** Whether what is being planned is the text of a view or a rule. */
   private final boolean defining;
@@ -124,7 +125,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
     this.started = transaction.beginStatement();
-    this.copying = StatementKinds.storesQuery(statement);
+    this.copies = table -> StatementKinds.storesRowsOf(statement, table);
     this.text = text;
     this.parameters = parameters;
     transaction.beginStatement(statement);
@@ -319,7 +320,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();
     }
-    if (copying) {
+    if (transaction.hasWritten()) {
       noteCopies(plan);
     }
     signals.callbacks().requireExact(plan);
@@ -335,7 +336,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private void noteCopies(Plan plan) {
-    if (plan instanceof Scan scan) {
+    if (plan instanceof Scan scan && copies.test(scan.name())) {
       transaction.noteCopyOf(scan.table());
     }
     plan.inputs().forEach(this::noteCopies);

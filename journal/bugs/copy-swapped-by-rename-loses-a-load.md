@@ -1,0 +1,12 @@
+# A copy that was swapped in by a rename lacked a load
+
+**Shown by** `BEGIN; ALTER TABLE t RENAME TO t_old; CREATE TABLE t ...; INSERT INTO t TABLE t_old; COMMIT`, with another session's load into `t` before the commit. Both succeeded, and the later `DROP TABLE t_old` destroyed the load. In PostgreSQL it waits for the rename.
+A load was also lost to a second `TRUNCATE` or a `DROP` after the first, and to a `TRUNCATE` after the rows were stored by `UPDATE ... FROM` or in a materialised view. Found by the tester of the core.
+
+**Cause** Only `DROP` and `TRUNCATE` asked whether a copy was complete, and only once. Only `INSERT` and `CREATE TABLE AS` counted as copies.
+
+**Fix** The commit asks it of every table that was copied and renamed. A table stays in `CopiedTables` after a truncation, until its next copy. Every statement that stores rows counts.
+
+**Test** `IsolationLevelsTest.norHoweverItWasCopiedOrIsReplaced` and `aCopyThatHasTheLoadIsNoConflict`.
+
+**Cost** Those transactions fail with 40001, so a table under a steady load cannot be rebuilt in this way until the load pauses. A copy in one transaction and a swap in the next are not guarded, as in PostgreSQL.
