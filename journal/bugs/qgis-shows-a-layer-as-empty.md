@@ -7,6 +7,8 @@ The tester and the author then both found the same for lines that are simplified
 
 **Fix** They are defined, and so is `decode(..., 'escape')`, with which it writes a `bytea`. The first two give `text`, where PostgreSQL's give a `cstring`.
 
-**Test** `ToolsTest.qgisReadsEveryTypeAndEdits`; `ShapeSweepTest` for the two spatial ones.
+A filter with a multiplication emptied a table without a key too: its star was taken for all columns, beside which `oid` is refused. Now the two are told apart.
+
+**Test** `CatalogForToolsTest.aRowIdMayStandBesideAProductButNotBesideAStar`; `ToolsTest.qgisReadsEveryTypeAndEdits`; `ShapeSweepTest` for the two spatial ones.
 
 **Cost** None known.

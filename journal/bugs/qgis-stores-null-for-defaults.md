@@ -4,7 +4,7 @@
 
 **Cause** A result's description named no table and no column. QGIS takes those from `SELECT * FROM t LIMIT 0`, and without them never looks up a default.
 
-**Fix** A column of a query that shows a table's or a view's unchanged has its `ColumnOrigin`, which the description sends as in PostgreSQL. Those of a `FETCH` or a `RETURNING` still have none.
+**Fix** A column of a query that shows a table's or a view's unchanged has its `ColumnOrigin`, which the description sends as in PostgreSQL. Those of a `RETURNING` still have none.
 
 **Test** `ProtocolTest.aResultNamesTheColumnsThatItShowsUnchanged`; `ToolsTest.qgisReadsEveryTypeAndEdits`.
 

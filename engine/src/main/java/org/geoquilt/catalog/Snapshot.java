@@ -60,7 +60,7 @@ public record Snapshot(long version, List<Table> tables, Layout layout) {
   }
 
   /** In PostGIS the list of reference systems is a table, and tools add to it. */
-  private static SqlException notStored(String name) {
+  public static SqlException notStored(String name) {
     return name.equals("spatial_ref_sys")
         ? SqlException.unsupported(
             "changing spatial_ref_sys",

@@ -6,14 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.state.SessionMemory;
-import org.geoquilt.sql.planner.ColumnOrigin;
 
 /** The extended protocol: one connection's prepared statements and portals, by name. */
 final class ExtendedQueries {
@@ -69,8 +67,7 @@ final class ExtendedQueries {
     if (isStatement) {
       statement(name).describe(writer);
     } else if (!portals.containsKey(name)) {
-      List<Column> columns = session.cursorColumns(name);
-      writer.describeRows(columns, ColumnOrigin.none(columns.size()), FormatCodes.TEXT);
+      writer.describeRows(session.describeCursor(name), FormatCodes.TEXT);
     } else if (!portal(name).describe(writer)) {
       writer.send(Signal.NO_DATA);
     }

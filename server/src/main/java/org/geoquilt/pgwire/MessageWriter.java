@@ -23,6 +23,7 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;
 import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.sql.planner.ColumnOrigin;
+import org.geoquilt.sql.planner.StatementDescription;
 
 /**
  * A write buffer with back pressure: the server's messages. They gather in a buffer until they are
@@ -145,14 +146,15 @@ final class MessageWriter {
     end();
   }
 
-  void describeRows(List<Column> columns, List<ColumnOrigin> origins, FormatCodes formats) {
+  void describeRows(StatementDescription rows, FormatCodes formats) {
+    List<Column> columns = rows.columns();
     begin('T');
     buffer.putShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);
       Type type = column.type() == Type.UNKNOWN ? Type.TEXT : column.type();
       putString(column.name());
-      ColumnOrigin origin = origins.get(index);
+      ColumnOrigin origin = rows.origins().get(index);
       buffer.putInt(
           origin.equals(ColumnOrigin.NONE) ? 0 : (int) SystemCatalog.oidOfTable(origin.table()));
       buffer.putShort(origin.number());

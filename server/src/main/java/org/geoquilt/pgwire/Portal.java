@@ -17,7 +17,7 @@ import org.geoquilt.session.Session;
 import org.geoquilt.session.query.Cursor;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.planner.ColumnOrigin;
+import org.geoquilt.sql.planner.StatementDescription;
 
 /** A command with its parameters. It runs once, and its rows may be fetched in several steps. */
 final class Portal implements AutoCloseable {
@@ -73,17 +73,14 @@ final class Portal implements AutoCloseable {
     if (!command.returnsRows()) {
       return false;
     }
-    List<Column> columns;
-    List<ColumnOrigin> origins;
+    StatementDescription shown;
     if (result instanceof StatementResult.Rows rows) {
-      columns = rows.columns();
-      origins = rows.origins();
+      shown = new StatementDescription(List.of(), rows.columns(), rows.origins());
     } else {
-      columns = session.columns(command, parameters.stream().map(Expr::type).toList());
-      origins = ColumnOrigin.none(columns.size());
-      check(columns);
+      shown = session.describeRows(command, parameters.stream().map(Expr::type).toList());
+      check(shown.columns());
     }
-    writer.describeRows(columns, origins, formats.requireFor(columns.size()));
+    writer.describeRows(shown, formats.requireFor(shown.columns().size()));
     return true;
   }
 

@@ -88,7 +88,7 @@ final class PreparedCommand {
     writer.describeParameters(oids);
     if (command.returnsRows()) {
       requireSameColumns(description.columns());
-      writer.describeRows(description.columns(), description.origins(), FormatCodes.TEXT);
+      writer.describeRows(description, FormatCodes.TEXT);
     } else {
       writer.send(Signal.NO_DATA);
     }

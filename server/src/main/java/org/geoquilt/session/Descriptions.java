@@ -30,8 +30,10 @@ record Descriptions(StatementContext context, Settings settings, Cursors cursors
           new StatementDescription(declared, alter.answer().columns());
       case Statement.Show show ->
           new StatementDescription(declared, QueryStatements.show(show, settings).columns());
-      case Statement.Fetch fetch ->
-          new StatementDescription(declared, cursors.columns(fetch.cursor()));
+      case Statement.Fetch fetch -> {
+        StatementDescription rows = cursors.describe(fetch.cursor());
+        yield new StatementDescription(declared, rows.columns(), rows.origins());
+      }
       case null, default -> new StatementDescription(declared, List.of());
     };
   }

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -259,20 +258,20 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   /** The columns of a command that has its parameters' values, and has not been run. */
-  public List<Column> columns(Command command, List<Type> parameters) {
+  public StatementDescription describeRows(Command command, List<Type> parameters) {
     return switch (command.statement()) {
-      case Statement.Explain _ -> QueryStatements.EXPLAIN_COLUMNS;
+      case Statement.Explain _ -> new StatementDescription(parameters, QueryStatements.EXPLAIN_COLUMNS);
       case Statement.Insert insert -> {
         try (StatementContext context = context(command, List.of())) {
-          yield new Returning(insert, context.table(insert.table())).columns();
+          yield new StatementDescription(parameters, new Returning(insert, context.table(insert.table())).columns());
         }
       }
-      default -> describe(command, parameters).columns();
+      default -> describe(command, parameters);
     };
   }
 
-  public List<Column> cursorColumns(String cursor) {
-    return cursors.columns(cursor);
+  public StatementDescription describeCursor(String cursor) {
+    return cursors.describe(cursor);
   }
 
   public void closeCursor(String cursor) {

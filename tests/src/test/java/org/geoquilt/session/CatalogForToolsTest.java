@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.PreparedStatement;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
@@ -168,6 +169,50 @@ class CatalogForToolsTest {
         .hasMessageContaining("-a_srs EPSG:4326")
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+  }
+
+  @Test
+  void aDumpMayAddNoCoordinateSystems() throws SQLException {
+    assertThat(client.copy("public.spatial_ref_sys (srid, srtext)", "")).isZero();
+    assertThatThrownBy(() -> client.copy("spatial_ref_sys (srid, srtext)", "900914,x\n"))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+  }
+
+  @Test
+  void theChecksOfOlderPostgisTablesSayWhatTheirShapesAre() throws SQLException {
+    client.run(
+        """
+        CREATE TABLE t ("Geom" geometry, other geometry CHECK (st_srid(other) = 4326 + 1),
+          CONSTRAINT enforce_dims CHECK ((public.st_ndims("Geom") = 3)),
+          CONSTRAINT enforce_srid CHECK ((public.st_srid("Geom") = 27700)),
+          CONSTRAINT enforce_geotype CHECK (((public.geometrytype("Geom") = 'POINT'::text) OR ("Geom" IS NULL))))
+        """);
+    assertThat(
+            client.run(
+                """
+                SELECT coord_dimension, srid, type, Find_SRID('public', 't', f_geometry_column::text)
+                FROM geometry_columns WHERE f_table_name = 't' ORDER BY f_geometry_column
+                """))
+        .containsExactly("3|27700|POINT|27700", "2|0|GEOMETRY|0");
+  }
+
+  @Test
+  void aRowIdMayStandBesideAProductButNotBesideAStar() throws SQLException {
+    client.run("CREATE TABLE t AS SELECT 3 AS n");
+    assertThat(client.run("SELECT n FROM t WHERE n * 2 > (SELECT count(*) FROM t) AND oid > 0"))
+        .containsExactly("3");
+    for (String star : List.of("*", "*, n", "t.*", "DISTINCT ON (n) *")) {
+      assertThat(client.failure("SELECT " + star + " FROM t WHERE oid > 0")).as(star).isEqualTo("42703");
+    }
+  }
+
+  @Test
+  void aCursorNamesTheTableOfItsColumns() throws SQLException {
+    client.run("CREATE TABLE t (n int); BEGIN; DECLARE c CURSOR FOR SELECT * FROM t");
+    try (PreparedStatement fetch = client.connection().prepareStatement("FETCH 1 IN c")) {
+      assertThat(fetch.getMetaData().getTableName(1)).isEqualTo("t");
+      assertThat(fetch.executeQuery().getMetaData().getTableName(1)).isEqualTo("t");
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.geoquilt.sql.planner;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -193,7 +195,15 @@ public final class Planner {
   /** Not beside a star, which would expand to it too, nor where columns are matched by name. */
   private static boolean mayMeanRowId(List<Token> tokens) {
     return tokens.stream().anyMatch(token -> token.is(OID_COLUMN))
-        && tokens.stream()
-            .noneMatch(token -> token.is("*") || token.is("table") || token.is("natural"));
+        && tokens.stream().noneMatch(token -> token.is("table") || token.is("natural"))
+        && IntStream.range(1, tokens.size()).noneMatch(at -> isAllColumns(tokens, at));
+  }
+
+  /** As opposed to a multiplication, or the star of {@code count(*)}. */
+  private static boolean isAllColumns(List<Token> tokens, int at) {
+    return tokens.get(at).is("*")
+        && (tokens.get(at - 1).is(".")
+            || at + 1 == tokens.size()
+            || Stream.of(",", "from", "into").anyMatch(tokens.get(at + 1)::is));
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
@@ -108,6 +109,9 @@ public final class DmlStatements {
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
+    if (copy.table().equals("spatial_ref_sys") && context.snapshot().table(copy.table()).isEmpty()) {
+      return copyNoSystems(copy);
+    }
     Load load = context.transaction().loadOfRows("COPY FROM", copy.table());
     // The restore of an earlier release fills materialised views in this way.
     Table table =
@@ -130,6 +134,20 @@ public final class DmlStatements {
         context,
         checkpoint,
         rows -> sink.append(rules.complete(rows), unchecked));
+  }
+
+  /** Every dump of a whole PostGIS database has this COPY, mostly without a line. */
+  private StatementResult copyNoSystems(Statement.CopyFrom copy) {
+    return new StatementResult.CopyIn(
+        copy.columns().size(),
+        data -> {
+          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
+            if (new CopyLines(input, copy.options()).skip()) {
+              throw Snapshot.notStored(copy.table());
+            }
+            return 0;
+          }
+        });
   }
 
   static StatementResult copyIn(

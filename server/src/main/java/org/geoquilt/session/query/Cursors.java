@@ -3,7 +3,6 @@ package org.geoquilt.session.query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -12,6 +11,7 @@ import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.StatementDescription;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -28,7 +28,7 @@ public final class Cursors {
     HELD
   }
 
-  private record Declared(Cursor cursor, List<Column> columns, boolean binary, Life life) {}
+  private record Declared(Cursor cursor, StatementDescription rows, boolean binary, Life life) {}
 
   private final Map<String, Declared> open = new HashMap<>();
 
@@ -58,7 +58,8 @@ public final class Cursors {
     Cursor cursor =
         new Cursor(
             declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()));
-    open.put(declare.cursor(), new Declared(cursor, query.columns(), declare.binary(), life));
+    StatementDescription rows = new StatementDescription(List.of(), query.columns(), query.origins());
+    open.put(declare.cursor(), new Declared(cursor, rows, declare.binary(), life));
     keep(declare, cursor);
     return new StatementResult.Done("DECLARE CURSOR");
   }
@@ -87,7 +88,7 @@ public final class Cursors {
         };
     if (!fetch.move()) {
       return new StatementResult.Rows(
-          declared.columns(), rows, declared.binary(), n -> "FETCH " + n);
+          declared.rows().columns(), declared.rows().origins(), rows, declared.binary(), n -> "FETCH " + n);
     }
     long moved = 0;
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
@@ -96,8 +97,9 @@ public final class Cursors {
     return new StatementResult.Done("MOVE " + moved);
   }
 
-  public List<Column> columns(String name) {
-    return named(name).columns();
+  /** Of its rows. It has no parameters any more. */
+  public StatementDescription describe(String name) {
+    return named(name).rows();
   }
 
   /** Closes one cursor, or all if the name is null. */
@@ -141,7 +143,7 @@ public final class Cursors {
             (name, each) -> {
               if (each.life() == Life.HELD_IF_COMMITTED && committed) {
                 open.put(
-                    name, new Declared(each.cursor(), each.columns(), each.binary(), Life.HELD));
+                    name, new Declared(each.cursor(), each.rows(), each.binary(), Life.HELD));
               } else if (each.life() != Life.HELD) {
                 close(name);
               }

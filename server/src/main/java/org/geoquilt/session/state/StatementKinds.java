@@ -18,13 +18,11 @@ public final class StatementKinds {
         || statement instanceof Statement.Deallocate;
   }
 
-  /** Whether it stores in another table what it reads of the one with this name. */
-  public static boolean storesRowsOf(Statement statement, String table) {
+  public static boolean storesQuery(Statement statement) {
     return switch (statement) {
-      case Statement.Insert _, Statement.CreateTableAs _, Statement.Refresh _ -> true;
-      case Statement.Update update -> !update.table().equals(table);
+      case Statement.Insert _, Statement.CreateTableAs _, Statement.Update _, Statement.Refresh _ -> true;
       case Statement.CreateView view -> view.materialised();
-      case Statement.Temporary temporary -> storesRowsOf(temporary.creation(), table);
+      case Statement.Temporary temporary -> storesQuery(temporary.creation());
       case null, default -> false;
     };
   }

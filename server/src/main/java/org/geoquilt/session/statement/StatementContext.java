@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -81,8 +80,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether it declares a cursor, which has no effect until it is read. */
   private final boolean declaring;
 
-  /** Whether it stores what it reads of a table. */
-  private final Predicate<String> copies;
+  /** Whether it stores what it reads. */
+  private final boolean copying;
+
+  /** The table of an UPDATE, whose rows stay in it; otherwise null. */
+  private final String updated;
 
   /** Whether what is being planned is the text of a view or a rule. */
   private final boolean defining;
@@ -125,7 +127,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
     this.started = transaction.beginStatement();
-    this.copies = table -> StatementKinds.storesRowsOf(statement, table);
+    this.copying = StatementKinds.storesQuery(statement);
+    this.updated = statement instanceof Statement.Update update ? update.table() : null;
     this.text = text;
     this.parameters = parameters;
     transaction.beginStatement(statement);
@@ -320,7 +323,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();
     }
-    if (transaction.hasWritten()) {
+    if (copying) {
       noteCopies(plan);
     }
     signals.callbacks().requireExact(plan);
@@ -336,7 +339,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private void noteCopies(Plan plan) {
-    if (plan instanceof Scan scan && copies.test(scan.name())) {
+    if (plan instanceof Scan scan && !scan.name().equals(updated)) {
       transaction.noteCopyOf(scan.table());
     }
     plan.inputs().forEach(this::noteCopies);

@@ -227,7 +227,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       String schema = each.relation().schema();
       String table = each.relation().name();
       String column = each.column().name();
-      int srid = CatalogType.shape(each.column()).srid();
+      int srid = new ShapeConstraints(each).srid();
       rows.add(row(schema, table, column, srid));
       rows.add(row("", table, column, srid));
       rows.add(row("", schema + "." + table, column, srid));

@@ -51,14 +51,16 @@ record PostgisViews(SystemCatalog database) {
       type = shape.dimensions() == Dimensions.XYM ? type : type.replaceFirst("ZM?$", "");
       type = type.toUpperCase(Locale.ROOT);
     }
+    ShapeConstraints checks = new ShapeConstraints(attribute);
+    int dimensions = shape.dimensions().count();
     return row(
         database.name(),
         attribute.relation().schema(),
         attribute.relation().name(),
         attribute.column().name(),
-        shape.dimensions().count(),
-        shape.srid(),
-        type);
+        attribute.column().modifiers().isEmpty() ? checks.dimensions().orElse(dimensions) : dimensions,
+        checks.srid(),
+        type.equals("GEOMETRY") ? checks.type().orElse(type) : type);
   }
 
   private static List<Object[]> readSystems() {

@@ -1,0 +1,12 @@
+# Tools lost a coordinate system
+
+**Shown by** `ogr2ogr -sql "SELECT * FROM a;"`, which wrote a file without its system; and `Find_SRID`, which gave 0 for a table with the `enforce_srid` check of older PostGIS.
+And a dump of a whole database did not load in one transaction. Found by the tester of clients.
+
+**Cause** A cursor's columns [named no table](qgis-stores-null-for-defaults.md). The catalog read only a type's modifiers. A dump has an empty `COPY` into `spatial_ref_sys`, which was refused.
+
+**Fix** Cursors keep their columns' origins. `ShapeConstraints` reads the checks, in the forms that PostGIS writes. That `COPY` is refused only if it has a line.
+
+**Test** In `CatalogForToolsTest`: `aCursorNamesTheTableOfItsColumns`, `theChecksOfOlderPostgisTablesSayWhatTheirShapesAre` and `aDumpMayAddNoCoordinateSystems`.
+
+**Cost** Not measured. Still refused, as documented: the default of a serial column whose sequence has another name than its table's, as after a rename.
