@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
+import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
@@ -12,11 +13,13 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.statement.Statement;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
-record Procedures(GatewayServices services, Settings settings, Runnable checkpoint) {
+record Procedures(
+    GatewayServices services, Settings settings, Runnable checkpoint, Consumer<Notice> notices) {
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
 
@@ -50,7 +53,9 @@ record Procedures(GatewayServices services, Settings settings, Runnable checkpoi
             () ->
                 services
                     .loader()
-                    .append(arguments, label, transaction.access().name(), checkpoint));
+                    .append(arguments, label, transaction.access().name(), checkpoint)
+                    .map(earlier -> Notice.ofRepeatedLoad(label, earlier.signature().isPresent()))
+                    .ifPresent(notices));
       }
       case "system.advance/2" -> {
         transaction.load("CALL");

@@ -91,7 +91,7 @@ public final class Session implements Backend.Target, AutoCloseable {
             pendingLabel,
             client,
             this::commitQueries);
-    this.procedures = new Procedures(services, settings, cancellation::check);
+    this.procedures = new Procedures(services, settings, cancellation::check, client::notice);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
         services.backends().add(access.name(), settings.database(), application, peer, this);
@@ -260,10 +260,12 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** The columns of a command that has its parameters' values, and has not been run. */
   public StatementDescription describeRows(Command command, List<Type> parameters) {
     return switch (command.statement()) {
-      case Statement.Explain _ -> new StatementDescription(parameters, QueryStatements.EXPLAIN_COLUMNS);
+      case Statement.Explain _ ->
+          new StatementDescription(parameters, QueryStatements.EXPLAIN_COLUMNS);
       case Statement.Insert insert -> {
         try (StatementContext context = context(command, List.of())) {
-          yield new StatementDescription(parameters, new Returning(insert, context.table(insert.table())).columns());
+          yield new StatementDescription(
+              parameters, new Returning(insert, context.table(insert.table())).columns());
         }
       }
       default -> describe(command, parameters);

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.PreparedStatement;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
@@ -202,7 +202,9 @@ class CatalogForToolsTest {
     assertThat(client.run("SELECT n FROM t WHERE n * 2 > (SELECT count(*) FROM t) AND oid > 0"))
         .containsExactly("3");
     for (String star : List.of("*", "*, n", "t.*", "DISTINCT ON (n) *")) {
-      assertThat(client.failure("SELECT " + star + " FROM t WHERE oid > 0")).as(star).isEqualTo("42703");
+      assertThat(client.failure("SELECT " + star + " FROM t WHERE oid > 0"))
+          .as(star)
+          .isEqualTo("42703");
     }
   }
 

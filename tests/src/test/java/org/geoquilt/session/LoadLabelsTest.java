@@ -3,9 +3,11 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -66,6 +68,19 @@ class LoadLabelsTest {
 
   private List<String> contents() throws SQLException {
     return ann.run("SELECT 't', n FROM t UNION ALL SELECT 'u', n FROM u ORDER BY 1, 2");
+  }
+
+  @Test
+  void theRetryOfAnAppendSaysThatItIsOne() throws SQLException {
+    try (Connection connection = CLUSTER.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE share AS SELECT 1 AS n; CREATE TABLE whole (n int)");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        statement.execute("SET geoquilt.load_label = 'noticed'");
+        statement.execute("CALL system.append('share', 'whole')");
+      }
+      assertThat((Throwable) statement.getWarnings()).hasMessageContaining("already committed");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -47,8 +48,10 @@ public final class LoadFactory {
    *
    * @param tables each source, followed by its target
    * @param checkpoint called while the workers are asked; it throws to stop waiting
+   * @return the earlier load, if this was its retry
    */
-  public void append(List<String> tables, String label, String user, Runnable checkpoint) {
+  public Optional<LoadRecord> append(
+      List<String> tables, String label, String user, Runnable checkpoint) {
     List<TableAppend> appends = TableAppend.pairs(tables);
     LoadSignature signature =
         LoadSignature.of(user)
@@ -77,7 +80,9 @@ public final class LoadFactory {
               lease, request, head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
       if (load.id() != lease.id()) {
         new RetryCheck(load, catalog).requireAppend(request, sources, targets);
+        return Optional.of(load);
       }
+      return Optional.empty();
     }
   }
 

@@ -109,7 +109,8 @@ public final class DmlStatements {
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
-    if (copy.table().equals("spatial_ref_sys") && context.snapshot().table(copy.table()).isEmpty()) {
+    if (copy.table().equals("spatial_ref_sys")
+        && context.snapshot().table(copy.table()).isEmpty()) {
       return copyNoSystems(copy);
     }
     Load load = context.transaction().loadOfRows("COPY FROM", copy.table());

@@ -58,7 +58,8 @@ public final class Cursors {
     Cursor cursor =
         new Cursor(
             declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()));
-    StatementDescription rows = new StatementDescription(List.of(), query.columns(), query.origins());
+    StatementDescription rows =
+        new StatementDescription(List.of(), query.columns(), query.origins());
     open.put(declare.cursor(), new Declared(cursor, rows, declare.binary(), life));
     keep(declare, cursor);
     return new StatementResult.Done("DECLARE CURSOR");
@@ -88,7 +89,11 @@ public final class Cursors {
         };
     if (!fetch.move()) {
       return new StatementResult.Rows(
-          declared.rows().columns(), declared.rows().origins(), rows, declared.binary(), n -> "FETCH " + n);
+          declared.rows().columns(),
+          declared.rows().origins(),
+          rows,
+          declared.binary(),
+          n -> "FETCH " + n);
     }
     long moved = 0;
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
@@ -142,8 +147,7 @@ public final class Cursors {
         .forEach(
             (name, each) -> {
               if (each.life() == Life.HELD_IF_COMMITTED && committed) {
-                open.put(
-                    name, new Declared(each.cursor(), each.rows(), each.binary(), Life.HELD));
+                open.put(name, new Declared(each.cursor(), each.rows(), each.binary(), Life.HELD));
               } else if (each.life() != Life.HELD) {
                 close(name);
               }

@@ -20,7 +20,8 @@ public final class StatementKinds {
 
   public static boolean storesQuery(Statement statement) {
     return switch (statement) {
-      case Statement.Insert _, Statement.CreateTableAs _, Statement.Update _, Statement.Refresh _ -> true;
+      case Statement.Insert _, Statement.CreateTableAs _, Statement.Update _, Statement.Refresh _ ->
+          true;
       case Statement.CreateView view -> view.materialised();
       case Statement.Temporary temporary -> storesQuery(temporary.creation());
       case null, default -> false;

@@ -58,7 +58,9 @@ record PostgisViews(SystemCatalog database) {
         attribute.relation().schema(),
         attribute.relation().name(),
         attribute.column().name(),
-        attribute.column().modifiers().isEmpty() ? checks.dimensions().orElse(dimensions) : dimensions,
+        attribute.column().modifiers().isEmpty()
+            ? checks.dimensions().orElse(dimensions)
+            : dimensions,
         checks.srid(),
         type.equals("GEOMETRY") ? checks.type().orElse(type) : type);
   }

@@ -18,7 +18,9 @@ record ShapeConstraints(Attribute attribute) {
   /** Its type's, or else its check's, or 0. */
   int srid() {
     int declared = CatalogType.shape(attribute.column()).srid();
-    return declared != 0 ? declared : find("st_srid", "(\\d{1,6})").map(Integer::parseInt).orElse(0);
+    return declared != 0
+        ? declared
+        : find("st_srid", "(\\d{1,6})").map(Integer::parseInt).orElse(0);
   }
 
   Optional<String> type() {
@@ -33,7 +35,8 @@ record ShapeConstraints(Attribute attribute) {
   private Optional<String> find(String function, String value) {
     Pattern check = Pattern.compile(function + " \\$1 = " + value + "(?: or \\$1 is null)?");
     return attribute.relation().rules().stream()
-        .filter(rule -> rule instanceof TableRule.Check && attribute.column().type() == Type.GEOMETRY)
+        .filter(
+            rule -> rule instanceof TableRule.Check && attribute.column().type() == Type.GEOMETRY)
         .map(rule -> check.matcher(bare(((TableRule.Check) rule).condition())))
         .filter(Matcher::matches)
         .map(found -> found.group(1))
@@ -45,7 +48,11 @@ record ShapeConstraints(Attribute attribute) {
     List<Token> tokens =
         Lexer.tokens(condition).stream()
             .filter(token -> !token.is("(") && !token.is(")"))
-            .map(token -> token.names(attribute.column().name()) ? new Token(Token.Kind.PARAMETER, "1") : token)
+            .map(
+                token ->
+                    token.names(attribute.column().name())
+                        ? new Token(Token.Kind.PARAMETER, "1")
+                        : token)
             .toList();
     return Token.written(tokens).replace("public . ", "").strip();
   }
