@@ -2,7 +2,7 @@ package org.geoquilt.export;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -20,9 +20,22 @@ public final class CsvOutput implements RowWriter {
     csv =
         CsvWriter.builder()
             .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(QuoteStrategies.EMPTY)
+            .quoteStrategy(new AsInCopy())
             .build(out)
             .writeRecord(columns.stream().map(Column::name).toList());
+  }
+
+  private static final class AsInCopy implements QuoteStrategy {
+    @Override
+    public boolean quoteEmpty(int line, int field) {
+      return true;
+    }
+
+    /** Alone on its line, that value would end the data. */
+    @Override
+    public boolean quoteValue(int line, int field, String value) {
+      return field == 0 && value.equals("\\.");
+    }
   }
 
   @Override

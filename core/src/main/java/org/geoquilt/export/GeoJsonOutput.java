@@ -5,7 +5,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.GeometryConversions;
@@ -15,16 +18,36 @@ import org.locationtech.jts.geom.Geometry;
 public final class GeoJsonOutput implements RowWriter {
   private final GeometryConversions functions = new GeometryConversions();
   private final List<Column> columns;
+  private final List<String> names;
   private final int spatial;
   private final JsonGenerator json;
 
   public GeoJsonOutput(List<Column> columns, OutputStream out) throws IOException {
     this.columns = columns;
     spatial = Column.tiledAmong(columns);
+    names = distinctNames(columns, spatial);
     json = new JsonFactory().createGenerator(out);
     json.writeStartObject();
     json.writeStringField("type", "FeatureCollection");
     json.writeArrayFieldStart("features");
+  }
+
+  /** Of two properties with one name readers keep one, so the later gets a number. */
+  private static List<String> distinctNames(List<Column> columns, int spatial) {
+    List<String> names = new ArrayList<>(columns.stream().map(Column::name).toList());
+    Set<String> taken = new HashSet<>(names);
+    Set<String> seen = new HashSet<>();
+    for (int at = 0; at < names.size(); at++) {
+      String name = names.get(at);
+      if (at != spatial && !seen.add(name)) {
+        int number = 2;
+        while (!taken.add(name + "_" + number)) {
+          number++;
+        }
+        names.set(at, name + "_" + number);
+      }
+    }
+    return names;
   }
 
   @Override
@@ -34,7 +57,7 @@ public final class GeoJsonOutput implements RowWriter {
     json.writeObjectFieldStart("properties");
     for (int at = 0; at < columns.size(); at++) {
       if (at != spatial) {
-        json.writeFieldName(columns.get(at).name());
+        json.writeFieldName(names.get(at));
         property(columns.get(at).type(), values.get(at));
       }
     }

@@ -1,6 +1,7 @@
 package org.geoquilt.console;
 
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.GeometryConversions;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.densify.Densifier;
@@ -29,6 +30,26 @@ final class Reprojection {
       outline =
           Geometries.withSrid(Densifier.densify(outline, corners.getDiameter() / STEPS), from);
     }
-    return Box.of(functions.transform(outline, to));
+    Box result = Box.of(functions.transform(outline, to));
+    return isLonLat(to) ? withWhatOutlinesMiss(result, box, from) : result;
+  }
+
+  /** That is a pole within the box, and the date line between two steps. */
+  private Box withWhatOutlinesMiss(Box degrees, Box box, int srid) {
+    double south = holdsPole(box, srid, -90) ? -90 : degrees.minY();
+    double north = holdsPole(box, srid, 90) ? 90 : degrees.maxY();
+    return degrees.maxX() - degrees.minX() > 180
+        ? new Box(-180, south, 180, north)
+        : new Box(degrees.minX(), south, degrees.maxX(), north);
+  }
+
+  private boolean holdsPole(Box box, int srid, double latitude) {
+    try {
+      Geometry pole = Geometries.point(0, latitude, Geometries.WGS_84);
+      return box.intersects(Box.of(functions.transform(pole, srid)));
+    } catch (SqlException _) {
+      // The system has no place for it.
+      return false;
+    }
   }
 }

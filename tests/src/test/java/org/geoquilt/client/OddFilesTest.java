@@ -22,6 +22,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
+import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
@@ -80,6 +81,59 @@ class OddFilesTest {
     assertThat(loaded("sep=;\r\na,b;c\r\n1,5;2\r\n", "a_b, c")).containsExactly("1,5|2");
     assertThat(loaded("a, b\nx;y,2\n", "a, b")).containsExactly("x;y|2");
     assertThat(loaded("a\",b\",c\n1,2,3\n", "*")).containsExactly("1|2|3");
+  }
+
+  @Test
+  void theRowsTellWhichOfTheHeadersMarksSeparates() throws Exception {
+    assertThat(loaded("a, b (c;d), e\nx, y, z\n", "trim(e)")).containsExactly("z");
+    assertThat(loaded("a, b (c;d), e\nx, y;w, z\n", "trim(e)")).containsExactly("z");
+    assertThat(loaded("a,b,c;d\n1;2\n", "a_b_c, d")).containsExactly("1|2");
+    assertThat(loaded("a, b;c\n1;x, y\n", "a_b, c")).containsExactly("1|x, y");
+    assertThat(loaded("a,\tlon,\tlat\nx,\t1,\t2\n", "a, ST_Y(geom)")).containsExactly("x|2");
+  }
+
+  @Test
+  void aLineBeforeTheHeaderIsNotTakenForIt() throws Exception {
+    for (String first : List.of("SEP=;", "\"sep=;\"", " ")) {
+      assertThat(loaded(first + "\na;b\n1;2\n", "a, b")).containsExactly("1|2");
+    }
+    assertThat(loaded("sep=|\na|b\n1,5|2\n", "b")).containsExactly("2");
+  }
+
+  @Test
+  void featuresMayFollowRecordSeparators() throws Exception {
+    String feature = "\u001e{\"type\": \"Feature\", \"properties\": {\"n\": %d}}\n";
+    assertThat(loaded(feature.formatted(1) + feature.formatted(2), "n")).containsExactly("1", "2");
+  }
+
+  @Test
+  void anEmptyLabelIsRefusedForItWouldBeNone() {
+    assertThatThrownBy(() -> new FileLoad("t", List.of(), 4326, false, false, null, ""))
+        .hasMessageContaining("--label");
+    assertThatThrownBy(() -> new BulkLoad.WriterGroup("", 1, 1)).hasMessageContaining("--label");
+  }
+
+  @Test
+  void anExportQuotesWhatWouldEndACopy() throws Exception {
+    assertThat(workspace.csv("SELECT unnest(ARRAY['\\.', '', NULL, 'z']) AS v"))
+        .containsExactly("\"\\.\"", "\"\"", "", "z");
+  }
+
+  @Test
+  void aValueOfAnyTypeMayBeCut() throws Exception {
+    analyst.run("CREATE TABLE t (n int, day date, id uuid, j json, a geometry, b geometry)");
+    Path file = directory.resolve("a.csv");
+    var request = workspace.request("t", file).rejectingTo(directory.resolve("bad.csv"));
+    for (String cut :
+        List.of(
+            "n,day\n1,Jan 5",
+            "n,day\nx,2024-0",
+            "n,id\n1,a0eebc99-9c0b",
+            "n,j\n1,[tr",
+            "b\nPOINT(")) {
+      Files.writeString(file, "wkt," + cut.replace("\n", "\n,"));
+      assertThatThrownBy(() -> workspace.run(request), cut).hasMessageContaining("cut short");
+    }
   }
 
   @Test

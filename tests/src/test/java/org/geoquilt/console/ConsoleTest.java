@@ -248,6 +248,13 @@ class ConsoleTest {
   }
 
   @Test
+  void columnsOfOneNameAllReachGeoJson() {
+    String file = text("download?format=geojson&" + id(), "SELECT 1 AS n, 2 AS n, 3 AS n_2");
+    assertThat(json(file).at("/features/0/properties"))
+        .isEqualTo(json("{\"n\": 1, \"n_3\": 2, \"n_2\": 3}"));
+  }
+
+  @Test
   void aDownloadThatFailsLateDoesNotLookWhole() {
     String sql = "SELECT 1 / (50000 - i) FROM generate_series(1, 60000) i";
     assertThatThrownBy(() -> call("download?format=csv&" + id(), sql))

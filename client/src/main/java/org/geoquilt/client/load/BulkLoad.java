@@ -33,6 +33,7 @@ public final class BulkLoad {
   /** Who takes part: this is the {@code machine}-th, from 1, of all that use the label. */
   public record WriterGroup(String label, int machine, int machines) {
     public WriterGroup {
+      FileLoad.requireLabel(label);
       if (machine < 1 || machine > machines) {
         throw new IllegalArgumentException("--machine must be from 1 to --machines");
       }

@@ -28,6 +28,16 @@ public record FileLoad(
     boolean makeValid,
     Path rejects,
     String label) {
+  public FileLoad {
+    requireLabel(label);
+  }
+
+  /** To a gateway an empty label is none. */
+  static void requireLabel(String label) {
+    if (label.isEmpty()) {
+      throw new IllegalArgumentException("--label must not be empty");
+    }
+  }
 
   /** What became of a load that did not fail. */
   public sealed interface Outcome {}

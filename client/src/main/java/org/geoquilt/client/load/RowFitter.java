@@ -105,6 +105,7 @@ final class RowFitter {
 
   /** The text of each column's value. Throws SqlException if the gateway would refuse the row. */
   String[] fit(InputRow row) {
+    requireWhole(row);
     Geometry shape = row.shape().get();
     String[] texts = new String[columns.size()];
     for (int field = 0; field < targets.length; field++) {
@@ -125,14 +126,24 @@ final class RowFitter {
           texts[at] = TextFormat.print(column.type(), value);
         }
       } catch (SqlException e) {
-        if (row.doubtful() >= 0 && targets[row.doubtful()] == at) {
-          throw row.cutShort(e);
-        }
         throw new SqlException(
             e.state(), "column " + column.name() + ": " + e.getMessage(), null, e);
       }
     }
     return filled.stream().map(at -> texts[at]).toArray(String[]::new);
+  }
+
+  /** It goes before anything else that is wrong with the row, for which it could be set aside. */
+  private void requireWhole(InputRow row) {
+    if (row.doubtful() >= 0) {
+      try {
+        Column column = columns.get(targets[row.doubtful()]);
+        String text = encodable(row.values().get(row.doubtful()));
+        var _ = TextFormat.parse(column.type(), text);
+      } catch (SqlException e) {
+        throw row.cutShort(e);
+      }
+    }
   }
 
   /** Half of a surrogate pair would be sent as a question mark. */

@@ -1,7 +1,7 @@
 package org.geoquilt.client.read;
 
 import com.google.common.base.CharMatcher;
-import java.util.Collections;
+import com.google.common.base.Splitter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,44 +20,69 @@ record CsvDialect(char separator, char quote, boolean declared) {
   /** The second half of a surrogate pair, with which no field can start. */
   private static final char NO_QUOTE = Character.MAX_LOW_SURROGATE;
 
-  /** Of two that a header has equally often, the earlier counts. */
-  private static final List<Character> SEPARATORS = List.of('\t', ',', ';');
+  /** Of two that nothing else tells apart, the earlier counts. */
+  private static final List<Character> SEPARATORS = List.of('\t', ';', ',');
 
-  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
-  private static final Pattern DECLARATION = Pattern.compile("sep=([,\t;])[\r\n]");
+  private static final Splitter LINES = Splitter.on(CharMatcher.anyOf("\r\n")).omitEmptyStrings();
+  private static final Pattern BLANK_LINES = Pattern.compile("\\A[ \r\n]*[\r\n]");
+  private static final Pattern DECLARATION = Pattern.compile("(?i)(\"?)sep=([^\"])\\1[\r\n]");
 
-  /** The text need not go beyond the header. */
+  /** The text may end anywhere after the header. */
   static CsvDialect of(String start) {
-    String text = LINE_END.trimLeadingFrom(start);
+    String text = BLANK_LINES.matcher(start).replaceFirst("");
     Matcher declaration = DECLARATION.matcher(text);
     if (declaration.lookingAt()) {
-      return new CsvDialect(declaration.group(1).charAt(0), '"', true);
+      return new CsvDialect(declaration.group(2).charAt(0), '"', true);
     }
-    String header = headerWithoutQuotedNames(text);
-    // Beside another separator, a comma before a space is punctuation, as in "Area, ha;Height, m".
-    String marks = header.replace(", ", "");
-    char separator =
-        Collections.max(
-            SEPARATORS, Comparator.comparingInt(each -> CharMatcher.is(each).countIn(marks)));
-    return new CsvDialect(
-        marks.indexOf(separator) < 0 ? ',' : separator,
-        UNQUOTED_HEADERS.stream().anyMatch(header::contains) ? NO_QUOTE : '"',
-        false);
+    List<String> lines = LINES.splitToList(withoutQuotedFields(text));
+    if (lines.isEmpty()) {
+      return new CsvDialect(',', '"', false);
+    }
+    String header = lines.getFirst();
+    return UNQUOTED_HEADERS.stream().anyMatch(header::contains)
+        ? new CsvDialect('\t', NO_QUOTE, false)
+        : new CsvDialect(separator(header, lines.subList(1, lines.size())), '"', false);
   }
 
-  private static String headerWithoutQuotedNames(String text) {
-    StringBuilder header = new StringBuilder();
+  /** Of the header's marks, the one that most rows have as often; of those, the commonest. */
+  private static char separator(String header, List<String> rows) {
+    // A comma before a space is punctuation, as in "Area, ha;Height, m", unless the rows have it
+    // too. A tab after a comma only aligns the columns.
+    boolean spaced = rows.stream().anyMatch(row -> row.contains(", "));
+    String marks = (spaced ? header : header.replace(", ", "")).replaceAll(",\t+", ",");
+    return SEPARATORS.stream()
+        .filter(mark -> count(mark, header) > 0)
+        .max(
+            Comparator.<Character>comparingLong(mark -> fitting(mark, header, rows))
+                .thenComparingInt(mark -> count(mark, marks))
+                .thenComparingInt(mark -> -SEPARATORS.indexOf(mark)))
+        .orElse(',');
+  }
+
+  private static long fitting(char mark, String header, List<String> rows) {
+    int wanted = count(mark, header);
+    return rows.stream().filter(row -> count(mark, row) == wanted).count();
+  }
+
+  private static int count(char mark, String text) {
+    return CharMatcher.is(mark).countIn(text);
+  }
+
+  /** Of each, only its quotation marks are left. */
+  private static String withoutQuotedFields(String text) {
+    StringBuilder rest = new StringBuilder();
     boolean quoted = false;
     boolean mayOpen = true;
-    for (int at = 0; at < text.length() && (quoted || !LINE_END.matches(text.charAt(at))); at++) {
+    for (int at = 0; at < text.length(); at++) {
       char next = text.charAt(at);
       if (next == '"' && mayOpen) {
         quoted = !quoted;
+        rest.append(next);
       } else if (!quoted) {
-        header.append(next);
-        mayOpen = SEPARATORS.contains(next);
+        rest.append(next);
+        mayOpen = SEPARATORS.contains(next) || next == '\r' || next == '\n';
       }
     }
-    return header.toString();
+    return rest.toString();
   }
 }

@@ -34,8 +34,10 @@ final class CsvInput {
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-  /** What a cut may leave of a number or a time, or of a character's bytes. */
-  private static final Pattern FRAGMENT = Pattern.compile("(?s)[-+\\d][-+.:/\\d TeE]*|.*\0");
+  /** What a cut may leave of a number, a time, a uuid, a text in brackets or a character. */
+  private static final Pattern FRAGMENT =
+      Pattern.compile(
+          "(?s)[-+\\d][-+.:/\\d TeE]*|[-\\p{XDigit}]{8,}|.*[\\d\0]|[A-Z=;\\d ]*+[(\\[{].*");
 
   private CsvInput() {}
 
@@ -45,7 +47,7 @@ final class CsvInput {
     CsvDialect dialect = CsvDialect.of(start(text));
     try (CsvReader<CsvRecord> reader = open(text, dialect)) {
       PeekingIterator<CsvRecord> records = Iterators.peekingIterator(reader.iterator());
-      while (records.hasNext() && isBlank(records.peek())) {
+      while (records.hasNext() && isSpace(records.peek())) {
         records.next();
       }
       Iterators.advance(records, dialect.declared() ? 1 : 0);
@@ -69,6 +71,10 @@ final class CsvInput {
     } catch (CsvParseException e) {
       throw new IOException(Throwables.getRootCause(e).getMessage(), e);
     }
+  }
+
+  private static boolean isSpace(CsvRecord record) {
+    return record.getFieldCount() == 1 && record.getField(0).isBlank();
   }
 
   private static boolean isBlank(CsvRecord record) {

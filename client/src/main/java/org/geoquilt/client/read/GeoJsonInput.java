@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -40,13 +41,29 @@ final class GeoJsonInput {
 
   void read(InputStream in) throws IOException {
     visitor.heading(List.of(), true);
-    try (JsonParser parser = JSON.createParser(in)) {
+    try (JsonParser parser = JSON.createParser(new WithoutRecordSeparators(in))) {
       while (parser.nextToken() != null) {
         outermost(parser);
       }
     } catch (JsonProcessingException e) {
       String place = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
       throw new IOException(place + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** RFC 8142 puts one before each feature. It becomes a tab, which no string may hold either. */
+  private static final class WithoutRecordSeparators extends FilterInputStream {
+    WithoutRecordSeparators(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = in.read(into, offset, length);
+      for (int at = offset; at < offset + count; at++) {
+        into[at] = into[at] == 0x1e ? (byte) '\t' : into[at];
+      }
+      return count;
     }
   }
 

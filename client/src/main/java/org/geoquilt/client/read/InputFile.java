@@ -36,7 +36,7 @@ public record InputFile(Path path, InputOptions hints) {
         ParquetInput.read(path, hints, visitor);
       } else if (start.startsWith("fgb\3")) {
         FlatGeobufInput.read(in, hints, visitor);
-      } else if (start.matches("(?s)(\u00ef\u00bb\u00bf)?\\s*\\{.*")) {
+      } else if (start.matches("(?s)(\u00ef\u00bb\u00bf)?[\\s\\x1e]*\\{.*")) {
         new GeoJsonInput(hints, visitor).read(in);
       } else if (start.contains("\0")) {
         throw new IllegalArgumentException(

@@ -1,0 +1,13 @@
+# A GeoJSON sequence, an empty label, and COPY's end marker
+
+**Shown by** three commands that exited with 0. Found by the tester of clients.
+
+| command | what happened | cause | fix |
+|---|---|---|---|
+| `load` of GDAL's `.geojsons` | a table of text, one row short | the record separator of RFC 8142 before the first brace made it CSV | it is read as GeoJSON |
+| `load --label ""` | a repeat doubled the rows; several writers waited in vain | to a gateway an empty label is none | it is refused |
+| `query` to CSV, of one column with the value `\.` | `\copy` stopped at that row | the value was not quoted | it is, as by `COPY TO` |
+
+**Test.** `OddFilesTest.featuresMayFollowRecordSeparators`, `anEmptyLabelIsRefusedForItWouldBeNone` and `anExportQuotesWhatWouldEndACopy`.
+
+**Cost.** None that is known.
