@@ -105,7 +105,12 @@ epoch was. But ZooKeeper logs with each transaction the leader's digest of the w
 number at the end. A copy that fails counts as empty, and is replaced. Followers are also no longer caught up from old logs, which nobody checks.
 
 Comparing after *every* transaction, as ZooKeeper can, was ruled out: with a snapshot every 100 transactions, six writers and 49 restarts, some from an empty disk, it reported 9 mismatches,
-and the comparison at the end none. We think that those come from snapshots that a leader sends while it goes on writing.
+and the comparison at the end none. They come from snapshots that a leader sends while it goes on writing.
+
+**"First digest mismatch" at a return is therefore a false alarm.** Such a snapshot already has some of the transactions that follow it. The follower applies those again, and until the last of them its tree is ahead of their digests.
+ZooKeeper suspends the comparison for that when it loads a snapshot from its disk, but not for one from a leader. The follower writes its own snapshot only afterwards.
+To check that, coordinators were paused or killed nine times under inserts, definitions and queries. After each return all three copies were replayed to one transaction, and compared entry by entry: data, metadata and sessions.
+They were equal every time, also after the two returns that logged the message, and every transaction after each copy's last snapshot had its digest.
 
 ## A worker's rows as witnesses
 

@@ -43,7 +43,7 @@ Each run had three cores to itself, but run 37 shared those of run 36. At one lo
 - **Held:** all the others.
 
 In runs 33, 34 and 39, ZooKeeper logged "First digest mismatch"; in run 39 at each of the three coordinators' returns. It did so on 2ac506ec too, and no client saw an effect.
-[The catalog's journal](catalog.md#a-copy-with-a-hole) takes these for false alarms; the copies were not compared here.
+[The catalog's journal](catalog.md#a-copy-with-a-hole) shows that these are false alarms; the copies were compared there, not here.
 
 ## At 7d0f4b72, dd87564c and 7b1d4435
 
