@@ -17,6 +17,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -320,6 +321,13 @@ public final class Blocks {
     public boolean matches(byte[] bytes) {
       return bytes.length == length && Blocks.checksum(MemorySegment.ofArray(bytes)) == checksum;
     }
+  }
+
+  /** Of a damaged file: a guess at a bad block, by sectors and by vote, from some bad copies. */
+  public byte[] guess(Identity block, List<byte[]> copies) {
+    byte[] guess = SoundBytes.majority(copies).orElseGet(copies.getFirst()::clone);
+    sectors.mend(block.start, guess, copies);
+    return guess;
   }
 
   /** Writes the whole file. For a block that is bad it takes a spare, and fails without one. */

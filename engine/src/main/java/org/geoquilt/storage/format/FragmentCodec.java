@@ -30,7 +30,7 @@ public final class FragmentCodec {
   private static final int FLAGS = 9;
   private static final int CHAINS = 10;
   private static final int ORDINATES = 14;
-  private static final int HEADER_BYTES = 18;
+  static final int HEADER_BYTES = 18;
 
   private FragmentCodec() {}
 
@@ -90,11 +90,11 @@ public final class FragmentCodec {
     return List.copyOf(kept.values());
   }
 
-  private static Cell cellAt(MemorySegment bytes, long at) {
+  static Cell cellAt(MemorySegment bytes, long at) {
     return new Cell(bytes.get(JAVA_BYTE, at + LEVEL), bytes.get(LONG, at));
   }
 
-  private static long sizeAt(MemorySegment bytes, long at) {
+  static long sizeAt(MemorySegment bytes, long at) {
     return size(
         Integer.toUnsignedLong(bytes.get(INT, at + CHAINS)),
         Integer.toUnsignedLong(bytes.get(INT, at + ORDINATES)));

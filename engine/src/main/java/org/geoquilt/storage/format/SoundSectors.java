@@ -4,8 +4,10 @@ import static org.geoquilt.storage.format.Blocks.BLOCK_BYTES;
 
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.geoquilt.storage.buffer.BlockSource;
@@ -60,17 +62,40 @@ final class SoundSectors {
     return Optional.of(block.page);
   }
 
-  private boolean fill(Partial block, int sector) {
-    long start = sector * sectorBytes;
-    byte[] bytes = new byte[(int) Math.min(sectorBytes, table - start)];
+  /** Puts right each sector of the block that begins here, if any of the copies has it sound. */
+  void mend(long start, byte[] block, List<byte[]> copies) {
+    long end = sectorBytes >= BLOCK_BYTES ? start : Math.min(table, start + block.length);
+    for (long sector = start; sector < end; sector += sectorBytes) {
+      int from = (int) (sector - start);
+      int length = (int) Math.min(sectorBytes, end - sector);
+      for (byte[] copy : copies) {
+        if (vouchesFor(sector, Arrays.copyOfRange(copy, from, from + length))) {
+          System.arraycopy(copy, from, block, from, length);
+          break;
+        }
+      }
+    }
+  }
+
+  private boolean vouchesFor(long start, byte[] bytes) {
     MemorySegment stored = MemorySegment.ofArray(new byte[Integer.BYTES]);
     try {
-      source.read(start, MemorySegment.ofArray(bytes));
-      source.read(table + (long) Integer.BYTES * sector, stored);
+      source.read(table + Integer.BYTES * (start / sectorBytes), stored);
     } catch (UncheckedIOException _) {
       return false;
     }
-    if ((SectorChecksums.sum(start, bytes, bytes.length) ^ salt) != stored.get(Blocks.INT, 0)) {
+    return (SectorChecksums.sum(start, bytes, bytes.length) ^ salt) == stored.get(Blocks.INT, 0);
+  }
+
+  private boolean fill(Partial block, int sector) {
+    long start = sector * sectorBytes;
+    byte[] bytes = new byte[(int) Math.min(sectorBytes, table - start)];
+    try {
+      source.read(start, MemorySegment.ofArray(bytes));
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+    if (!vouchesFor(start, bytes)) {
       return false;
     }
     block.page.bytes.asSlice(start % BLOCK_BYTES).copyFrom(MemorySegment.ofArray(bytes));

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -106,11 +105,25 @@ public final class Salvage implements SegmentShelf {
     List<ShelvedFile> others = new ArrayList<>(list(this, part, arena));
     others.removeIf(other -> other.name().equals(file.name()));
     peers.forEach(peer -> others.addAll(list(peer, part, arena)));
-    Function<Blocks.Identity, Optional<byte[]>> spares =
-        block -> others.stream().flatMap(other -> other.spare(block).stream()).findFirst();
-    if (!replace(file, part, out -> segment.blocks().copyTo(out, spares))) {
+    Blocks blocks = segment.blocks();
+    Iterable<ShelvedFile> all = Iterables.concat(others, List.of(file));
+    if (!replace(file, part, out -> blocks.copyTo(out, block -> spare(blocks, block, all)))) {
       mend(file, segment, wanted, others);
     }
+  }
+
+  /** The block as an equal file has it unharmed, or else as it seems to be from all of them. */
+  private static Optional<byte[]> spare(
+      Blocks damaged, Blocks.Identity block, Iterable<ShelvedFile> files) {
+    List<byte[]> copies = new ArrayList<>();
+    for (ShelvedFile file : files) {
+      Optional<byte[]> copy = file.bytesAt(block);
+      if (copy.filter(block::matches).isPresent()) {
+        return copy;
+      }
+      copy.ifPresent(copies::add);
+    }
+    return copies.isEmpty() ? Optional.empty() : Optional.of(damaged.guess(block, copies));
   }
 
   private void mend(

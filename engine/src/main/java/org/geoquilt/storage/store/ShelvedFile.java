@@ -107,12 +107,12 @@ final class ShelvedFile implements BlockSource {
     }
   }
 
-  /** That block, if this file has it unharmed. */
-  Optional<byte[]> spare(Blocks.Identity block) {
+  /** Whatever this file has in the place of that block. */
+  Optional<byte[]> bytesAt(Blocks.Identity block) {
     try {
       return block.start() + block.length() > size
           ? Optional.empty()
-          : Optional.of(shelf.read(name, block.start(), block.length())).filter(block::matches);
+          : Optional.of(shelf.read(name, block.start(), block.length()));
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -2,51 +2,21 @@ package org.geoquilt.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.store.PartRef;
-import org.geoquilt.storage.store.SegmentRefs;
-import org.geoquilt.storage.store.SegmentStore;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Five workers hold three replicas of each tile, so no two files are equal. All go bad. */
-class RandomSalvageTest {
-  private static final List<PartRef> PART = List.of(new PartRef(1, false, KeyRanges.ALL));
-  private static final int WORKERS = 5;
-  private static final int TILES = 12;
-  private static final int SECTOR = 512;
-
-  @TempDir Path directory;
-  private final List<SegmentStore> stores = new ArrayList<>();
-  private final List<KeyRanges> assigned = new ArrayList<>();
-  private boolean withSectorChecksums = true;
-
-  static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 4));
-  }
-
-  @AfterEach
-  void close() {
-    stores.forEach(SegmentStore::close);
-  }
-
+class RandomSalvageTest extends DamagedReplicas {
   /** Two lose the block with their ids and places, and the others one each in another blob. */
   @ParameterizedTest
   @MethodSource("seeds")
@@ -207,109 +177,5 @@ class RandomSalvageTest {
       }
     }
     return salvage(rows);
-  }
-
-  private RandomRows place(Random random, boolean onlyPoints) throws IOException {
-    return place(random, RandomRows.of(random, onlyPoints ? 4_000 : 2_500, 0, onlyPoints));
-  }
-
-  private RandomRows place(Random random, RandomRows rows) throws IOException {
-    long[] cuts =
-        IntStream.range(0, TILES + 1)
-            .mapToLong(_ -> rows.presences().get(random.nextInt(rows.ids().length)).homeKey())
-            .sorted()
-            .toArray();
-    cuts[0] = 0;
-    cuts[TILES] = Grid.KEY_LIMIT;
-    assigned.addAll(Collections.nCopies(WORKERS, KeyRanges.NONE));
-    for (int tile = 0; tile < TILES; tile++) {
-      for (int replica = 0; replica < 3 && cuts[tile] < cuts[tile + 1]; replica++) {
-        int worker = (tile + replica) % WORKERS;
-        assigned.set(worker, assigned.get(worker).union(KeyRanges.of(cuts[tile], cuts[tile + 1])));
-      }
-    }
-    store(rows);
-    return rows;
-  }
-
-  private void store(RandomRows rows) throws IOException {
-    for (int worker = 0; worker < WORKERS; worker++) {
-      KeyRanges keys = assigned.get(worker);
-      try (SegmentStore store = SegmentStore.open(directory.resolve("w" + worker))) {
-        store.add(1, out -> rows.part(1).writeTo(keys, out));
-      }
-      if (!withSectorChecksums) {
-        removeSectorChecksums(file(worker));
-      }
-    }
-  }
-
-  /** For a file of one block. */
-  private static void removeSectorChecksums(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    Blocks blocks = new SegmentFile(MemorySegment.ofArray(bytes), "a replica").blocks();
-    int end = (int) blocks.checksumsStart();
-    byte[] body = Arrays.copyOf(Arrays.copyOf(bytes, end), end + Long.BYTES);
-    try (OutputStream out = Files.newOutputStream(file)) {
-      out.write(body);
-      BlockOutput.writeFooter(
-          IntList.of(SectorChecksums.crc(body, 0, body.length)),
-          blocks.descriptor(),
-          body.length,
-          out);
-    }
-  }
-
-  /** With noise or with zeros. */
-  private void overwrite(int worker, long sector, Random random) throws IOException {
-    byte[] bytes = Files.readAllBytes(file(worker));
-    byte[] noise = new byte[SECTOR];
-    if (random.nextBoolean()) {
-      random.nextBytes(noise);
-    }
-    System.arraycopy(noise, 0, bytes, (int) sector * SECTOR, SECTOR);
-    Files.write(file(worker), bytes);
-  }
-
-  /** Each worker tries once. Checks what they then hold, and returns its keys. */
-  private KeyRanges salvage(RandomRows rows) {
-    for (int worker = 0; worker < WORKERS; worker++) {
-      stores.add(SegmentStore.open(directory.resolve("w" + worker)));
-      stores.getLast().scrub(() -> {});
-      assertThat(stores.getLast().held(PART)).isEqualTo(KeyRanges.NONE);
-    }
-    KeyRanges held = KeyRanges.NONE;
-    for (int worker = 0; worker < WORKERS; worker++) {
-      SegmentStore store = stores.get(worker);
-      var peers = stores.stream().filter(peer -> peer != store).map(SegmentStore::salvage).toList();
-      store.salvage().recover(1, assigned.get(worker), peers);
-      try (SegmentRefs refs = store.newRefs()) {
-        refs.view(PART).rows().forEach(split -> rows.check(split.segment()));
-      }
-      held = held.union(store.held(PART));
-    }
-    return held;
-  }
-
-  private Path file(int worker) throws IOException {
-    try (Stream<Path> files = Files.list(directory.resolve("w" + worker))) {
-      return files.findAny().orElseThrow();
-    }
-  }
-
-  private SegmentDescriptor descriptor(int worker) throws IOException {
-    MemorySegment bytes = MemorySegment.ofArray(Files.readAllBytes(file(worker)));
-    return SegmentDescriptor.of(new SegmentFile(bytes, "a replica").blocks());
-  }
-
-  private long middleOfBlob(int worker, int field) throws IOException {
-    BlobPacking blob = descriptor(worker).blobs().get(field);
-    return blob.offset() + blob.starts().greatest() / 2;
-  }
-
-  private void spoil(int worker, long position) throws IOException {
-    byte[] bytes = Files.readAllBytes(file(worker));
-    bytes[(int) position]++;
-    Files.write(file(worker), bytes);
   }
 }
