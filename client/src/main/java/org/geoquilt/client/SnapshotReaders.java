@@ -18,6 +18,9 @@ public final class SnapshotReaders implements AutoCloseable {
     void run(int number, Connection reader) throws IOException, SQLException;
   }
 
+  /** A role's default may be a shard. */
+  private static final String WHOLE_RESULTS = "SET LOCAL geoquilt.result_shard = ''";
+
   private final List<Connection> readers = new ArrayList<>();
 
   public SnapshotReaders(Connections connections, int count) throws SQLException {
@@ -45,7 +48,16 @@ public final class SnapshotReaders implements AutoCloseable {
     reader.setAutoCommit(false);
     reader.setReadOnly(true);
     execute(reader, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    execute(reader, WHOLE_RESULTS);
     return reader;
+  }
+
+  /** Whatever their role's defaults are, the readers may then take, and wait, as long as needed. */
+  public void liftTimeouts() throws SQLException {
+    for (Connection reader : readers) {
+      execute(reader, "SET LOCAL statement_timeout = 0");
+      execute(reader, "SET LOCAL idle_in_transaction_session_timeout = 0");
+    }
   }
 
   public int count() {
@@ -75,7 +87,7 @@ public final class SnapshotReaders implements AutoCloseable {
             execute(
                 reader, "SET LOCAL geoquilt.result_shard = '%d/%d'".formatted(number + 1, shards));
             work.run(number, reader);
-            execute(reader, "RESET geoquilt.result_shard");
+            execute(reader, WHOLE_RESULTS);
           } catch (IOException | SQLException | RuntimeException e) {
             if (failure.compareAndSet(null, e)) {
               close();

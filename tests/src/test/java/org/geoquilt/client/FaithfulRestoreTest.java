@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.client.backup.Backup;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
@@ -241,6 +242,19 @@ class FaithfulRestoreTest extends RestoreFixture {
       sql.run("ALTER ROLE ALL RESET ALL");
     }
     assertThat(sql.run("TABLE t")).containsExactly("1");
+  }
+
+  @Test
+  void theDefaultsOfRolesDoNotStopABackup() throws Exception {
+    sql.run("CREATE TABLE t AS SELECT 1");
+    sql.run("ALTER ROLE ALL SET statement_timeout = '1h'");
+    sql.run("ALTER ROLE ALL SET geoquilt.result_shard = '2/2'");
+    try (SnapshotReaders readers = new SnapshotReaders(_ -> cluster.connect(), 1)) {
+      assertThat(new Backup(readers, backup, Workspace.SILENT).run().tables()).hasSize(1);
+      assertThat(new SqlClient(readers.first()).run("SHOW statement_timeout")).containsExactly("0");
+    } finally {
+      sql.run("ALTER ROLE ALL RESET ALL");
+    }
   }
 
   @Test
