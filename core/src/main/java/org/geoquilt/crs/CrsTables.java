@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Suppliers;
+import java.util.Comparator;
 import java.util.List;
+import org.geoquilt.data.type.Geometries;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -22,6 +24,9 @@ public final class CrsTables {
 
   private static final Pattern UNSHIFTED =
       Pattern.compile("datum=(WGS84|NAD83)|nadgrids=@null|towgs84=0(,0)+ ");
+
+  private static final Pattern SHIFTED = Pattern.compile("\\+(datum|towgs84|nadgrids)=");
+  private static final String END = " +no_defs";
 
   /** Lines are kept whole, since few of them are ever used. */
   private static final Supplier<Map<Integer, String>> SYSTEMS =
@@ -44,9 +49,27 @@ public final class CrsTables {
             text -> {
               int srid = Integer.parseInt(text.getFirst());
               List<String> row = system(srid);
-              return new Listing(srid, row.get(1), text.getLast(), row.get(2));
+              return new Listing(srid, row.get(1), text.getLast(), withShift(row));
             })
         .toList();
+  }
+
+  /**
+   * GDAL leaves the shift out of a PROJ string if the datum has several, and the string then means
+   * WGS 84. This adds the Helmert shift that covers most of the system's area.
+   */
+  private static String withShift(List<String> row) {
+    String text = row.get(2);
+    if (row.size() == 3 || SHIFTED.matcher(text).find() || !text.contains(END)) {
+      return text;
+    }
+    AreaOfUse area = AreaOfUse.parse(row.get(6));
+    return shifts(Integer.parseInt(row.get(4)), Geometries.WGS_84).stream()
+        .filter(shift -> shift.area().overlap(area) > 0 && shift.toWgs84().isPresent())
+        .min(Comparator.comparingDouble(shift -> -shift.area().overlap(area)))
+        .flatMap(DatumShift::toWgs84)
+        .map(shift -> text.replace(END, " +towgs84=" + shift + END))
+        .orElse(text);
   }
 
   /**

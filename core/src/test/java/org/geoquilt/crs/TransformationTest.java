@@ -80,6 +80,16 @@ class TransformationTest {
         .hasMessageContaining("outside the projection's domain");
   }
 
+  @ParameterizedTest
+  @CsvSource({"27700, -1, 52", "28992, 5, 52", "31370, 4.4, 50.8", "2001, -61.8, 17.1"})
+  void theListedTextHasItsDatumsShift(int srid, double longitude, double latitude) {
+    CrsTables.Listing listed =
+        CrsTables.listings().stream().filter(each -> each.srid() == srid).findAny().orElseThrow();
+    double[] point = {longitude, latitude, 0};
+    Transformation.between(4326, listed.projText()).apply(point);
+    assertThat(point).containsExactly(moved(4326, srid, longitude, latitude), within(0.01));
+  }
+
   /** Replicas must agree, whatever their processors. */
   @Test
   void theBitsAreTheSameOnEveryMachine() {
