@@ -10,3 +10,6 @@ The author found by trying that the table's whole row would then lose such a col
 **Test** The statements on `keyed` in the transcript `grouping`, and in `TranscriptsTest.refusesWhatItMightAnswerOtherwise`.
 
 **Cost** That refusal. Time was not measured.
+
+**Attacked.** The tester of the fixes found `rollup-by-a-cast-that-drops-a-modifier`: `ROLLUP (n::numeric)` of a `numeric(6,2)` was not NULL in the total, since `AggregateTranslator` took that cast for idle. It now compares the modifiers.
+The column of an idle cast got 42803, and now joins that cast's sets. `ROLLUP (s COLLATE "C")` beside a primary key rolled up `s` too, and is refused. The tests are in the same two places.

@@ -11,3 +11,5 @@
 **Test** The percentiles at the end of the transcript `grouping`, and `TranscriptsTest.refusesWhatItMightAnswerOtherwise`.
 
 **Cost** That refusal, and one more count in each group. Time was not measured.
+
+**Attacked.** The tester of the fixes found that a key which is a subquery's constant escaped the refusal, and that `k` was refused beside `ROLLUP (k + 1)`. The check now looks for the keys themselves in the fraction.

@@ -9,3 +9,5 @@
 **Test** `SmallAnswersTest.theSeparatorsOfAnotherLanguageAreNotKnown`.
 
 **Cost** That refusal.
+
+**Attacked.** The tester of the fixes escaped it by a `set_config` in the same statement, which is now refused too.

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.base.Suppliers;
 import java.util.Comparator;
 import java.util.List;
-import org.geoquilt.data.type.Geometries;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -14,6 +13,7 @@ import java.util.regex.Pattern;
 import org.geoquilt.crs.operation.Ellipsoid;
 import org.geoquilt.crs.operation.ProjParameters;
 import org.geoquilt.crs.operation.TableFiles;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 

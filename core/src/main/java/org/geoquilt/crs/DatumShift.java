@@ -20,7 +20,7 @@ record DatumShift(
   private static final Pattern ONE_HELMERT =
       Pattern.compile(
           "(?:inv proj=longlat (?:\\S+=\\S+ )+step )?"
- + "proj=push v_3 step proj=cart (?:\\S+=\\S+ )+step proj=helmert ((?:\\S+=\\S+ )+)"
+              + "proj=push v_3 step proj=cart (?:\\S+=\\S+ )+step proj=helmert ((?:\\S+=\\S+ )+)"
               + "step inv proj=cart ellps=WGS84 step proj=pop v_3");
   private static final List<String> PARAMETERS = List.of("x", "y", "z", "rx", "ry", "rz", "s");
 
@@ -47,7 +47,8 @@ record DatumShift(
             .map(
                 name -> {
                   BigDecimal value = new BigDecimal(given.getOrDefault(name, "0"));
-                  return (turnsFrame && name.startsWith("r") ? value.negate() : value).toPlainString();
+                  return (turnsFrame && name.startsWith("r") ? value.negate() : value)
+                      .toPlainString();
                 })
             .collect(Collectors.joining(",")));
   }

@@ -75,6 +75,14 @@ class SmallAnswersTest {
   }
 
   @Test
+  @KnownBug(name = "arrays-made-from-a-vector", failsWith = "[\"1\"]")
+  void anArrayKeepsTheBoundsOfAVector() throws SQLException {
+    String keys = "SELECT indkey::int2[] FROM pg_index WHERE indrelid = 't'::regclass";
+    assertThat(client.run("SELECT array_lower(k, 1) FROM (" + keys + ") i(k)"))
+        .containsExactly("0");
+  }
+
+  @Test
   void onlyWhatWasDeclaredSoIsAnIdentity() throws SQLException {
     String kind =
         "SELECT attidentity, atthasdef FROM pg_attribute WHERE attrelid = 'ids'::regclass AND attnum = 1";
@@ -96,6 +104,9 @@ class SmallAnswersTest {
     try (SqlClient other = new SqlClient(CLUSTER.connect())) {
       other.run("SET lc_numeric = 'en_US.UTF-8'");
       assertThat(other.run("SELECT to_char(1234.5, 'FM9G999D9')")).containsExactly("1,234.5");
+      assertThat(
+              other.failure("SELECT set_config('lc_numeric', 'de_DE', true), to_char(1.5, '9D9')"))
+          .isEqualTo("0A000");
       other.run("SET lc_numeric = 'de_DE.UTF-8'");
       assertThat(other.run("SELECT to_char(1234.5, 'FM9,999.9')")).containsExactly("1,234.5");
       assertThat(other.failure("SELECT to_char(1234.5, 'FM9G999D9')")).isEqualTo("0A000");

@@ -53,6 +53,8 @@ class TranscriptsTest {
         "SELECT (SELECT min(x) FROM a, (b CROSS JOIN LATERAL (SELECT a.id AS x) l)) FROM a",
         "WITH RECURSIVE r(n) AS (WITH a AS (SELECT 2 AS id) SELECT id FROM a UNION ALL SELECT n + id FROM r, a WHERE n < 6) SELECT * FROM r",
         "SELECT (ARRAY[1, 2, 3])[2:3][1]",
+        "SELECT id, s FROM keyed GROUP BY id, ROLLUP (s COLLATE \"C\")",
+        "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY v) FROM (SELECT 0.5::float8 p, v FROM a) x GROUP BY ROLLUP (p)",
         "SELECT keyed FROM keyed GROUP BY id, ROLLUP (k)",
         "SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a GROUP BY ROLLUP (k)",
         "SELECT format_type(1043, id + 1000) FROM a"

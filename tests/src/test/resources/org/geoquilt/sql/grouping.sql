@@ -184,3 +184,13 @@ SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a GROUP BY k, ROL
   -- (percentile_cont float8) [10, 12.5, 20, 20, 20, null, null, null, null]
 SELECT id, percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY id) FROM keyed GROUP BY id
   -- (id int4, percentile_cont float8) [1|1, 2|2, 3|null]
+SELECT w, w::numeric AS bare, count(*) FROM b GROUP BY ROLLUP (w, w::numeric)
+  -- (w numeric, bare numeric, count int8) [1.5|1.5|1, 1.5|null|1, 2.5|2.5|1, 2.5|null|1, 20.0|20.0|1, 20.0|null|1, 4.0|4.0|1, 4.0|null|1, null|null|1, null|null|1, null|null|5]
+SELECT s, s::varchar(3) AS same, count(*) FROM b GROUP BY ROLLUP (s, s::varchar(3))
+  -- (s varchar, same varchar, count int8) [null|null|1, null|null|1, null|null|5, q|q|1, q|q|1, x|x|1, x|x|1, y|y|1, y|y|1, z|z|1, z|z|1]
+SELECT id, k, grouping(k::int) FROM keyed GROUP BY id, CUBE (k::int, s)
+  -- (id int4, k int4, grouping int4) [1|1|0, 1|1|0, 1|null|1, 1|null|1, 2|1|0, 2|1|0, 2|null|1, 2|null|1, 3|null|0, 3|null|0, 3|null|1, 3|null|1]
+SELECT id, s FROM keyed GROUP BY id, ROLLUP (s COLLATE "default")
+  -- (id int4, s text) [1|null, 1|x, 2|null, 2|y, 3|null, 3|x]
+SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a GROUP BY k, ROLLUP (k + 1)
+  -- (percentile_cont float8) [12.5, 12.5, 20, 20, null, null, null, null]

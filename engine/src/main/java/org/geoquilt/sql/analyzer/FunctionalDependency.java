@@ -1,6 +1,7 @@
 package org.geoquilt.sql.analyzer;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,12 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.Collations;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
@@ -28,8 +31,12 @@ import org.geoquilt.sql.tree.TableName;
  * table's other columns.
  */
 record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> tables) {
-  /** Adds those that it uses to its GROUP BY, which then makes the same groups. */
-  void addDependentColumns(SqlSelect select) {
+  /**
+   * Adds those that it uses to its GROUP BY, which then makes the same groups.
+   *
+   * @param collated whether a key may have had a COLLATE, which made it another than its column
+   */
+  void addDependentColumns(SqlSelect select, boolean collated) {
     SqlNodeList group = select.getGroup();
     if (group == null) {
       return;
@@ -48,12 +55,36 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
             .flatMap(sets -> keyColumns(sets, keyed))
             .filter(key -> !grouped.contains(key))
             .collect(Collectors.toSet());
+    if (collated && !rolledUp.isEmpty()) {
+      throw SqlException.unsupported("COLLATE in grouping sets beside a primary key");
+    }
+    group.replaceAll(
+        item -> item.isA(SelectNames.SETS) ? withOperands((SqlCall) item, keyed) : item);
     Stream.of(select.getSelectList(), select.getHaving(), select.getOrderList())
         .flatMap(clause -> unaggregatedColumns(clause, rolledUp))
         .filter(column -> keyed.containsKey(column.getFirst()))
         .filter(column -> !grouped.contains(column) && !rolledUp.contains(column))
         .distinct()
         .forEach(column -> group.add(NodeFactory.name(column.getFirst(), column.getLast())));
+  }
+
+  /** A set that has an idle cast gets its column too, for the query to use. */
+  private static SqlNode withOperands(SqlCall sets, Map<String, SourceTable> keyed) {
+    List<SqlNode> widened = new ArrayList<>();
+    for (SqlNode set : sets.getOperandList()) {
+      List<SqlNode> keys =
+          new ArrayList<>(
+              set.getKind() == SqlKind.ROW ? ((SqlCall) set).getOperandList() : List.of(set));
+      Set<List<String>> named = inEverySet(set);
+      boolean gains =
+          keys.addAll(
+              keyColumns(set, keyed)
+                  .filter(column -> !named.contains(column))
+                  .map(column -> NodeFactory.name(column.getFirst(), column.getLast()))
+                  .toList());
+      widened.add(gains ? SqlStdOperatorTable.ROW.createCall(NodeFactory.NOWHERE, keys) : set);
+    }
+    return sets.getOperator().createCall(NodeFactory.NOWHERE, widened);
   }
 
   /** The columns that are keys of all the grouping sets. */
@@ -85,6 +116,10 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
           when OpaqueOperator.meaningOf(call) instanceof CallMeaning.Cast cast && !cast.ownKey() ->
           keyColumns(call.operand(0), keyed)
               .filter(name -> isIdle(cast, keyed.get(name.getFirst()), name.getLast()));
+      case SqlCall call
+          when new CallMeaning.Function(Collations.BY_DEFAULT)
+              .equals(OpaqueOperator.meaningOf(call)) ->
+          keyColumns(call.operand(0), keyed);
       default -> Stream.empty();
     };
   }

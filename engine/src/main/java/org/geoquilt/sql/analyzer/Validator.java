@@ -76,10 +76,12 @@ final class Validator extends SqlValidatorImpl {
   /** This is the first step after the FROM clause. */
   @Override
   protected void validateWhereClause(SqlSelect select) {
+    boolean collated =
+        nodes.collations().isCollated(select.getGroup()) || nodes.collations().isCollated(select);
     new SelectNames(
             select, columns.of(select.getFrom()), new OuterNames(getWhereScope(select), nodes))
         .spellOut();
-    keys.addDependentColumns(select);
+    keys.addDependentColumns(select, collated);
     super.validateWhereClause(select);
   }
 

@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.type.Type;
@@ -58,7 +59,8 @@ record AggregateTranslator(RowScope row) {
     }
     List<Plan> sets = new ArrayList<>();
     for (ImmutableBitSet set : node.written()) {
-      ImmutableBitSet keys = withIdleCasts(set, node, input.plan());
+      ImmutableBitSet keys =
+          withIdleCasts(set, node, input.plan(), new ColumnModifiers(relations.bindings()));
       Plan groups = groupedBy(keys, node, new Aggregate(row.plan(), keys.asList(), calls));
       sets.add(
           ordered && readsTwice
@@ -88,12 +90,25 @@ record AggregateTranslator(RowScope row) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "the fraction of a percentile must use only grouped columns");
     }
+    IntFunction<RexNode> value =
+        column ->
+            node.getInput() instanceof LogicalProject project
+                ? project.getProjects().get(column)
+                : RexInputRef.of(column, node.getInput().getRowType());
+    Map<RexNode, Boolean> rolledUp = new HashMap<>();
     for (int key : node.getGroupSet()) {
-      if (!node.written().stream().allMatch(set -> set.get(key))
-          && reads.apply(key).intersects(reads.apply(fraction))) {
-        throw SqlException.unsupported("a percentile by a key that some grouping set lacks");
-      }
+      boolean lacking = !node.written().stream().allMatch(set -> set.get(key));
+      rolledUp.merge(value.apply(key), lacking, Boolean::logicalOr);
     }
+    if (isRolledUp(value.apply(fraction), rolledUp)) {
+      throw SqlException.unsupported("a percentile by a key that some grouping set lacks");
+    }
+  }
+
+  private static boolean isRolledUp(RexNode value, Map<RexNode, Boolean> keys) {
+    return keys.containsKey(value)
+        ? keys.get(value)
+        : OpaqueCalls.operands(value).stream().anyMatch(operand -> isRolledUp(operand, keys));
   }
 
   /** any_value takes the row that arrives first. The mode is one that every run agrees on. */
@@ -112,7 +127,8 @@ record AggregateTranslator(RowScope row) {
   /**
    * A cast that changes nothing is the same key as its operand, so a set with one has the other.
    */
-  private static ImmutableBitSet withIdleCasts(ImmutableBitSet set, GroupingSets node, Plan input) {
+  private static ImmutableBitSet withIdleCasts(
+      ImmutableBitSet set, GroupingSets node, Plan input, ColumnModifiers modifiers) {
     if (!(node.computesKeys()
         && node.getInput() instanceof LogicalProject written
         && input instanceof Project project)) {
@@ -121,9 +137,11 @@ record AggregateTranslator(RowScope row) {
     ImmutableBitSet.Builder keys = set.rebuild();
     for (int key : node.getGroupSet()) {
       for (int present : set) {
-        if (uncast(written.getProjects().get(key))
-                .equals(uncast(written.getProjects().get(present)))
-            && project.expressions().get(key).equals(project.expressions().get(present))) {
+        if (uncast(written, written.getProjects().get(key), modifiers)
+                .equals(uncast(written, written.getProjects().get(present), modifiers))
+            && (modifiers.of(written, key).isEmpty()
+                ? project.expressions().get(key).equals(project.expressions().get(present))
+                : project.types().get(key) == project.types().get(present))) {
           keys.set(key);
         }
       }
@@ -131,10 +149,21 @@ record AggregateTranslator(RowScope row) {
     return keys.build();
   }
 
-  private static RexNode uncast(RexNode value) {
-    return OpaqueCalls.meaning(value) instanceof CallMeaning.Cast cast && !cast.ownKey()
-        ? uncast(OpaqueCalls.operands(value).getFirst())
-        : value;
+  /** To drop a modifier is a change, though no value shows it. */
+  private static RexNode uncast(LogicalProject list, RexNode value, ColumnModifiers modifiers) {
+    if (OpaqueCalls.meaning(value) instanceof CallMeaning.Cast cast && !cast.ownKey()) {
+      RexNode operand = OpaqueCalls.operands(value).getFirst();
+      List<String> had =
+          operand instanceof RexInputRef column
+              ? modifiers.of(list.getInput(), column.getIndex())
+              : OpaqueCalls.meaning(operand) instanceof CallMeaning.Cast inner
+                  ? inner.modifiers()
+                  : List.of();
+      if (cast.modifiers().equals(had)) {
+        return uncast(list, operand, modifiers);
+      }
+    }
+    return value;
   }
 
   /** Calcite has put the keys and all the operands into one projection. */

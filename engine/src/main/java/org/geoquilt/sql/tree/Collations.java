@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.geoquilt.error.SqlException;
 
@@ -60,7 +61,8 @@ public final class Collations {
         && literal.value().type().isInteger();
   }
 
-  private boolean isCollated(SqlNode node) {
+  /** Whether "C" is asked for somewhere in it; of a query, in its select list. */
+  public boolean isCollated(SqlNode node) {
     return !collated.isEmpty() && holds(node);
   }
 
@@ -68,6 +70,7 @@ public final class Collations {
     List<SqlNode> parts =
         switch (node) {
           case SqlSelect select -> select.getSelectList();
+          case SqlNodeList list -> list;
           case SqlCall call -> call.getOperandList();
           case null, default -> List.of();
         };

@@ -34,6 +34,7 @@ public final class ConfigFunctions {
   private final Set<Expr> setToConstants = new HashSet<>();
   private boolean sets;
   private boolean hasInstants;
+  private boolean formats;
   private long calls;
 
   public ConfigFunctions(Settings settings, Callbacks callbacks, List<Token> query) {
@@ -57,6 +58,7 @@ public final class ConfigFunctions {
         Set.of("current_date", "localtimestamp").contains(function)
             || (function.equals("to_char")
                 && given.stream().anyMatch(each -> each.type() == Type.DATE));
+    formats |= function.equals("to_char");
     if (function.equals("set_config") && given.size() == 3) {
       sets = true;
       if (given.stream().allMatch(Expr.Constant.class::isInstance)) {
@@ -119,6 +121,11 @@ public final class ConfigFunctions {
   private String set(Arguments arguments) {
     if (!(arguments.get(NAME) instanceof String name)) {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    if (formats && name.equalsIgnoreCase("lc_numeric")) {
+      throw SqlException.unsupported(
+          "changing lc_numeric in a statement that has to_char",
+          "Change it in a statement of its own.");
     }
     ZoneId planned = settings.zone();
     settings.set(name, (String) arguments.get(VALUE), isTrue(arguments.get(OPTION)));
