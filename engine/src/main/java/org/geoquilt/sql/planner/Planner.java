@@ -153,7 +153,18 @@ public final class Planner {
   public static List<String> tablesOf(Statement.Query query, NameEnvironment environment) {
     NodeFactory nodes = new NodeFactory();
     new QueryGrammar(new Tokens(query.tokens()), nodes).query();
+    Tokens tokens = new Tokens(query.tokens());
+    List<String> recursive =
+        tokens.accept("with", "recursive")
+            ? WithItem.parseAll(tokens).stream().map(WithItem::name).toList()
+            : List.of();
     return nodes.tables().stream()
+        .filter(
+            table ->
+                table.schema() == null
+                    ? !recursive.contains(table.name())
+                        && environment.virtualTable("pg_catalog", table.name()).isEmpty()
+                    : table.schema().equals(TableName.PUBLIC))
         .map(TableName::name)
         .filter(name -> environment.snapshot().table(name).isPresent())
         .distinct()

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -37,7 +38,6 @@ public final class NodeFactory {
   private final Set<SqlNode> scalars = Sets.newIdentityHashSet();
   private final IdentityHashMap<SqlNode, Set<String>> hidden = new IdentityHashMap<>();
   private final List<String> withNames = new ArrayList<>();
-  private final Set<String> freeNames = new HashSet<>();
   private final Collations collations = new Collations();
   private final ParameterOrder parameters = new ParameterOrder();
   private int aliases;
@@ -151,9 +151,8 @@ public final class NodeFactory {
   }
 
   public SqlNode table(TableName table) {
-    tables.add(table);
-    if (table.schema() == null && !withNames.contains(table.name())) {
-      freeNames.add(table.name());
+    if (table.schema() != null || !withNames.contains(table.name())) {
+      tables.add(table);
     }
     return name(table.key());
   }
@@ -167,7 +166,7 @@ public final class NodeFactory {
    * The names without a schema in the FROM clauses, less those that mean a WITH query of the text.
    */
   public Set<String> freeNames() {
-    return freeNames;
+    return tables.stream().filter(table -> table.schema() == null).map(TableName::name).collect(Collectors.toSet());
   }
 
   /**
@@ -199,7 +198,7 @@ public final class NodeFactory {
     return scalars.contains(relation);
   }
 
-  /** The names in the FROM clauses. Some may be those of queries in WITH. */
+  /** The names in the FROM clauses. Only those of recursive queries may mean a query in WITH. */
   public Set<TableName> tables() {
     return tables;
   }

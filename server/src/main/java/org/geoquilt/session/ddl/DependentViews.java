@@ -4,12 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.parser.ColumnReferences;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.statement.Statement;
 
 /**
  * Dependency tracking for views: a view is kept as text, so nothing that it reads may change in a
@@ -52,6 +56,7 @@ record DependentViews(StatementContext context) {
   List<Long> droppedWith(List<Table> tables, boolean cascade) {
     List<Table> deleted = new ArrayList<>(tables);
     for (int next = 0; next < deleted.size(); next++) {
+      releaseFalseReaders(deleted.get(next));
       List<Table> views =
           on(deleted.get(next)).stream()
               .filter(view -> deleted.stream().noneMatch(each -> each.id() == view.id()))
@@ -67,6 +72,38 @@ record DependentViews(StatementContext context) {
       deleted.addAll(views);
     }
     return deleted.stream().map(Table::id).toList();
+  }
+
+  /**
+   * Earlier releases recorded a view as reading every table whose name it has in a FROM, though
+   * that may mean a WITH query or a system table.
+   */
+  private void releaseFalseReaders(Table table) {
+    for (Table reader : on(table)) {
+      Table stored = context.transaction().definitions().table(reader.id()).orElseThrow();
+      TableRule.View view = stored.view().orElseThrow();
+      if (!mayRead(view, table.name())) {
+        List<String> uses = new ArrayList<>(view.uses());
+        uses.remove(context.storedName(table));
+        TableRule mended =
+            new TableRule.View(view.query(), uses, view.materialised(), view.readable());
+        List<TableRule> rules =
+            stored.rules().stream().map(rule -> rule.equals(view) ? mended : rule).toList();
+        context.transaction().load("DROP").redefine(stored.withRules(rules));
+      }
+    }
+  }
+
+  private boolean mayRead(TableRule.View view, String table) {
+    try {
+      return Planner.tablesOf(new Statement.Query(Lexer.tokens(view.query())), context)
+          .contains(table);
+    } catch (SqlException unparsed) {
+      if (!unparsed.blamesStatement()) {
+        throw unparsed;
+      }
+      return true;
+    }
   }
 
   private List<Table> on(Table table) {
