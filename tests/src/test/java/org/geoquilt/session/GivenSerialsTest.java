@@ -60,6 +60,18 @@ class GivenSerialsTest {
   }
 
   @Test
+  void theCounterDoesNotGoBackWhenAnAlteredCopyIsCommitted() throws SQLException {
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      ann.run("BEGIN; ALTER TABLE t ADD a int; ALTER TABLE t ADD b int");
+      bob.run("SELECT setval('t_id_seq', 5000)");
+      ann.run("COMMIT");
+      assertThat(bob.run(DRAW)).containsExactly("5001");
+    }
+    ann.run("INSERT INTO t VALUES (9000); DELETE FROM t; ALTER TABLE t ADD c int");
+    assertThat(ann.run(DRAW)).containsExactly("9001");
+  }
+
+  @Test
   void aCommitThatConflictsMovesNoCounter() throws SQLException {
     try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
       ann.run("BEGIN; INSERT INTO t VALUES (2147483647); DELETE FROM u");

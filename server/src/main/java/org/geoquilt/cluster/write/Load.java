@@ -176,6 +176,11 @@ public final class Load implements AutoCloseable {
     remove(table, TableEdit.Kind.REPLACE);
   }
 
+  /** Lets the commit move a copy's serial counter as far as its original's is by then. */
+  public void inheritCounter(long copy, long original) {
+    committer.inheritCounter(copy, original);
+  }
+
   /** The committed tables that it drops. */
   public List<Table> dropped() {
     return writes.edits().stream().filter(TableEdit::removes).map(TableEdit::table).toList();

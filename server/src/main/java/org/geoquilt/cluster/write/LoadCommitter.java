@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -75,6 +76,9 @@ final class LoadCommitter {
   /** For each table, the values that its serial counter has yet to move past. */
   private final Map<Long, GivenSerials> givenSerials = new HashMap<>();
 
+  /** For each copy that ALTER TABLE has made, oldest first, the table whose counter it takes. */
+  private final Map<Long, Long> countedFrom = new TreeMap<>();
+
   private final long began;
   private boolean mayBeVisible;
   private boolean restores;
@@ -103,14 +107,20 @@ final class LoadCommitter {
         : givenSerials.getOrDefault(table, values);
   }
 
+  void inheritCounter(long copy, long original) {
+    countedFrom.put(copy, original);
+  }
+
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
     Map<Long, GivenSerials> given = Map.copyOf(givenSerials);
+    Set<Long> copies = Set.copyOf(countedFrom.keySet());
     boolean restored = restores;
     Runnable ofKeys = keys.savepoint();
     return () -> {
       givenSerials.clear();
       givenSerials.putAll(given);
+      countedFrom.keySet().retainAll(copies);
       restores = restored;
       ofKeys.run();
     };
@@ -306,6 +316,8 @@ final class LoadCommitter {
             givenSerials.forEach(
                 (table, given) -> catalog.sequences().take(table, 0, given.greatest()));
             givenSerials.clear();
+            countedFrom.forEach(
+                (copy, original) -> catalog.sequences().take(copy, 0, catalog.sequences().last(original)));
             return new CatalogChange(
                 next,
                 writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),

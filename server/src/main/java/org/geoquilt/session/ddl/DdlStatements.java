@@ -301,6 +301,9 @@ public final class DdlStatements {
       holder = create(load, copyName, altered.columns(), List.of());
       if (!builder.restartsSequence()) {
         sequences.take(holder.id(), 0, sequences.last(table.id()));
+        if (altered.serial().isPresent()) {
+          load.inheritCounter(holder.id(), table.id());
+        }
       }
       PlannedQuery copy = context.plan(builder.copy(copyName));
       if (!keepsEachRow(copy.plan())) {
