@@ -62,6 +62,7 @@ class EarlierLabelsTest {
         // With nothing to compare, one that would leave the table empty is not taken on trust.
         assertThat(loader.failure(LABEL + NOTES.replace("two", "TWO"))).isEqualTo("55000");
         assertThat(loader.failure(LABEL + NOTES)).isEqualTo("55000");
+        loader.run(LABEL + NOTES + "; DELETE FROM notes"); // As for a staging table.
       } else {
         loader.run(LABEL + NOTES);
       }

@@ -94,7 +94,8 @@ record StoredEffects(
           "got other rows from the first attempt");
     }
     // Whoever sends rows to an empty table may well mean to fill it again.
-    requireThat(left > 0 || stored.rows() > 0, stored, "is empty, with no rows left to compare");
+    boolean fills = stored.rows() == 0 && own.table(edit.table().id()).orElseThrow().rows() > 0;
+    requireThat(left > 0 || !fills, stored, "is empty, with no rows left to compare");
     boolean hasLostNone = stored.id() < earlier.id() && stored.deletions() == 0;
     // Unlike a replacement of all rows, such a change is seldom sent again after the next one.
     boolean changesSome = deletes && own.table(stored.id()).orElseThrow().rows() > edit.addedRows();
