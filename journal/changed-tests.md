@@ -104,3 +104,7 @@ Each was judged by someone who did not change it.
 ## The letters of a name
 
 - `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, not yet judged: its two statements must now hold, in `holdsInPostgresql`. The expected failure has three others, which are still open.
+
+## Temporary tables
+
+- `TemporaryTablesTest.noOtherSessionCanReachIt`, not yet judged: it required that an administrator's `DROP` fails, which was a bug. `onlyAnAdministratorCanDropIt` now requires that of a loader's.

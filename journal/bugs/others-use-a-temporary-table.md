@@ -12,4 +12,4 @@ The author found by reading that `DISCARD ALL` succeeded when it could not drop 
 **Test** `TemporaryTablesTest`.
 
 **Cost** Each gateway reads the catalog's head every 5 s; not measured. A session loses its temporary tables if its gateway is cut off from the catalog for an hour.
-Until a dead gateway's temporary view is swept up, the table that it reads can be dropped only with `CASCADE`.
+Until a dead gateway's temporary view is swept up, the table that it reads can be dropped only with `CASCADE`, or [after that view](temporary-table-on-a-lost-tile-stops-all-loads.md).

@@ -2,6 +2,7 @@ package org.geoquilt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.catalog.Table;
@@ -61,7 +62,6 @@ class TemporaryTablesTest {
             "DELETE FROM %s",
             "TRUNCATE %s",
             "ALTER TABLE %s RENAME TO taken",
-            "DROP TABLE %s",
             "CREATE TEMP VIEW peek AS TABLE %s",
             "CALL system.append('%s', 'loot')",
             "CALL system.append('loot', '%s')")) {
@@ -69,6 +69,19 @@ class TemporaryTablesTest {
     }
     assertThat(other.run("SELECT relname FROM pg_class WHERE relname LIKE '%mine'")).isEmpty();
     assertThat(owner.run("TABLE mine")).containsExactly("42");
+  }
+
+  @Test
+  void onlyAnAdministratorCanDropIt() throws SQLException {
+    owner.run("CREATE TEMP VIEW " + "v".repeat(63) + " AS SELECT 1");
+    other.run("CREATE USER lou PASSWORD 'lou loads' IN ROLE loader");
+    String url = "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(1) + "/geoquilt";
+    try (SqlClient lou = new SqlClient(DriverManager.getConnection(url, "lou", "lou loads"))) {
+      assertThat(lou.failure("DROP TABLE " + stored().getFirst())).isEqualTo("42P01");
+    }
+    other.run("DROP TABLE " + stored().getFirst() + "; DROP VIEW IF EXISTS " + stored().getLast());
+    assertThat(stored()).isEmpty();
+    assertThat(owner.failure("TABLE mine")).isEqualTo("42P01");
   }
 
   @Test

@@ -166,7 +166,10 @@ public final class NodeFactory {
    * The names without a schema in the FROM clauses, less those that mean a WITH query of the text.
    */
   public Set<String> freeNames() {
-    return tables.stream().filter(table -> table.schema() == null).map(TableName::name).collect(Collectors.toSet());
+    return tables.stream()
+        .filter(table -> table.schema() == null)
+        .map(TableName::name)
+        .collect(Collectors.toSet());
   }
 
   /**

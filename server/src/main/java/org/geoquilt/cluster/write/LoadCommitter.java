@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
@@ -317,7 +317,8 @@ final class LoadCommitter {
                 (table, given) -> catalog.sequences().take(table, 0, given.greatest()));
             givenSerials.clear();
             countedFrom.forEach(
-                (copy, original) -> catalog.sequences().take(copy, 0, catalog.sequences().last(original)));
+                (copy, original) ->
+                    catalog.sequences().take(copy, 0, catalog.sequences().last(original)));
             return new CatalogChange(
                 next,
                 writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),

@@ -3,12 +3,15 @@ package org.geoquilt.session.ddl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -330,8 +333,9 @@ public final class DdlStatements {
     context.transaction().load(command);
     List<Table> named =
         drop.tables().stream()
-            .filter(name -> !drop.ifExists() || exists(drop.kind(), name))
-            .map(name -> ofKind(drop.kind(), name))
+            .filter(
+                name -> foreign(name).isPresent() || !drop.ifExists() || exists(drop.kind(), name))
+            .map(name -> ofKind(drop.kind(), foreign(name).orElseGet(() -> context.table(name))))
             .toList();
     dependents
         .droppedWith(named, drop.cascade())
@@ -350,8 +354,25 @@ public final class DdlStatements {
     return new StatementResult.Done("DROP INDEX");
   }
 
+  /** An administrator may drop another session's temporary table, by the name that errors give. */
+  private Optional<Table> foreign(String name) {
+    boolean may =
+        name.startsWith(Table.TEMPORARY)
+            && context.transaction().access().holds(Role.ADMINISTRATOR);
+    return context.transaction().definitions().tables().stream()
+        .filter(
+            table ->
+                may
+                    && TextFormat.parse(Type.NAME, table.name())
+                        .equals(TextFormat.parse(Type.NAME, name)))
+        .findFirst();
+  }
+
   private Table ofKind(String kind, String name) {
-    Table table = context.table(name);
+    return ofKind(kind, context.table(name));
+  }
+
+  private static Table ofKind(String kind, Table table) {
     if (!table
         .view()
         .map(view -> view.materialised() ? "MATERIALIZED VIEW" : "VIEW")
@@ -359,7 +380,7 @@ public final class DdlStatements {
         .equals(kind)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          "\"%s\" is not a %s".formatted(name, kind.toLowerCase(Locale.ROOT)));
+          "\"%s\" is not a %s".formatted(table.name(), kind.toLowerCase(Locale.ROOT)));
     }
     return table;
   }
