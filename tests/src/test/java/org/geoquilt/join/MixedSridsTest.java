@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -109,6 +110,18 @@ class MixedSridsTest {
             List.of("stray_points", "cells"))) {
       assertFails(join.formatted(tables.toArray()));
     }
+  }
+
+  @ParameterizedTest
+  @KnownBug(name = "zones-chosen-by-a-subquery", failsWith = "SRID")
+  @ValueSource(
+      strings = {
+        "a.zone = (SELECT max(zone) FROM zoned) AND b.zone = (SELECT max(zone) FROM zoned) AND a.id = 7",
+        "NOT (a.zone IS DISTINCT FROM b.zone) AND a.zone + b.zone > 8000 AND a.id = 7"
+      })
+  void zonesMayBeKeptApartInAnyWay(String condition) throws SQLException {
+    String join = "SELECT count(*) FROM hidden a JOIN hidden b ON %s AND ST_Intersects(a.g, b.g)";
+    assertThat(analyst.run(join.formatted(condition))).containsExactly("1");
   }
 
   @ParameterizedTest
