@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.UUID;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,7 @@ class ResentScriptsTest {
       "DROP TABLE IF EXISTS b|ALTER TABLE a RENAME TO b|CREATE TABLE a (n int)|";
   private static final String NEW_COLUMN =
       "ALTER TABLE a DROP COLUMN IF EXISTS z|ALTER TABLE a ADD z int|UPDATE a SET z = n";
+  private static final String M_REPLACES_N = "ALTER TABLE a DROP n|ALTER TABLE a RENAME m TO n";
 
   private String label;
 
@@ -43,6 +45,8 @@ class ResentScriptsTest {
         BOTH + "CREATE TABLE a (n int); CREATE TABLE b (n int)|" + LOAD,
         NEW_A + NEW_B + LOAD + "|SET geoquilt.load_label = '%s-2'|INSERT INTO b VALUES (3)",
         NEW_A + "CREATE TEMP TABLE own (n int)|CREATE VIEW v AS TABLE a|" + LOAD + "|TABLE own",
+        "ALTER TABLE a ADD IF NOT EXISTS z int|ALTER TABLE a ALTER z SET DEFAULT 1|" + LOAD,
+        "CREATE TEMP TABLE own (n int)|INSERT INTO own VALUES (1); INSERT INTO a TABLE own",
         NEW_COLUMN
       })
   void oneWhoseLoadsHaveLabelsGoesOnWhereverItWasCutOff(String script) throws SQLException {
@@ -70,6 +74,54 @@ class ResentScriptsTest {
   void whatFollowsItsLastLabelIsNotHalfDoneAgain(String script) throws SQLException {
     List<String> steps = Splitter.on('|').splitToList(script);
     List<String> once = runAfresh(steps);
+    assertThat(send(steps)).isEqualTo("55000");
+    assertThat(contents()).isEqualTo(once);
+  }
+
+  /** Its client goes on after an error, as {@code psql -f} does. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE a ADD m bigint|UPDATE a SET m = n|" + M_REPLACES_N,
+        "ALTER TABLE a RENAME n TO m|ALTER TABLE a ADD n int|UPDATE a SET n = m|ALTER TABLE a DROP m",
+        "ALTER TABLE a ADD m bigint; UPDATE a SET m = n|" + M_REPLACES_N,
+        "CREATE TABLE c (n int)|INSERT INTO c TABLE a|DROP TABLE a|ALTER TABLE c RENAME TO a",
+        "ALTER TABLE a RENAME TO c|CREATE TABLE a (n int)|INSERT INTO a TABLE c|DROP TABLE c",
+        "ALTER TABLE a RENAME TO c|CREATE TABLE a AS TABLE c|DROP TABLE c",
+        "ALTER TABLE a RENAME TO c|INSERT INTO b TABLE c|DROP TABLE c|CREATE TABLE a AS SELECT 1 n",
+        "CREATE TEMP TABLE own (n int)|INSERT INTO own TABLE a|TRUNCATE a; INSERT INTO a TABLE own"
+      })
+  void oneThatMovesValuesDoesNotRemoveThemWithoutItsLoad(String script) throws SQLException {
+    List<String> steps = Splitter.on('|').splitToList(script);
+    List<String> once = runAfresh(steps);
+    for (int again = 0; again < 2; again++) {
+      assertThat(sendDespiteErrors(steps)).contains("55000");
+      assertThat(contents()).isEqualTo(once);
+    }
+  }
+
+  private List<String> sendDespiteErrors(List<String> steps) throws SQLException {
+    List<String> errors = new ArrayList<>();
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      client.run("SET geoquilt.load_label = '" + label + "'");
+      for (String sql : steps) {
+        try {
+          client.run(sql);
+        } catch (SQLException failure) {
+          errors.add(failure.getSQLState());
+        }
+      }
+    }
+    return errors;
+  }
+
+  @Test
+  void norIfItsLoadOnlyFailsForAColumnThatIsGone() throws SQLException {
+    runAfresh(List.of("ALTER TABLE a ADD m bigint"));
+    List<String> steps = Splitter.on('|').splitToList("UPDATE a SET m = n|" + M_REPLACES_N);
+    assertThat(send(steps)).isEmpty();
+    List<String> once = contents();
+
     assertThat(send(steps)).isEqualTo("55000");
     assertThat(contents()).isEqualTo(once);
   }

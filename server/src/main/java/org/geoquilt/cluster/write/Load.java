@@ -1,12 +1,14 @@
 package org.geoquilt.cluster.write;
 
 import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -184,6 +186,16 @@ public final class Load implements AutoCloseable {
   /** The committed tables that it drops. */
   public List<Table> dropped() {
     return writes.edits().stream().filter(TableEdit::removes).map(TableEdit::table).toList();
+  }
+
+  /** The committed tables that it keeps, as themselves or as copies, with another such aspect. */
+  public List<Table> altered(Function<Table, ?> aspect) {
+    Map<Long, Object> next = new HashMap<>();
+    tables().forEach(table -> next.put(RetryCheck.first(table), aspect.apply(table)));
+    return writes.base().tables().stream()
+        .filter(old -> next.containsKey(RetryCheck.first(old)))
+        .filter(old -> !next.get(RetryCheck.first(old)).equals(aspect.apply(old)))
+        .toList();
   }
 
   /** Whether it changes any table that is not temporary. */

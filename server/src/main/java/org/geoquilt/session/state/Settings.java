@@ -43,6 +43,9 @@ public final class Settings {
   /** Any one that a {@link LabelledDrop} has spared since the label was last reset, or null. */
   private String sparedTable;
 
+  /** The label that was set at the last definition without a key, or null. */
+  private String preparedLabel;
+
   private final AccessControl access;
 
   public Settings(Map<String, String> startup, AccessControl access) {
@@ -196,6 +199,14 @@ public final class Settings {
 
   void noteSpared(String table) {
     sparedTable = table;
+  }
+
+  void notePreparation(String label) {
+    preparedLabel = label;
+  }
+
+  boolean hasPrepared(String label) {
+    return label.equals(preparedLabel);
   }
 
   void noteLabelledDrop(ScriptProgress progress) {

@@ -35,6 +35,7 @@ public final class TransactionLabel {
   private final GatewayServices services;
   private final Settings settings;
   private final LabelledDrop drop;
+  private final ResentSteps steps;
   private final FailedWrites failedWrites = new FailedWrites();
   private final Map<String, Optional<LoadRecord>> replayed = new HashMap<>();
   private final List<String> drops = new ArrayList<>();
@@ -53,6 +54,7 @@ public final class TransactionLabel {
     this.services = services;
     this.settings = settings;
     drop = new LabelledDrop(services.catalog(), settings);
+    steps = new ResentSteps(services.catalog(), settings);
     signature = LoadSignature.of(user);
   }
 
@@ -340,8 +342,15 @@ public final class TransactionLabel {
     boolean lasts = load != null && load.changesLastingTables();
     if (settings.loadLabel() == null) {
       drop.requireNoneSpared(tables(), dropped, false);
+    } else if (drops.isEmpty()) {
+      steps.noteDefinition();
     }
-    return drop.end(new LabelledDrop.Step(signature, drops, dropped, lasts, excused), commit);
+    return drop.end(
+        new LabelledDrop.Step(signature, drops, dropped, lasts, excused),
+        key -> {
+          steps.beforeDefinition(load, !drops.isEmpty());
+          return commit.apply(key);
+        });
   }
 
   /** Ends a load, whose label may be null: as a retry, or by committing it. */
@@ -349,11 +358,23 @@ public final class TransactionLabel {
     if (label == null && load != null) {
       drop.requireNoneSpared(tables(), load.dropped(), true);
     }
-    Load.Outcome outcome = hasExcused() ? repeat() : commit.apply(label);
-    if (outcome.repeated()) {
-      drop.noteRetry(label, tables());
+    Optional<String> overtaken =
+        label == null
+            ? Optional.empty()
+            : steps.overtaken(load, drops.isEmpty() ? excused : null, tables());
+    try {
+      Load.Outcome outcome = hasExcused() ? repeat() : commit.apply(label);
+      if (outcome.repeated()) {
+        drop.noteRetry(label, tables());
+        overtaken.ifPresent(settings::noteSpared);
+      }
+      return outcome;
+    } catch (SqlException failure) {
+      if (label != null && failure.state() == SqlState.DUPLICATE_OBJECT) {
+        steps.noteRefusal(label, signature);
+      }
+      throw failure;
     }
-    return outcome;
   }
 
   /** For {@code system.append} to and from these tables, without a label. */
