@@ -107,4 +107,4 @@ Each was judged by someone who did not change it.
 
 ## Temporary tables
 
-- `TemporaryTablesTest.noOtherSessionCanReachIt`, not yet judged: it required that an administrator's `DROP` fails, which was a bug. `onlyAnAdministratorCanDropIt` now requires that of a loader's.
+- `TemporaryTablesTest.noOtherSessionCanReachIt`: rightly changed, as PostgreSQL lets a superuser drop such a table; reading and writing stay refused. It required that an administrator's `DROP` fails, which was a bug. `onlyAnAdministratorCanDropIt` now requires that of a loader's.
