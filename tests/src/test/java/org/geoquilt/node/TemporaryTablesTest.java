@@ -85,6 +85,24 @@ class TemporaryTablesTest {
   }
 
   @Test
+  void aNameThatIsCutShortDropsNoOtherTable() throws SQLException {
+    String name = "sightings_in_nature_reserves_";
+    owner.run("CREATE TEMP TABLE %1$s2025 (); CREATE TEMP TABLE %1$s2026 ()".formatted(name));
+    assertThat(other.failure("DROP TABLE " + stored().getLast())).isEqualTo("0A000");
+    other.run("DROP TABLE pg_temp_" + catalog.latest().requireTable(stored().getLast()).id());
+    assertThat(owner.run("TABLE " + name + "2025")).isEmpty();
+    assertThat(owner.failure("TABLE " + name + "2026")).isEqualTo("42P01");
+  }
+
+  @Test
+  void itsViewHoldsItAgainstAnAdministratorToo() throws SQLException {
+    owner.run("CREATE TEMP VIEW seen AS TABLE mine");
+    assertThat(other.failure("DROP TABLE " + stored().getFirst())).isEqualTo("2BP01");
+    other.run("DROP TABLE " + stored().getFirst() + " CASCADE");
+    assertThat(stored()).isEmpty();
+  }
+
+  @Test
   void anotherSessionsViewStillHoldsWhatItReads() throws SQLException {
     owner.run("CREATE TABLE lasting (n int); CREATE TEMP VIEW seen AS TABLE lasting");
     assertThat(other.failure("DROP TABLE lasting")).isEqualTo("2BP01");

@@ -11,7 +11,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
-import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -28,6 +27,7 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -356,16 +356,10 @@ public final class DdlStatements {
 
   /** An administrator may drop another session's temporary table, by the name that errors give. */
   private Optional<Table> foreign(String name) {
-    boolean may =
-        name.startsWith(Table.TEMPORARY)
-            && context.transaction().access().holds(Role.ADMINISTRATOR);
-    return context.transaction().definitions().tables().stream()
-        .filter(
-            table ->
-                may
-                    && TextFormat.parse(Type.NAME, table.name())
-                        .equals(TextFormat.parse(Type.NAME, name)))
-        .findFirst();
+    return name.startsWith(Table.TEMPORARY)
+            && context.transaction().access().holds(Role.ADMINISTRATOR)
+        ? TemporaryTables.stored(name, context.transaction().definitions())
+        : Optional.empty();
   }
 
   private Table ofKind(String kind, String name) {

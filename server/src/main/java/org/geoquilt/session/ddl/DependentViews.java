@@ -82,7 +82,8 @@ record DependentViews(StatementContext context) {
     for (Table reader : on(table)) {
       Table stored = context.transaction().definitions().table(reader.id()).orElseThrow();
       TableRule.View view = stored.view().orElseThrow();
-      if (!mayRead(view, table.name())) {
+      // No query has the stored name of a temporary table.
+      if (!table.isTemporary() && !mayRead(view, table.name())) {
         List<String> uses = new ArrayList<>(view.uses());
         uses.remove(context.storedName(table));
         TableRule mended =

@@ -3,11 +3,15 @@ package org.geoquilt.session.state;
 import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.slf4j.Logger;
@@ -90,6 +94,34 @@ public final class TemporaryTables {
             null);
       }
     }
+  }
+
+  /**
+   * Any session's table, by its stored name or by {@code pg_temp_} and its id. A statement's names
+   * are cut short, so the former may fit several.
+   */
+  public static Optional<Table> stored(String name, Snapshot stored) {
+    List<Table> found =
+        stored.tables().stream()
+            .filter(Table::isTemporary)
+            .filter(table -> cut(table.name()).equals(cut(name)) || byId(table).equals(name))
+            .toList();
+    if (found.size() > 1) {
+      throw SqlException.unsupported(
+          "a name that fits several temporary tables once it is cut short",
+          found.stream()
+              .map(table -> byId(table) + " for " + table.name())
+              .collect(Collectors.joining(", ", "Write ", ".")));
+    }
+    return found.stream().findFirst();
+  }
+
+  private static Object cut(String name) {
+    return TextFormat.parse(Type.NAME, name);
+  }
+
+  private static String byId(Table table) {
+    return Table.TEMPORARY + table.id();
   }
 
   private static void requireNoNamesake(String name, Snapshot stored) {
