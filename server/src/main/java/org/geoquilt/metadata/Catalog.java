@@ -260,7 +260,7 @@ public final class Catalog implements AutoCloseable {
             return Optional.of(base);
           }
           return new CommitAttempt(entries, versions, head, change)
-              .send(List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
+              .send(lease, List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
               .or(() -> refused(lease, change));
         });
   }
@@ -320,7 +320,7 @@ public final class Catalog implements AutoCloseable {
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     List<StoreOperation> alongside = new ArrayList<>(LoadRecords.store(load));
     alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
-    Optional<Snapshot> committed = commit.send(alongside);
+    Optional<Snapshot> committed = commit.send(lease, alongside);
     committed.ifPresent(_ -> lease.markEnded());
     return committed.map(_ -> load).or(() -> refused(lease, change));
   }

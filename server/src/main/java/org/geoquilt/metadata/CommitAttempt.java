@@ -54,7 +54,7 @@ final class CommitAttempt {
   }
 
   /** The new snapshot, or nothing if it was refused; 08007 if there is no telling. */
-  Optional<Snapshot> send(List<StoreOperation> alongside) {
+  Optional<Snapshot> send(Lease lease, List<StoreOperation> alongside) {
     operations.addAll(alongside);
     MetadataStore.Outcome outcome;
     try {
@@ -71,6 +71,9 @@ final class CommitAttempt {
           case UNKNOWN -> resolve();
         };
     if (!applied) {
+      if (outcome == MetadataStore.Outcome.UNKNOWN) {
+        lease.noteLostCommit();
+      }
       early.discard();
       return Optional.empty();
     }

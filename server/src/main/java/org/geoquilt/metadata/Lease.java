@@ -15,6 +15,7 @@ public final class Lease implements AutoCloseable {
   private final CatalogProto.Lease holder;
   private final List<String> paths;
   private volatile boolean ended;
+  private volatile boolean lostCommit;
 
   Lease(Leases leases, long id, CatalogProto.Lease holder, List<String> paths) {
     this.holder = holder;
@@ -31,6 +32,18 @@ public final class Lease implements AutoCloseable {
   /** False is final. True may be out of date already. */
   public boolean isHeld() {
     return !ended && leases.exists(this);
+  }
+
+  /**
+   * Whether a commit under it was lost on its way. It never took effect, but a leader that was cut
+   * off may have logged it, and a forced recovery may go on from that copy.
+   */
+  public boolean hasLostCommit() {
+    return lostCommit;
+  }
+
+  void noteLostCommit() {
+    lostCommit = true;
   }
 
   CatalogProto.Lease holder() {

@@ -352,9 +352,9 @@ final class LoadCommitter {
     return mayBeVisible;
   }
 
-  /** Asks the workers to delete what they were sent, unless the load has or may have committed. */
+  /** Asks the workers to delete what they were sent, unless any copy of the catalog may name it. */
   void retractUnlessVisible() {
-    if (!mayBeVisible) {
+    if (!mayBeVisible && !lease.hasLostCommit()) {
       writer.retract();
     }
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -227,7 +228,7 @@ class LoadTest {
             catalog.latest(),
             null,
             new ControlClient(catalog, client),
-            new Overtaken(new RpcTransport(client), () -> place("w2", "w3")),
+            new Overtaken(new RpcTransport(client), () -> place("w2", "w3"), new HashSet<>()),
             new SortSpace(Volume.of(directory)))) {
       long keyed =
           load.create("keyed", COLUMNS, List.of(new TableRule.Key("id", List.of("id"), true))).id();
@@ -247,8 +248,31 @@ class LoadTest {
     assertThat(searched).containsExactlyInAnyOrder("w2", "w3");
   }
 
+  /** A leader that was cut off may have logged the commit, and a recovery may go on from it. */
+  @Test
+  void theRowsOfACommitThatWasLostOnItsWayAreLeftToGarbageCollection() {
+    MemoryEnsemble.Client store = ensemble.connect();
+    Catalog own = new Catalog(store);
+    Overtaken transport = new Overtaken(new RpcTransport(client), () -> {}, new HashSet<>());
+    SortSpace space = new SortSpace(Volume.of(directory));
+    try (Load load =
+        new Load(own, own.latest(), null, new ControlClient(own, client), transport, space)) {
+      load.append(table, points(0, 100));
+      load.snapshot();
+      store.setFaults(
+          () -> {
+            store.setFaults(() -> MemoryEnsemble.Fault.NONE);
+            store.expire();
+            return MemoryEnsemble.Fault.LOSE_REQUEST;
+          });
+      assertThatThrownBy(() -> load.commit(null)).hasMessageContaining("the write was aborted");
+    }
+    assertThat(transport.retracted).isEmpty();
+  }
+
   /** Its clock stands still, so a load learns of what happens meanwhile as late as it can. */
-  private record Overtaken(Transport real, Runnable meanwhile) implements Transport {
+  private record Overtaken(Transport real, Runnable meanwhile, Set<Long> retracted)
+      implements Transport {
     @Override
     public void start(ReplicaRequest request) {
       meanwhile.run();
@@ -272,6 +296,7 @@ class LoadTest {
 
     @Override
     public void retract(String worker, Set<Long> parts) {
+      retracted.addAll(parts);
       real.retract(worker, parts);
     }
 
