@@ -76,3 +76,13 @@ The review left no suspicion. Of what it had not done, or had only seen:
 - Tables of 50 SRIDs, also after a `DELETE` of all but one, and the order of shapes: equal to PostGIS.
 - NaN, overlaps and stray latitudes through joins, exchanges, aggregates and clusters: [holes](bugs/holes-that-overlap-or-leave-their-shell.md) and [extents](bugs/one-nan-point-empties-a-join.md) were wrong, and are mended.
 - Not tried: more than 8 workers, join indexes that spill, and the time of nearest joins with NULL probes.
+
+## Leads of the testers that were not followed
+
+Each was seen once, or only read. None is shown to lose a row or to give a wrong answer of a query.
+
+- A restore of 1,201 tables with keys took 5.5 minutes. `LoadCommitter.searchKeys` applies all edits for each table, so the time may be cubic.
+- `restart` does not refuse a running cluster of 2ac506ec; it restarts one worker and times out. And 2ac506ec opens a directory that this release has written.
+- After a pause of 12 s, a gateway's open transactions can get 58000 though no worker is down.
+- `ST_Covers` and `ST_ContainsProperly` of shapes with 1,025 vertices took 8 to 10 s of CPU, and PostGIS 0.7 s.
+- A script that was cut between two plain `DROP`s gets 42P01 when it is sent again.

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -69,7 +71,7 @@ final class QueryCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--files needs --output, and is from 1 to " + MOST_FILES);
     }
-    String text = sql.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : sql;
+    String text = sql.equals("-") ? standardInput() : sql;
     ExportFormat chosen =
         format != null ? format : output == null ? ExportFormat.TABLE : ExportFormat.of(output);
     Export export = new Export(text, chosen);
@@ -107,5 +109,13 @@ final class QueryCommand implements Callable<Integer> {
         RowBar.rows(rows),
         Export.numbered(output, 1, files),
         Export.numbered(output, files, files).getFileName());
+  }
+
+  private static String standardInput() throws IOException {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+    } catch (CharacterCodingException _) {
+      throw new IllegalArgumentException("the query on standard input is not UTF-8");
+    }
   }
 }

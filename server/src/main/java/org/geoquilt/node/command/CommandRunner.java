@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.monitoring.Monitor;
@@ -35,6 +36,8 @@ public final class CommandRunner {
   private CommandRunner() {}
 
   public static void run(List<Class<?>> subcommands, String[] arguments) {
+    // Numbers that are formatted into addresses and SQL must have the usual digits.
+    Locale.setDefault(Locale.ROOT);
     requireDecoded(arguments);
     CommandLine commands = new CommandLine(new CommandRunner());
     named(subcommands, arguments).forEach(commands::addSubcommand);

@@ -50,9 +50,25 @@ class LocaleTest {
     assertThat(complaintAbout("Z\\374rich", "LANG=C.UTF-8")).contains("an argument is not text");
   }
 
+  @Test
+  void soAreSuchBytesInAQueryOnStandardInput() throws Exception {
+    assertThat(run("printf 'TABLE Z\\374rich' | bash geoquilt query - --dir none", 1))
+        .contains("standard input is not UTF-8");
+  }
+
+  @Test
+  void numbersAreNotWrittenInTheLocalesDigits() throws Exception {
+    String arabic = "JAVA_TOOL_OPTIONS='-Duser.language=ar -Duser.country=EG' ";
+    assertThat(run(arabic + "bash geoquilt up --dir none --workers 1000000", 1))
+        .contains("1000000 workers");
+  }
+
   /** Of an unknown command, which is given as a format of printf. */
   private String complaintAbout(String command, String variables) throws Exception {
-    String line = "%s bash geoquilt \"$(printf '%s')\"".formatted(variables, command);
+    return run("%s bash geoquilt \"$(printf '%s')\"".formatted(variables, command), 2);
+  }
+
+  private String run(String line, int exitCode) throws Exception {
     ProcessBuilder shell =
         new ProcessBuilder("bash", "-c", line)
             .directory(release.toFile())
@@ -61,7 +77,7 @@ class LocaleTest {
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Process process = shell.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isEqualTo(2);
+    assertThat(process.waitFor()).as(output).isEqualTo(exitCode);
     return output;
   }
 }
