@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +69,17 @@ class TranscriptsTest {
   void aRangeOfNumbersIsNoInterval() {
     assertThat(Transcript.answer(connection, "SELECT '5-15 seconds'::interval"))
         .isEqualTo("error 22007");
+  }
+
+  @ParameterizedTest
+  @KnownBug(name = "grouping-keys-that-are-spelt-twice", failsWith = "to contain")
+  @ValueSource(
+      strings = {
+        "SELECT s COLLATE \"C\" FROM a WHERE id = 1 GROUP BY s, ROLLUP (s COLLATE \"C\")",
+        "SELECT coalesce(w, w)::numeric FROM b WHERE id = 1 GROUP BY coalesce(w, w), ROLLUP (coalesce(w, w)::numeric)"
+      })
+  void anotherSpellingOfAKeyIsNullInTheTotal(String sql) {
+    assertThat(Transcript.answer(connection, sql)).contains("null]");
   }
 
   @Test
