@@ -6,7 +6,7 @@ a second geometry or `Jan 5 2` was loaded, and so was one whose last row had ano
 
 **Cause.** The separator was guessed from the header alone. The signs of a cut were too few, and were looked for after the row's other faults.
 
-**Fix.** Of the header's marks, `CsvDialect` takes the one that most of the first rows have as often; only then does it go by the header. `RowFitter` looks for a cut first, and knows more signs.
+**Fix.** Of the header's marks, `CsvDialect` takes the one that most of the first rows have as often; only then does it go by the header ([since reversed](csv-of-few-columns-is-cut-elsewhere.md)). `RowFitter` looks for a cut first, and knows more signs.
 Where two marks fit every row it is still a guess, which a `sep=` line overrules.
 
 **Test.** `OddFilesTest.theRowsTellWhichOfTheHeadersMarksSeparates`, `aLineBeforeTheHeaderIsNotTakenForIt` and `aValueOfAnyTypeMayBeCut`.

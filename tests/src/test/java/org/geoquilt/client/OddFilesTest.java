@@ -93,6 +93,22 @@ class OddFilesTest {
   }
 
   @Test
+  void aMarkWithinNamesAndValuesDoesNotSeparate() throws Exception {
+    assertThat(loaded("a,b (c;d)\nx,y;z\n", "a")).containsExactly("x");
+    assertThat(loaded("a, b\tc, d\nw, x\ty, z\n", "a_b")).containsExactly("w, x");
+    assertThat(loaded("a, b;c, d\nw, x;1,5\n", "a_b")).containsExactly("w, x");
+  }
+
+  @Test
+  void badRowsDoNotChooseAnotherSeparator() {
+    for (String text :
+        List.of(
+            "a,b,c (d;e)\nw,x,y;z\nw,y;z\n", "a;b, c;d\nx;1,5;y\nx;2,5\n", "a;b, c;d\nx;1,5;y;\n")) {
+      assertThatThrownBy(() -> loaded(text, "*"), text).hasMessageContaining("line");
+    }
+  }
+
+  @Test
   void aLineBeforeTheHeaderIsNotTakenForIt() throws Exception {
     for (String first : List.of("SEP=;", "\"sep=;\"", " ")) {
       assertThat(loaded(first + "\na;b\n1;2\n", "a, b")).containsExactly("1|2");

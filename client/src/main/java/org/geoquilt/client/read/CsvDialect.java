@@ -21,10 +21,11 @@ record CsvDialect(char separator, char quote, boolean declared) {
   private static final char NO_QUOTE = Character.MAX_LOW_SURROGATE;
 
   /** Of two that nothing else tells apart, the earlier counts. */
-  private static final List<Character> SEPARATORS = List.of('\t', ';', ',');
+  private static final List<Character> SEPARATORS = List.of('\t', ',', ';');
 
   private static final Splitter LINES = Splitter.on(CharMatcher.anyOf("\r\n")).omitEmptyStrings();
   private static final Pattern BLANK_LINES = Pattern.compile("\\A[ \r\n]*[\r\n]");
+  private static final Pattern BRACKETS = Pattern.compile("\\([^()\t]*\\)|\\[[^\\[\\]\t]*]");
   private static final Pattern DECLARATION = Pattern.compile("(?i)(\"?)sep=([^\"])\\1[\r\n]");
 
   /** The text may end anywhere after the header. */
@@ -44,19 +45,32 @@ record CsvDialect(char separator, char quote, boolean declared) {
         : new CsvDialect(separator(header, lines.subList(1, lines.size())), '"', false);
   }
 
-  /** Of the header's marks, the one that most rows have as often; of those, the commonest. */
+  /**
+   * The header's weightiest mark, unless the rows refute it. A few bad rows must not choose another
+   * one, for then they would be stored instead of being refused.
+   */
   private static char separator(String header, List<String> rows) {
-    // A comma before a space is punctuation, as in "Area, ha;Height, m", unless the rows have it
-    // too. A tab after a comma only aligns the columns.
-    boolean spaced = rows.stream().anyMatch(row -> row.contains(", "));
-    String marks = (spaced ? header : header.replace(", ", "")).replaceAll(",\t+", ",");
+    // A tab after a comma only aligns the columns.
+    String marks = BRACKETS.matcher(header).replaceAll("").replaceAll(",\t+", ",");
     return SEPARATORS.stream()
         .filter(mark -> count(mark, header) > 0)
         .max(
-            Comparator.<Character>comparingLong(mark -> fitting(mark, header, rows))
-                .thenComparingInt(mark -> count(mark, marks))
+            Comparator.<Character, Boolean>comparing(mark -> !isRefuted(mark, header, rows))
+                .thenComparingInt(mark -> weight(mark, marks))
+                .thenComparingLong(mark -> fitting(mark, header, rows))
                 .thenComparingInt(mark -> -SEPARATORS.indexOf(mark)))
         .orElse(',');
+  }
+
+  private static boolean isRefuted(char mark, String header, List<String> rows) {
+    return fitting(mark, header, rows) == 0 && rows.stream().anyMatch(row -> count(mark, row) == 0);
+  }
+
+  /** Before a space a mark is mostly punctuation, as in "Area, ha;Height, m". A tab never is. */
+  private static int weight(char mark, String marks) {
+    int bare = count(mark, marks.replace(mark + " ", ""));
+    int spaced = count(mark, marks) - bare;
+    return mark == '\t' ? 10 * (bare + spaced) : 5 * bare + 2 * spaced;
   }
 
   private static long fitting(char mark, String header, List<String> rows) {
