@@ -10,3 +10,5 @@ A load was also lost to a second `TRUNCATE` or a `DROP` after the first, and to 
 **Test** `IsolationLevelsTest.norHoweverItWasCopiedOrIsReplaced` and `aCopyThatHasTheLoadIsNoConflict`.
 
 **Cost** Those transactions fail with 40001, so a table under a steady load cannot be rebuilt in this way until the load pauses. A copy in one transaction and a swap in the next are not guarded, as in PostgreSQL.
+
+**Attacked.** The tester of the fixes for clients read the renamed table into the client, wrote the rows back, and lost a load in the same way. Any read of a table that the transaction has renamed now counts as a copy.

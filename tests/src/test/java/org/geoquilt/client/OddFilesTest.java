@@ -103,7 +103,9 @@ class OddFilesTest {
   void badRowsDoNotChooseAnotherSeparator() {
     for (String text :
         List.of(
-            "a,b,c (d;e)\nw,x,y;z\nw,y;z\n", "a;b, c;d\nx;1,5;y\nx;2,5\n", "a;b, c;d\nx;1,5;y;\n")) {
+            "a,b,c (d;e)\nw,x,y;z\nw,y;z\n",
+            "a;b, c;d\nx;1,5;y\nx;2,5\n",
+            "a;b, c;d\nx;1,5;y;\n")) {
       assertThatThrownBy(() -> loaded(text, "*"), text).hasMessageContaining("line");
     }
   }

@@ -70,6 +70,10 @@ class EarlierLabelsTest {
       loader.run("INSERT INTO notes VALUES (4, 'four')");
       loader.run(LABEL + NOTES);
       assertThat(loader.run("SELECT n FROM notes")).containsExactly("4");
+      if (release.equals("release-0.1")) {
+        loader.run("CREATE TABLE staged (n int)");
+        assertThat(loader.failure(LABEL + NOTES + "; TRUNCATE staged")).isEqualTo("55000");
+      }
 
       loader.run("DROP TABLE notes; CREATE TABLE notes AS SELECT 0 AS n, 'nought'::text AS note");
       assertThat(loader.failure(LABEL + NOTES)).isEqualTo("42710");

@@ -181,6 +181,8 @@ class IsolationLevelsTest {
             + " ALTER TABLE nests RENAME TO late; ALTER TABLE copies RENAME TO nests",
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | DROP TABLE nests",
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | TRUNCATE nests",
+        "ALTER TABLE nests RENAME TO late; TABLE late"
+            + " | CREATE TABLE nests AS SELECT 1 AS id; DROP TABLE late",
         "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"

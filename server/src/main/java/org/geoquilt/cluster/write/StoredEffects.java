@@ -42,6 +42,11 @@ record StoredEffects(
    */
   void require(Collection<TableEdit> edits, LongPredicate isCopy, LongPredicate hasGivenSerials) {
     boolean found = false;
+    // The first part, by which its rows are known, may have gone to a staging table.
+    boolean stages =
+        edits.stream()
+            .anyMatch(
+                edit -> own.table(edit.table().id()).filter(left -> left.rows() == 0).isPresent());
     for (TableEdit edit : edits) {
       Table stored = base.table(edit.defined().name()).orElse(null);
       if (edit.removes() || stored == null || !RetryCheck.lasts(stored)) {
@@ -53,7 +58,12 @@ record StoredEffects(
         requireThat(hasAll(stored, edit, listed(stored, _ -> true)), stored, "has other values");
       } else if (edit.addedRows() > 0 && isOnlyCounted()) {
         boolean given = hasGivenSerials.test(edit.table().id());
-        found |= requireRows(stored, edit, listed(stored, each -> repeats(stored, each, given)));
+        String columns = listed(stored, each -> repeats(stored, each, given));
+        boolean isWitness = requireRows(stored, edit, columns);
+        if (stages && !isWitness && own.table(edit.table().id()).orElseThrow().rows() > 0) {
+          requireThat(hasAll(stored, edit, columns), stored, "lacks rows of this load");
+        }
+        found |= isWitness;
       }
     }
     if (isOnlyCounted() && earlier.rows() > 0 && !found) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -299,6 +300,14 @@ public final class Transaction implements AutoCloseable {
   /** Says that the statement at hand stores what it reads of this table in another. */
   public void noteCopyOf(long table) {
     snapshots.current().table(table).ifPresent(copied::note);
+  }
+
+  /** What it reads of a table that it has renamed, its client may store under the old name. */
+  public void noteReadOf(long table) {
+    Optional<String> committedName = snapshots.current().table(table).map(Table::name);
+    if (!committedName.equals(definitions().table(table).map(Table::name))) {
+      noteCopyOf(table);
+    }
   }
 
   public void drop(String command, long table) {

@@ -323,7 +323,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();
     }
-    if (copying) {
+    if (copying || transaction.hasWritten()) {
       noteCopies(plan);
     }
     signals.callbacks().requireExact(plan);
@@ -339,8 +339,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private void noteCopies(Plan plan) {
-    if (plan instanceof Scan scan && !scan.name().equals(updated)) {
+    if (plan instanceof Scan scan && copying && !scan.name().equals(updated)) {
       transaction.noteCopyOf(scan.table());
+    } else if (plan instanceof Scan scan) {
+      transaction.noteReadOf(scan.table());
     }
     plan.inputs().forEach(this::noteCopies);
   }
