@@ -87,7 +87,7 @@ final class CrashLimit {
     }
   }
 
-  /** Whether computing these keys once more could take a tile's last usable replica. */
+  /** Whether computing these keys once more could take a tile's last replica, usable or not. */
   private boolean endangersTile(KeyRanges ranges) {
     Layout layout = scope.await(scope.dispatcher().directory()::refreshLayout);
     Set<String> usable = scope.dispatcher().peers().health().usable();
@@ -95,7 +95,7 @@ final class CrashLimit {
         .anyMatch(
             tile ->
                 tile.replicas().size() > 1
-                    && tile.replicas().stream().filter(usable::contains).count() == 1);
+                    && tile.replicas().stream().filter(usable::contains).count() <= 1);
   }
 
   /** Not 58000, which a task's caller would try on its own other replicas. */

@@ -128,11 +128,26 @@ class DispatchTest {
   }
 
   @Test
-  void aTaskThatKillsItsWorkersIsKeptFromTheLastReplica() throws InterruptedException {
+  void aTaskThatKillsItsWorkersIsKeptFromTheLastReplica() {
+    assertLastReplicaIsSpared(() -> {});
+  }
+
+  @Test
+  void evenIfThatIsSuspectJustThen() {
+    assertLastReplicaIsSpared(
+        () -> List.of(name(0), name(1), name(2)).forEach(query.dispatcher().peers()::couldNotReach));
+  }
+
+  private void assertLastReplicaIsSpared(Runnable atEachDeath) {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
     query = workers.newQuery();
     Semaphore deaths = new Semaphore(0);
-    dieOfTheTask(deaths::release, name(0), name(1), name(2));
+    Runnable death =
+        () -> {
+          atEachDeath.run();
+          deaths.release();
+        };
+    dieOfTheTask(death, name(0), name(1), name(2));
     BatchSource rows = query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN);
     Thread.startVirtualThread(
         () -> {
