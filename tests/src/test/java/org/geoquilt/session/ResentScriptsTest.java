@@ -69,6 +69,8 @@ class ResentScriptsTest {
         NEW_A + LOAD + "|TRUNCATE b|INSERT INTO b TABLE a; DELETE FROM a WHERE n = 1",
         NEW_A + LOAD + "|" + NEW_COLUMN,
         NEW_A + LOAD + "|DROP TABLE b|ALTER TABLE a RENAME TO b",
+        "DROP TABLE IF EXISTS c|ALTER TABLE a RENAME TO c|CREATE TABLE a AS SELECT 1 n"
+            + "|DROP TABLE b|ALTER TABLE c RENAME TO b",
         "CREATE TABLE c AS TABLE a|DROP TABLE b|ALTER TABLE c RENAME TO b"
       })
   void whatFollowsItsLastLabelIsNotHalfDoneAgain(String script) throws SQLException {

@@ -114,6 +114,8 @@ record LabelledDrop(Catalog catalog, Settings settings) {
         found.filter(step::isRecordedAs).filter(_ -> stillHolds(step, progress));
     if (first.isEmpty()) {
       requireLoadStays(step);
+    } else if (record("").isPresent()) {
+      noteVanished(step.script().tables());
     }
     Load.Outcome outcome = end(step, first, found.isEmpty() ? key(suffix) : null, progress, commit);
     progress.use(suffix);
@@ -199,6 +201,14 @@ record LabelledDrop(Catalog catalog, Settings settings) {
         settings.noteSpared(table.name());
       }
     }
+  }
+
+  /** For a definition that was passed over: a later step may have moved what it left. */
+  private void noteVanished(Set<String> names) {
+    Snapshot latest = catalog.latest();
+    names.stream()
+        .filter(name -> !name.startsWith(Table.TEMPORARY) && latest.table(name).isEmpty())
+        .forEach(settings::noteSpared);
   }
 
   /**

@@ -135,7 +135,8 @@ class DispatchTest {
   @Test
   void evenIfThatIsSuspectJustThen() {
     assertLastReplicaIsSpared(
-        () -> List.of(name(0), name(1), name(2)).forEach(query.dispatcher().peers()::couldNotReach));
+        () ->
+            List.of(name(0), name(1), name(2)).forEach(query.dispatcher().peers()::couldNotReach));
   }
 
   private void assertLastReplicaIsSpared(Runnable atEachDeath) {
