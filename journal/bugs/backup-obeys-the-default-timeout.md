@@ -6,6 +6,8 @@
 
 **Fix.** Its readers lift the timeouts of statements and of idle transactions, and read whole results unless they choose a shard.
 
+**Then** the tester of this fix showed `backup-times-out-before-it-lifts-the-timeouts`: with an idle timeout of 1 s, the first of 32 readers was ended while the others logged in. Each now lifts that one at once, in `query --files` too.
+
 **Test.** `FaithfulRestoreTest.theDefaultsOfRolesDoNotStopABackup`.
 
 **Cost.** Three more statements for each reader. A backup that is paused keeps its snapshot until it is ended.

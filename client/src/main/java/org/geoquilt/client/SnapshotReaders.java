@@ -49,14 +49,15 @@ public final class SnapshotReaders implements AutoCloseable {
     reader.setReadOnly(true);
     execute(reader, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     execute(reader, WHOLE_RESULTS);
+    // Each waits for the others.
+    execute(reader, "SET LOCAL idle_in_transaction_session_timeout = 0");
     return reader;
   }
 
-  /** Whatever their role's defaults are, the readers may then take, and wait, as long as needed. */
-  public void liftTimeouts() throws SQLException {
+  /** Whatever their role's default is, the readers' statements may then take as long as needed. */
+  public void liftStatementTimeout() throws SQLException {
     for (Connection reader : readers) {
       execute(reader, "SET LOCAL statement_timeout = 0");
-      execute(reader, "SET LOCAL idle_in_transaction_session_timeout = 0");
     }
   }
 

@@ -250,6 +250,8 @@ class FaithfulRestoreTest extends RestoreFixture {
     sql.run("ALTER ROLE ALL SET statement_timeout = '1h'");
     sql.run("ALTER ROLE ALL SET geoquilt.result_shard = '2/2'");
     try (SnapshotReaders readers = new SnapshotReaders(_ -> cluster.connect(), 1)) {
+      assertThat(new SqlClient(readers.first()).run("SHOW idle_in_transaction_session_timeout"))
+          .containsExactly("0");
       assertThat(new Backup(readers, backup, Workspace.SILENT).run().tables()).hasSize(1);
       assertThat(new SqlClient(readers.first()).run("SHOW statement_timeout")).containsExactly("0");
     } finally {

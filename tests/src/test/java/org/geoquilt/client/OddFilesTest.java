@@ -139,7 +139,8 @@ class OddFilesTest {
 
   @Test
   void aValueOfAnyTypeMayBeCut() throws Exception {
-    analyst.run("CREATE TABLE t (n int, day date, id uuid, j json, a geometry, b geometry)");
+    analyst.run(
+        "CREATE TABLE t (n int, day date, id uuid, j json, i interval, a geometry, b geometry)");
     Path file = directory.resolve("a.csv");
     var request = workspace.request("t", file).rejectingTo(directory.resolve("bad.csv"));
     for (String cut :
@@ -148,6 +149,9 @@ class OddFilesTest {
             "n,day\nx,2024-0",
             "n,id\n1,a0eebc99-9c0b",
             "n,j\n1,[tr",
+            "n,id\n1,a0ee",
+            "n,i\n1,1 da",
+            "b\nPOI",
             "b\nPOINT(")) {
       Files.writeString(file, "wkt," + cut.replace("\n", "\n,"));
       assertThatThrownBy(() -> workspace.run(request), cut).hasMessageContaining("cut short");

@@ -33,7 +33,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
 
   /** The directory must be new or empty. If this throws, it has no manifest. */
   public Manifest run() throws IOException, SQLException, InterruptedException {
-    readers.liftTimeouts();
+    readers.liftStatementTimeout();
     Connection connection = readers.first();
     long snapshot =
         Long.parseLong(TextResults.values(connection, "TABLE system.snapshot").getFirst());

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.data.format.TextFormat;
@@ -12,6 +13,7 @@ import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.format.copy.StoredValueCheck;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -22,6 +24,10 @@ import org.locationtech.jts.geom.Geometry;
 
 /** Turns the rows of one file into the values of a table's columns. */
 final class RowFitter {
+  /** What a cut may leave of a number or a time. Of other types, it may leave any bad value. */
+  private static final Pattern START_OF_A_NUMERAL =
+      Pattern.compile("(?s)[-+.\\d][-+.:/\\d TeE]*|.*[\\d\0]");
+
   /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
   private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
 
@@ -135,12 +141,16 @@ final class RowFitter {
 
   /** It goes before anything else that is wrong with the row, for which it could be set aside. */
   private void requireWhole(InputRow row) {
-    if (row.doubtful() >= 0) {
-      try {
-        Column column = columns.get(targets[row.doubtful()]);
-        String text = encodable(row.values().get(row.doubtful()));
-        var _ = TextFormat.parse(column.type(), text);
-      } catch (SqlException e) {
+    if (row.doubtful() < 0) {
+      return;
+    }
+    Type type = columns.get(targets[row.doubtful()]).type();
+    String text = row.values().get(row.doubtful());
+    try {
+      var _ = TextFormat.parse(type, encodable(text));
+    } catch (SqlException e) {
+      boolean numeral = type.storage() != Type.Storage.OBJECT || type == Type.NUMERIC;
+      if (!numeral || START_OF_A_NUMERAL.matcher(text).matches()) {
         throw row.cutShort(e);
       }
     }

@@ -22,7 +22,6 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -33,11 +32,6 @@ final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
-
-  /** What a cut may leave of a number, a time, a uuid, a text in brackets or a character. */
-  private static final Pattern FRAGMENT =
-      Pattern.compile(
-          "(?s)[-+\\d][-+.:/\\d TeE]*|[-\\p{XDigit}]{8,}|.*[\\d\0]|[A-Z=;\\d ]*+[(\\[{].*");
 
   private CsvInput() {}
 
@@ -97,7 +91,7 @@ final class CsvInput {
         throw row.cutShort(e);
       }
     }
-    return FRAGMENT.matcher(fields.getLast()).matches()
+    return !fields.getLast().isEmpty()
         ? row.perhapsCutIn(width - 1 - shape.positions().size())
         : row;
   }

@@ -1,0 +1,12 @@
+# More cut CSV files were loaded
+
+**Shown by** a last row without a line end that ends in `a0ee`, `POI`, `\x0af` or `1 da`: with `--rejects` it was set aside, and the load exited with 0 (P16).
+Found by the tester of [the fix before](csv-with-comma-and-space-is-cut-elsewhere.md).
+
+**Cause.** A pattern listed what a cut may leave, and no pattern lists that for every type.
+
+**Fix.** Any such value that cannot be read counts as a cut. Only numbers, truth values and times keep the pattern, so that a last `never` is still set aside.
+
+**Test.** `OddFilesTest.aValueOfAnyTypeMayBeCut`.
+
+**Cost.** A whole file whose last value is bad, of one of the other types, and has no line end, fails. Adding the line end cures it.
