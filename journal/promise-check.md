@@ -7,6 +7,78 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 6fa45325
+
+No run lost an acknowledged row under a fault or gave a wrong answer there. But **P36, P40 and P6 are broken** by four new findings, and P6, P8 and P29 by known issues; none of them needs a fault, but for half of 15. **P33 broke** once, in finding 19.
+The second history was written anew from the documents, and goes through psycopg. `third` tries what no history shows: the saved list's exceptions, scratch files, upgrades of directories and 20,000 labels.
+
+| finding | state |
+|--:|---|
+| 9 | **open** (P6): still 55000 for a retry that queries a table that it drops. It is the known issue `some-true-retries-fail` |
+| 14 | gone, after `TRUNCATE` and after `DELETE` |
+| 15 | **new (P36): a temporary table is not its connection's own.** A `reader` reads it as `pg_temp_...`, also an administrator's copy of the verifiers; a `loader` changes its rows. It was still there a minute after its gateway's death. The documents admit this; it was no known issue |
+| 16 | **new (P40):** an equi-join on 120,000 keys of 672 bytes, computed with `\|\|`, fails with 53200 on workers of 256 MiB, and does not spill. It is answered if the side is shuffled, or the key stored |
+| 17 | **new (P6):** the retry of a committed `system.append` succeeds without the notice. Nothing is stored twice |
+| 18 | **new (P6):** a retry with `RETURNING` gets 55000. The saved list has it as an exception, and keeps the promise; it was no known issue |
+| 19 | **new (P33), seen once:** all three coordinators returned with empty disks under a running gateway. Before it stopped, a load got XX000, and two statements of the administrator 28000. No answer was wrong |
+
+All runs shared three cores, mostly two at a time and for some minutes three; run 53 had them to itself. All but runs 53 and 54 had `-XX:TieredStopAtLevel=1`. A run was repeated only after its own script was mended, as said below.
+
+| run | what, seed | episodes | seconds | faults | answers | loads stored | verdict |
+|--:|---|---|--:|--:|--:|--:|---|
+| 43 | first, 8101 | all 12 kinds | 711 | 27 | 1,007 | 431 | passed; its judge noticed all 18 spoilings |
+| 44 | second, 8102 | none | 135 | 0 | 58 | 55 | passed |
+| 45 | second, 8105 | a replaced, an old and a foreign coordinator, torn logs, forced recovery without and with loss, a hung coordinator beside a dead one | 550 | 16 | 113 | 143 | **failed**, by the check's faults: (a), (b) |
+| 46 | second, 8106 | one replica, read errors on one worker and on all, bad blocks, an old and a foreign worker, lost tile, two deaths in turn, a removed worker, a wiped one, a gateway | 478 | 16 | 151 | 178 | **failed**: 17, four times; and (a), (b) |
+| 47 | second, 8108 | those of run 45, with one replica, bad blocks, lost tile and two deaths in turn | 897 | 22 | 160 | 186 | **failed**: 17, once; its judge noticed all 15 spoilings |
+| 48 | `try-directly`, all but P7 | | | | | | passed |
+| 49 | `third wording postgis`, 8103 | | | | | | **failed**: 9, 15, 18; `postgis` ended at an error of the script |
+| 50 | `third postgis`, 8104 twice, 8112 | | | | | | **failed**: `letters-of-a-name`; and (c) |
+| 51 | `third`, 8107 | a tile gone for good, host labels, killed upgrades from 0.1 and 2ac506ec, damaged scratch files | | | | | **failed**: 16; both upgrades ended at (d) |
+| 52 | `third`, 8110 | the upgrades and scratch files again | | | | | **failed**: 16, and `label-of-release-0.1` |
+| 53 | `bench hard` and `bench isolation abuse`, on 6 workers | | | | | | see P35 and P41 |
+| 54 | `third labels` | 19,993 labels | 619 | | | | passed |
+| 55 | `third races`, 8109 | | | | | | passed |
+| 56 | `last-replica-is-not-asked` | | | | | | **failed**: 53000, as the known issue says |
+| 57 | `faults/check --tls --backups`, 8111 | an isolated worker, a damaged log, a catalog that went back, foreign segments, reused labels | 889 | 9 | 998 | 230 | **failed**: 19; stopped for lack of time in the fifth of six episodes |
+| 58 | findings 15, 16 and 17 alone | | | | | | **failed**; each passed without its trigger |
+
+- (a) Two `READ COMMITTED` transactions moved the same rows at once, by `INSERT ... SELECT` and `DELETE`, so both copied them. PostgreSQL allows that too. It happened to one pair in run 45 and three in run 46.
+  With just those copies added to the reference, every answer fits. The record does not say that only one of each pair deleted the rows; run 55 tried that race, and only one did. Moves now take turns.
+- (b) Three "other loads" under a used label had no statement at all, so their success is right.
+- (c) With seed 8104, `ST_Within` gave two pairs more than PostGIS. Rational arithmetic puts both points inside, so PostGIS errs. The script now asks that referee, and was run again on that seed to do so.
+- (d) The script's `RETURNING` had an expression, which is refused (0A000). The ten checks before it held for each release.
+
+The verdicts:
+
+- **Broken:** P6 (9, 17, 18), P8 (`label-of-release-0.1`: rows are acknowledged and not stored), P29 (`letters-of-a-name`), P33 (19), P36 (15) and P40 (16). Their other checks held.
+- **Held in small:** P41, whose worst wait beside 26 abusive loads of 4 s was 1.9 s. P35: over 20 warm joins the busiest worker had 1.06 to 1.16 times the mean, but one load's median was 1.27 and single joins after a load reached 2.2;
+  a giant was stored 2.09 times, and at most 0.025% of a blow-up was exchanged. What was sent of the giant (4.96 times) counts others' traffic too, so says nothing. P34 held on small tables.
+- **Held, and not checked last time:** P7's 20,000 labels (54). P52 (51, 52): bits flipped under a grouping and an equi-join at a worker changed no answer, and under a `COPY` or a held cursor at a gateway gave XX001; no worker's spool was hit.
+  P57 (45, 47): the leader was replaced by an empty one, which then made the quorum. P61 for directories of 0.1 and of 2ac506ec (51, 52), each killed under load and three times while the new release started; the moments were random. P56's `--host-label` (51).
+- **Held, by the first history** (43): P1, P3 to P5, P7, P10 to P13, P17 to P28, P30, P31, P43 to P46, P51, P53, P55, P56, P58 and P59.
+- **Held, by the second** (45 to 47): P1 to P5, P7, P9 to P11, P13, P14, P17 to P23, P28, P31, P43 to P45, P47 to P51, P56 to P59 and P76. P5 as to atomicity: `ROLLBACK TO` goes back to its savepoint.
+- **Held, by direct trials** (48 to 52): P2, P5, P9, P12, P14 to P17, P22, P26, P30, P32, P37 to P39, P42, P44, P47, P54, P59 to P76. P64 but for finding 15.
+- **Not checked:** no promise as a whole. But of P16, a CSV file cut after a sound row; of P29, all but a sample; of P33, 53400; of P40, tables larger than memory; of P62, the wait for nodes of 0.1; of P71, `test`; of P76, pgJDBC.
+  Nor were `two-coordinators-after-power-loss`, `resumed-copy-is-not-pinned` and `some-questions-do-not-scale`. Run 56's error is one that P33 allows, and P28 covers only one worker.
+
+In run 47 healing after torn logs took 103 s, against 23 s in run 45. The first coordinator took 38 s to log its start, so the cores were starved. Run 57 took 191 s to heal after a damaged log, in two waits that each kept the limit of 180 s; it shared its cores with run 54, which is the likely cause.
+
+Since then, findings 15 ([temporary tables](bugs/others-use-a-temporary-table.md)), 16 ([computed keys](bugs/equi-join-on-a-computed-key-does-not-spill.md)) and 17 ([the notice](bugs/retry-of-an-append-has-no-notice.md)) are mended,
+and so is `last-replica-is-not-asked`. Finding 18 is part of `some-true-retries-fail`.
+
+### Other checks of these builds
+
+They were not independent.
+
+| commit | check | outcome |
+|---|---|---|
+| 5d9084fc | `demo` from a fresh clone, on two cores | passed |
+| 5d9084fc | Atlas on 200 workers that shared six cores | **failed**: the load was refused with 58000 when probes timed out, and nothing was stored. Starvation is the likely cause |
+| 5d9084fc | `test` on two cores; `faults/check --seed 4401 --upgrade-from` | no verdict: the machine was shut down under them |
+| 79fd6cff | 200 workers on 17 cores, two of them killed; Atlas at 0.00025 | all ten answers of Atlas, and all of Fieldwork and its relatives, were those on file |
+| bee94650 | the cases of `lost-data` and `wrong-answers` | 56 of 57 hold. `stored-values.sql` was undecided, since its PostgreSQL could not start |
+
 ## At 19500acb
 
 No run lost an acknowledged row under a fault or gave a wrong answer there. But **P8 is broken** by a new finding, P6 by finding 9, and P29 by a known issue; none of them needs a fault.

@@ -9,3 +9,5 @@
 **Test** `GivenSerialsTest.theCounterDoesNotGoBackWhenAnAlteredCopyIsCommitted`.
 
 **Cost** Two more reads and a write of the catalog in such a commit; not measured. A `setval` that runs during the commit itself can still be missed. No number is given twice by that.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. In 23 transactions and under concurrent inserts no row was lost and no stored id doubled, but a setval is still forgotten if the altering transaction rolls back or it falls into the commit (`rolled-back-alteration-forgets-a-setval`).

@@ -7,3 +7,5 @@
 **Tried** Nothing yet. A whole fix needs bounds in the values of arrays. To refuse such a column would fail the queries that only search or unnest it, which are answered rightly.
 
 **Test** `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, which is expected to fail.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. Not attacked, since it is an open bug with no fix.

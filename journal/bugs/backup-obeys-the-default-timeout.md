@@ -11,3 +11,5 @@
 **Test.** `FaithfulRestoreTest.theDefaultsOfRolesDoNotStopABackup`.
 
 **Cost.** Three more statements for each reader. A backup that is paused keeps its snapshot until it is ended.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. Defaults for the shard, the zone, read-only and idle sessions left a backup's row files byte for byte the same, but a timeout shorter than the readers' logins still ends it (`backup-times-out-before-it-lifts-the-timeouts`).

@@ -11,3 +11,5 @@ And a `WITH` query failed if a view of its name could not be read. Found by the 
 
 **Cost** A `DROP` parses the views that name its table; not measured. Until then such an earlier view still hinders an `ALTER TABLE` (0A000).
 A user's own table named `spatial_ref_sys` or `geometry_columns` is still accepted, and hides PostGIS's, also from existing views.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. 25 views and 10 writes with shadowing WITH names, tables named like system tables, temporary views, and views made by a real 0.1 were tried; the fix held, except that an administrator's DROP of another session's temporary table ignores that session's views (`drop-of-anothers-temporary-table-takes-the-wrong-one`).

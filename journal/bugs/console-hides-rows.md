@@ -9,3 +9,5 @@
 **Test.** `ReprojectionTest`, and `ConsoleTest.columnsOfOneNameAllReachGeoJson`.
 
 **Cost.** For such a table more tiles run a query. Not measured.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. No point was missing from the map in 30 tables (polar, across the date line, worldwide) at six zooms, dense polar tables were drawn, and repeated names all reached GeoJSON; a polygon that encloses the pole gave nearly empty tiles, which was not pursued.

@@ -12,3 +12,5 @@ Where two marks fit every row it is still a guess, which a `sep=` line overrules
 **Test.** `OddFilesTest.theRowsTellWhichOfTheHeadersMarksSeparates`, `aLineBeforeTheHeaderIsNotTakenForIt` and `aValueOfAnyTypeMayBeCut`.
 
 **Cost.** More bad last rows without a line end fail the load instead of being set aside. Speed: not measured.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. Of 25 odd files, the fix cut several at the wrong mark that its parent had loaded rightly or refused ([what became of it](csv-of-few-columns-is-cut-elsewhere.md)), and some cuts still pass with --rejects ([what became of it](some-cuts-are-still-set-aside.md)).

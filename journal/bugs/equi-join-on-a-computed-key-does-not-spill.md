@@ -9,3 +9,5 @@
 **Test.** `SpillingJoinsTest.withKeysThatAreComputedAndLong`.
 
 **Cost.** A join that spills computes the keys of the rows that it had held once more. Not measured.
+
+**Attacked** by a tester who did not write the fix, at f42ae11e. Nine inner, full and anti joins on computed keys of up to 64 KB, with NULLs, skew and an empty side, all answered rightly on a worker of 384 MiB.

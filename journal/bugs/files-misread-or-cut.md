@@ -11,3 +11,5 @@
 **Test.** `OddFilesTest.featuresMayFollowRecordSeparators`, `anEmptyLabelIsRefusedForItWouldBeNone` and `anExportQuotesWhatWouldEndACopy`.
 
 **Cost.** None that is known.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. GDAL's sequence of 20,000 features loaded exactly, also gzipped with two writers, a record cut in its middle failed, and `\.` was quoted; an empty label is refused, though with exit code 1 rather than 2.

@@ -23,3 +23,7 @@ Another tester then sent other rows through such a table, which had taken the lo
 What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
 Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.
 That was tried again on a real 0.1, with 17 true retries of all kinds: those succeeded, and of 14 other loads only one passed, whose table had been rewritten by `ALTER TABLE`.
+
+**Attacked** by a tester who did not write the fix, at f42ae11e. Across a real upgrade from 0.1, other rows for an emptied table were refused in all seven ways tried, but a true retry now gets 55000 if only a staging table of its load is empty (`retry-of-0.1-fails-on-an-empty-staging-table`, since mended).
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. Of 42 retries and other loads through a staging table after a real upgrade, other rows were acknowledged and not stored wherever the load replaces its second table, though the first load's rows were intact (`staged-load-of-0.1-swallows-other-rows`).

@@ -22,3 +22,5 @@ Also, a death counted only after the task's first report, so a task that killed 
 No process was left, and after each query that only read, the worker's segments had the same bytes and times.
 
 **Cost.** Such a query still waits 30 s first. In the sandbox it has an eighth of the heap, so what cannot spill may get 53200. With the least heap, 128 MiB, its process took up to 250 MB beside the worker's. Where a whole container is killed when one of its processes has no memory, leave room for that. Each task sends one more small packet; not measured. Protocol: the call `query/RunTaskInSandbox`.
+
+**Attacked** by a tester who did not write the fix, at f42ae11e. Two workers were killed under six concurrent statements on a table with deleted rows: the scan, spatial join and grouped self-join that reached a sandbox answered rightly, and an INSERT ... SELECT got the 58000 that one replica calls for; but a last replica that is paused just then gets the task with no sandbox ([what became of it](suspect-last-replica-gets-no-sandbox.md)).

@@ -15,3 +15,7 @@ A view's `COLLATE "C"` is not followed either, since the parser leaves it out of
 **Test** The transcript `letters`, and `SmallAnswersTest`, where `aNameHasOnlyAsciiLettersEverywhere` is expected to fail.
 
 **Cost** `COLLATE "default"` now makes an expression, as in PostgreSQL, so `ORDER BY` cannot put it after an output's alias. Planning time was not measured.
+
+**Attacked** by a tester who did not write the fix, at 9db9cf50. Upper, lower and ILIKE of expressions with relname were PostgreSQL's, but current_user and current_schema do not count as names (that was before the fix above was widened).
+
+**Attacked** by a tester who did not write the fix, at e8c06345. Over 60 further sources of text in four uses, and 22 statements, saw letters as PostgreSQL does or were refused, but for the elements of a `name[]`, which is documented to be a `text[]`.

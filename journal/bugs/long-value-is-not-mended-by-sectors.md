@@ -12,3 +12,5 @@ Where no checksum vouches for a byte, three copies vote byte by byte, on a block
 **Cost.** None outside a salvage; not measured there.
 
 **Limits.** Between unequal files, when all three replicas of one value are damaged: a file that has lost where the value begins gives none of its sectors, a fragment's header of 18 bytes must be whole in one file, and fragments get no vote by bytes.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. Giants, long shapes and long texts with bad sectors and flipped bits in every replica all came back whole (equal files, also with one gone; unequal files with 3 and 12 faults each), and with 70 faults a file the tables still gave 58000 after two minutes, but never a wrong answer.

@@ -11,3 +11,5 @@ Of the other 27, three got no shift. In those of the 24 that were looked at, the
 **Test** `TransformationTest.theListedTextHasItsDatumsShift`.
 
 **Cost** A gateway reads the table of shifts, 4.5 MB of text, when the list is first asked for; not measured. `srtext` still has no `TOWGS84`; it names the datum.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. For 326 systems with a shift, Geoquilt and PostGIS gave the same point from the listed string within 5 cm, and 315 lay within 25 m of PostGIS's transformation by SRID (three others are in grads, eight were 38 to 201 m off, the kind of remainder that the note admits).

@@ -12,3 +12,5 @@ A filter with a multiplication emptied a table without a key too: its star was t
 **Test** `CatalogForToolsTest.aRowIdMayStandBesideAProductButNotBesideAStar`; `ToolsTest.qgisReadsEveryTypeAndEdits`; `ShapeSweepTest` for the two spatial ones.
 
 **Cost** None known.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. QGIS read 33 types, 12 kinds of shape column, 15 view, query and table layers and 45 filters as on PostGIS, and 1,500 random ST_RemoveRepeatedPoints agreed; nothing was found.

@@ -10,3 +10,5 @@
 
 **Cost** Drivers that are asked for a result's metadata now query the catalogs; not measured.
 Some edits still fail with an error, as [listed](../../docs/clients.md). One is that of a table without a key: an `UPDATE` gives a row another `oid`, so allowing it would lose later edits silently.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. QGIS's defaults and edits of 33 types and pgJDBC's updatable results agreed with PostGIS but for the documented nextval errors; in 39 queries no column named a wrong origin, though that of USING, of a cast that changes nothing, or of an outer column in LATERAL names none.

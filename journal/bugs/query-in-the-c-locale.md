@@ -9,3 +9,5 @@
 **Test** `LocaleTest`.
 
 **Cost** That character cannot be given on the command line; SQL has `chr(65533)`. The launcher runs `locale` once; not measured.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. Arguments and file names were right or refused in ten settings of the locale; Latin-1 SQL on standard input is still garbled, and Arabic digits break `up` and `--files` ([what became of it](query-from-stdin-is-garbled.md)).

@@ -14,3 +14,5 @@ Once a table has been spared, or the load's own table has another name, all that
 
 **Cost** More refusals in such a session, until `RESET geoquilt.load_label`; they come at the commit. A row in `system.loads` for a labelled `DROP COLUMN`.
 Where nothing was spared or renamed, steps after the load are still carried out again, as any statement without a label is.
+
+**Attacked** by a tester who did not write the fix, at f42ae11e. Some 280 random scripts, cut and sent again, and eleven by hand showed that a column migration is still half repeated and silently leaves NULLs ([what became of it](resent-migration-empties-its-column.md)), and that a rotation drops its archive ([what became of it](resent-rotation-drops-its-archive.md)).

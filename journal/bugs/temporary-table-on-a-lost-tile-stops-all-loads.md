@@ -10,3 +10,5 @@ Found by the tester of [the fix that hid such tables](others-use-a-temporary-tab
 **Test** `TemporaryTablesTest.onlyAnAdministratorCanDropIt`.
 
 **Cost** None known.
+
+**Attacked** by a tester who did not write the fix, at 49aeada9. A loader was refused and a DROP under the owner's open write gave 40001, but of two temporary tables whose names share 21 bytes the DROP takes the wrong one (`drop-of-anothers-temporary-table-takes-the-wrong-one`); a lost tile was not tried again.

@@ -10,3 +10,5 @@ And a dump of a whole database did not load in one transaction. Found by the tes
 **Test** In `CatalogForToolsTest`: `aCursorNamesTheTableOfItsColumns`, `theChecksOfOlderPostgisTablesSayWhatTheirShapesAre` and `aDumpMayAddNoCoordinateSystems`.
 
 **Cost** Not measured. Still refused, as documented: the default of a serial column whose sequence has another name than its table's, as after a rename.
+
+**Attacked** by a tester who did not write the fix, at e8c06345. 40 `ogrinfo -sql` queries, 12 forms of check, appends to a checked table and five COPYs into spatial_ref_sys gave no wrong system; `-sql` with a semicolon still loses the system of a column that is cast to its own type, where PostGIS keeps it.
