@@ -11,6 +11,6 @@ A load was also lost to a second `TRUNCATE` or a `DROP` after the first, and to 
 
 **Cost** Those transactions fail with 40001, so a table under a steady load cannot be rebuilt in this way until the load pauses. A copy in one transaction and a swap in the next are not guarded, as in PostgreSQL.
 
-**Attacked.** The tester of the fixes for clients read the renamed table into the client, wrote the rows back, and lost a load in the same way. Any read of a table that the transaction has renamed now counts as a copy.
+**Attacked.** The tester of the fixes for clients read the renamed table into the client, wrote the rows back, and lost a load in the same way. The tester of definitions found that too. Any read of a table that the transaction has renamed now counts as a copy.
 
 **Attacked** by a tester who did not write the fix, at e8c06345. 30 ways to copy and swap with a load at each step, and 91 swaps beside inserts, COPY and appends, lost no row but in one contrived script (a TRUNCATE, then a copy of the table into itself); a copy that goes through the client still lost one (`swap-through-the-client-loses-a-load`, mended as said above).

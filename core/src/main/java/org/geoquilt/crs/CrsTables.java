@@ -100,6 +100,11 @@ public final class CrsTables {
         });
   }
 
+  /** Fails with 22023 if {@code spatial_ref_sys} lacks it. */
+  public static void requireListed(int srid) {
+    system(srid);
+  }
+
   /** Who gave out the code. One that is not listed is taken for EPSG's. */
   public static String authority(int srid) {
     return SYSTEMS.get().getOrDefault(srid, "").startsWith(srid + "\tESRI") ? "ESRI" : "EPSG";

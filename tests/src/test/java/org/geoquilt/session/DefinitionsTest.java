@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -113,5 +114,64 @@ class DefinitionsTest {
     ann.run("SELECT setval(pg_get_serial_sequence('public.t', 'id'), 7)");
     ann.run("SELECT setval('t_id_seq', (SELECT max(id) FROM t))");
     assertThat(ann.run(next)).containsExactly("51");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"spatial_ref_sys", "geometry_columns", "geography_columns"})
+  void nothingNewHidesAListOfPostgis(String list) throws SQLException {
+    ann.run("CREATE TABLE IF NOT EXISTS %s (mine int)".formatted(list));
+    assertThat(ann.failure("SELECT mine FROM " + list)).isEqualTo("42703");
+    assertThat(ann.failure("CREATE TABLE %s AS TABLE u".formatted(list))).isEqualTo("42P07");
+    assertThat(ann.failure("CREATE VIEW %s AS TABLE u".formatted(list))).isEqualTo("42P07");
+    assertThat(ann.failure("ALTER TABLE u RENAME TO " + list)).isEqualTo("42P07");
+  }
+
+  @Test
+  void aRestoredTableThatHidesOneCanBeUsedAndRenamed() throws SQLException {
+    ann.run("DROP TABLE u");
+    ann.run(
+        "CALL system.define('table', 'geography_columns', 'CREATE TABLE geography_columns (c integer)')");
+    ann.run("INSERT INTO geography_columns VALUES (1); ALTER TABLE geography_columns ADD d int");
+    ann.run("ALTER TABLE geography_columns RENAME TO u");
+    assertThat(ann.run("SELECT c FROM u")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (id int NOT NULL DEFAULT nextval('t_id_seq'))",
+        "CREATE TABLE t (id int NOT NULL); ALTER TABLE t ALTER id SET DEFAULT nextval('t_id_seq')"
+      })
+  void theSequenceOfARenamedTableIsNotShared(String successor) throws SQLException {
+    ann.run("DROP TABLE u; ALTER TABLE t RENAME TO u");
+    assertThat(ann.failure(successor)).isEqualTo("0A000");
+    ann.run("CREATE TABLE t (id serial PRIMARY KEY)");
+  }
+
+  @Test
+  @KnownBug(name = "sequences-go-with-their-tables", failsWith = "counts on")
+  void aSequenceOutlivesATableThatDoesNotOwnIt() throws SQLException {
+    String create = "DROP TABLE u; CREATE TABLE u (id int NOT NULL DEFAULT nextval('u_id_seq'))";
+    String next = "INSERT INTO u DEFAULT VALUES RETURNING id";
+    ann.run("CREATE SEQUENCE u_id_seq; " + create);
+    ann.run(next);
+    ann.run(create);
+    assertThat(ann.run(next)).as("counts on").containsExactly("2");
+  }
+
+  @Test
+  void rowsAreNotRelabelledWithAnUnknownSystem() throws SQLException {
+    ann.run("ALTER TABLE t ADD g geometry(Point, 4326) DEFAULT 'SRID=4326;POINT(1 2)'");
+    ann.run("ALTER TABLE t ALTER g DROP DEFAULT");
+    assertThat(ann.failure("SELECT UpdateGeometrySRID('t', 'g', 43260)")).isEqualTo("22023");
+    ann.run("SELECT UpdateGeometrySRID('t', 'g', 0)");
+    assertThat(ann.run("SELECT ST_SRID(g) FROM t")).containsExactly("0");
+  }
+
+  @Test
+  void theRemovalOfANewerCommentIsNotPassedOver() throws SQLException {
+    ann.run("BEGIN; INSERT INTO u VALUES (1)");
+    bob.run("COMMENT ON TABLE u IS 'new'");
+    assertThat(ann.failure("COMMENT ON TABLE u IS NULL; COMMIT")).isEqualTo("40001");
   }
 }

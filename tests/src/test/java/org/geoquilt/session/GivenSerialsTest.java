@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +79,34 @@ class GivenSerialsTest {
       bob.run("DELETE FROM u");
       assertThat(ann.failure("COMMIT")).isEqualTo("40001");
       assertThat(bob.run(DRAW)).containsExactly("1");
+    }
+  }
+
+  @Test
+  void norWhenAnAlterationIsRolledBack() throws SQLException {
+    ann.run("BEGIN; ALTER TABLE t ADD a int; ALTER TABLE t ADD b int");
+    assertThat(ann.run(DRAW)).containsExactly("1");
+    ann.run("ROLLBACK");
+    assertThat(ann.run(DRAW)).containsExactly("2");
+    ann.run("BEGIN; SAVEPOINT s; ALTER TABLE t ADD a int; SELECT setval('t_id_seq', 500)");
+    ann.run("ROLLBACK TO s; ALTER TABLE t ADD a int");
+    assertThat(ann.run(DRAW)).containsExactly("501");
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      bob.run("SELECT setval('t_id_seq', 900)");
+    }
+    assertThat(ann.run(DRAW)).containsExactly("901");
+    ann.run("COMMIT");
+    assertThat(ann.run(DRAW)).containsExactly("902");
+  }
+
+  @Test
+  @KnownBug(name = "setval-beside-an-alteration", failsWith = "after the setval")
+  void aSetvalThatHasNotSeenAnAlterationCounts() throws SQLException {
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (2)");
+      bob.run("ALTER TABLE t ADD a int");
+      ann.run("SELECT setval('t_id_seq', 500); COMMIT");
+      assertThat(bob.run(DRAW)).as("after the setval").containsExactly("501");
     }
   }
 }

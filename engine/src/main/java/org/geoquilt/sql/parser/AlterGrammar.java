@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
@@ -116,6 +117,9 @@ final class AlterGrammar {
 
   private static Consumer<TableDefinitionEditor> relabel(String column, String srid) {
     return editor -> {
+      if (!srid.equals("0")) {
+        CrsTables.requireListed(Integer.parseInt(srid));
+      }
       List<String> old = editor.column(column).modifiers();
       editor.retype(
           column,

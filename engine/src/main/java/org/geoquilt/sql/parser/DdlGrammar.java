@@ -120,7 +120,8 @@ final class DdlGrammar {
       }
       return new Statement.CreateTableLike(table, ifNotExists, model, withRules);
     }
-    Table definition = new TableElementGrammar(tokens).definition(table);
+    TableBuilder elements = new TableElementGrammar(tokens).definition(table);
+    Table definition = elements.table();
     tokens.refuse("on", "commit");
     tokens.refuse("partition", "by");
     tokens.refuse("inherits");
@@ -129,7 +130,8 @@ final class DdlGrammar {
       storageParameters(tokens).accept(builder);
       definition = builder.table();
     }
-    return new Statement.CreateTable(table, ifNotExists, definition.columns(), definition.rules());
+    return new Statement.CreateTable(
+        table, ifNotExists, definition.columns(), definition.rules(), elements.namesSequence());
   }
 
   /**

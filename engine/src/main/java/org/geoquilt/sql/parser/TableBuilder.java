@@ -44,6 +44,7 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   private boolean rewrites;
   private boolean changesColumns;
+  private boolean namesSequence;
 
   public TableBuilder(Table table) {
     original = table;
@@ -271,7 +272,13 @@ public final class TableBuilder implements TableDefinitionEditor {
           "a sequence that is not the column's own",
           "Make the column serial, or name the sequence %s.".formatted(sequenceName(name, column)));
     }
+    namesSequence |= !column(column).serial();
     makeSerial(column);
+  }
+
+  /** Whether a column has become serial by a default of nextval. */
+  public boolean namesSequence() {
+    return namesSequence;
   }
 
   @Override

@@ -42,7 +42,7 @@ final class TableElementGrammar {
   }
 
   /** The brackets of CREATE TABLE. A constraint may come before the columns that it names. */
-  Table definition(String name) {
+  TableBuilder definition(String name) {
     TableBuilder editor = new TableBuilder(new Table(0, name, List.of(), List.of()));
     List<Consumer<TableDefinitionEditor>> constraints = new ArrayList<>();
     tokens.expect("(");
@@ -55,7 +55,7 @@ final class TableElementGrammar {
     }
     tokens.expect(")");
     constraints.forEach(constraint -> constraint.accept(editor));
-    return editor.table();
+    return editor;
   }
 
   /** One action of ALTER TABLE. */

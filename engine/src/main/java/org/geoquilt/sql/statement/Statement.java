@@ -108,7 +108,13 @@ public sealed interface Statement {
 
   record Explain(Plannable statement, boolean analyze) implements Statement {}
 
-  record CreateTable(String table, boolean ifNotExists, List<Column> columns, List<TableRule> rules)
+  /** With {@code namesSequence}, its serial column is written as a default of nextval. */
+  record CreateTable(
+      String table,
+      boolean ifNotExists,
+      List<Column> columns,
+      List<TableRule> rules,
+      boolean namesSequence)
       implements Definition {}
 
   /** Without {@code withRules}, only the columns are copied. */

@@ -48,7 +48,8 @@ class StatementParserTest {
                 List.of(
                     new Column("a", Type.VARCHAR, List.of("5"), true),
                     new Column("g", Type.GEOMETRY, List.of("point", "4326"), false)),
-                List.of()));
+                List.of(),
+                false));
   }
 
   @Test

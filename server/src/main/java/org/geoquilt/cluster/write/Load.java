@@ -160,8 +160,7 @@ public final class Load implements AutoCloseable {
 
   /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
   public void redefine(Table table) {
-    writes.put(writes.edit(table.id()).redefined(table));
-    writes.applyToBase();
+    writes.redefine(table);
   }
 
   public void drop(long table) {
@@ -181,6 +180,11 @@ public final class Load implements AutoCloseable {
   /** Lets the commit move a copy's serial counter as far as its original's is by then. */
   public void inheritCounter(long copy, long original) {
     committer.inheritCounter(copy, original);
+  }
+
+  /** Whose serial counter a table counts on: until the commit, a copy uses its original's. */
+  public long counterOf(long table) {
+    return committer.counterOf(table);
   }
 
   /** The committed tables that it drops. */

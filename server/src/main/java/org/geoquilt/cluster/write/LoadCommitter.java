@@ -111,6 +111,10 @@ final class LoadCommitter {
     countedFrom.put(copy, original);
   }
 
+  long counterOf(long table) {
+    return countedFrom.containsKey(table) ? counterOf(countedFrom.get(table)) : table;
+  }
+
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
     Map<Long, GivenSerials> given = Map.copyOf(givenSerials);

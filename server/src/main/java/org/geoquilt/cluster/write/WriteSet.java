@@ -71,6 +71,18 @@ final class WriteSet {
     edits.put(edit.table().id(), edit);
   }
 
+  void redefine(Table table) {
+    TableEdit edit = edit(table.id());
+    // The commit would take the removal of a comment that the edit has not seen for no change.
+    if (base.table(table.id())
+        .filter(now -> !now.comments().equals(edit.table().comments()))
+        .isPresent()) {
+      throw TableEdit.conflict("altered", edit.table());
+    }
+    put(edit.redefined(table));
+    applyToBase();
+  }
+
   void remove(long table) {
     edits.remove(table);
   }

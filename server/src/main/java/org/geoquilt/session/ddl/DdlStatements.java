@@ -51,6 +51,7 @@ public final class DdlStatements {
   private final Consumer<Notice> notices;
   private final DependentViews dependents;
   private boolean temporary;
+  private boolean restoring;
 
   public DdlStatements(
       StatementContext context,
@@ -67,14 +68,7 @@ public final class DdlStatements {
   public StatementResult run(Statement.Definition statement) {
     return switch (statement) {
       case Statement.CreateTable create ->
-          create(
-              create.table(),
-              create.ifNotExists(),
-              () ->
-                  TimeLiterals.ofRules(
-                      new Table(0, "", create.columns(), List.of()).withRules(create.rules()),
-                      create.rules(),
-                      context));
+          create(create.table(), create.ifNotExists(), () -> definitionOf(create));
       case Statement.CreateTableLike like ->
           create(like.table(), like.ifNotExists(), () -> copyOf(like));
       case Statement.CreateTableAs create -> createAs(create, "CREATE TABLE AS", false);
@@ -96,6 +90,7 @@ public final class DdlStatements {
 
   public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
     context.transaction().load("a restore").noteRestore();
+    restoring = true;
     return switch (step) {
       case Statement.RestoreTable(Table table) -> {
         Load load = context.transaction().load("CREATE TABLE");
@@ -169,6 +164,14 @@ public final class DdlStatements {
 
   private void requireValid(Table table) {
     RowRules.requireValid(table, context);
+  }
+
+  private Table definitionOf(Statement.CreateTable create) {
+    Table table = new Table(0, create.table(), create.columns(), List.of());
+    if (create.namesSequence()) {
+      TakenNames.requireOwnSequence(table, context.snapshot());
+    }
+    return TimeLiterals.ofRules(table.withRules(create.rules()), create.rules(), context);
   }
 
   private Table copyOf(Statement.CreateTableLike like) {
@@ -274,6 +277,9 @@ public final class DdlStatements {
       TableBuilder builder = new TableBuilder(table);
       alter.changes().forEach(change -> change.accept(builder));
       dependents.requireUnaffected(table, builder::mayBreak);
+      if (builder.namesSequence()) {
+        TakenNames.requireOwnSequence(builder.table(), context.snapshot());
+      }
       if (!builder.table().name().equals(table.name())) {
         isFree(builder.table().name(), false);
       }
@@ -303,7 +309,7 @@ public final class DdlStatements {
       String copyName = table.name() + " (altered)";
       holder = create(load, copyName, altered.columns(), List.of());
       if (!builder.restartsSequence()) {
-        sequences.take(holder.id(), 0, sequences.last(table.id()));
+        sequences.take(holder.id(), 0, sequences.last(load.counterOf(table.id())));
         if (altered.serial().isPresent()) {
           load.inheritCounter(holder.id(), table.id());
         }
@@ -390,10 +396,12 @@ public final class DdlStatements {
   }
 
   private boolean isFree(String name, boolean mayBeTaken) {
-    if (context.snapshot().table(name).isEmpty()) {
+    Optional<Table> namesake = context.snapshot().table(name);
+    // Earlier releases let tables hide PostGIS's lists, and their backups must restore.
+    if (namesake.isEmpty() && (temporary || restoring || !TakenNames.OF_POSTGIS.contains(name))) {
       return true;
     }
-    requireSamePersistence(context.table(name));
+    namesake.ifPresent(this::requireSamePersistence);
     String taken = "relation \"" + name + "\" already exists";
     if (!mayBeTaken) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, taken);

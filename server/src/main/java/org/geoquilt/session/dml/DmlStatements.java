@@ -52,7 +52,7 @@ public final class DmlStatements {
 
   /** Returns a notice if the counter is further on, where it stays. */
   public Optional<Notice> setVal(Statement.SetVal set) {
-    context.transaction().load("setval()");
+    Load load = context.transaction().load("setval()");
     Table table =
         context.snapshot().tables().stream()
             .filter(
@@ -66,7 +66,7 @@ public final class DmlStatements {
             .findAny()
             .orElseThrow(
                 () -> SqlException.unsupported("a sequence that is not a serial column's own"));
-    long next = sequences.take(table.id(), 0, set.used());
+    long next = sequences.take(load.counterOf(table.id()), 0, set.used());
     return next - 1 == set.used()
         ? Optional.empty()
         : Optional.of(Notice.of("a counter never goes back, so the next number is " + next));

@@ -62,7 +62,7 @@ final class SerialNumbers {
     }
     long gap = count + Math.min(NEAR, limit(column.type()) / 100);
     return sequences.take(
-        table, count, last -> requireRoom(column, all.beforeGap(last, gap), count));
+        load.counterOf(table), count, last -> requireRoom(column, all.beforeGap(last, gap), count));
   }
 
   private static long requireRoom(Column column, long used, long count) {
