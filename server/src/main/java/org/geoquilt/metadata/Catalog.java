@@ -55,7 +55,7 @@ public final class Catalog implements AutoCloseable {
     copyPins = new CopyPins(entries, versions, leases);
     loads = new LoadRecords(entries);
     members = new Members(entries);
-    users = new UserStore(entries);
+    users = new UserStore(entries, versions);
     migration = new CatalogMigration(entries);
   }
 

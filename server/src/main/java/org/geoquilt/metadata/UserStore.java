@@ -35,6 +35,7 @@ public final class UserStore {
   private static final Duration WAIT_LIMIT = Duration.ofSeconds(8);
 
   private final CatalogEntries entries;
+  private final VersionReader versions;
   private final ReentrantLock catchingUp = new ReentrantLock(true);
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
@@ -42,8 +43,9 @@ public final class UserStore {
 
   private record Stamped(String stamp, Accounts accounts) {}
 
-  UserStore(CatalogEntries entries) {
+  UserStore(CatalogEntries entries, VersionReader versions) {
     this.entries = entries;
+    this.versions = versions;
   }
 
   /** As this node last read them. It never waits. */
@@ -54,6 +56,9 @@ public final class UserStore {
   /** Reads them again. After a pin, that shows every change that ended before the pin began. */
   public void refresh() {
     if (stamp().filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
+      if (versions.highestSeen() > 0) {
+        versions.head(); // Throws if the catalog went back, and these are not its users.
+      }
       reread();
       listeners.forEach(Runnable::run);
     }

@@ -373,13 +373,18 @@ final class QuorumWriter {
     boolean shipped = false;
     for (ReplicaRequest.Report report : transport.await(ROUND)) {
       String worker = report.request().worker();
-      Member member = catalog.members().named(worker).orElseThrow();
+      Member member = catalog.members().named(worker).orElseThrow(() -> forgotten(worker));
       stateOf(worker).absorb(report, member, transport.nanoTime());
       shipped |=
           report instanceof ReplicaRequest.Done
               && report.request() instanceof ReplicaRequest.Shipment;
     }
     return transport.hasProgressed() || shipped;
+  }
+
+  /** No member is ever removed, so the catalog has gone back. */
+  private static SqlException forgotten(String worker) {
+    return new SqlException(SqlState.UNAVAILABLE, "the catalog no longer lists " + worker);
   }
 
   private SqlException refusal(Tile tile, Snapshot latest) {

@@ -1,0 +1,36 @@
+package org.geoquilt.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.ScramVerifier;
+import org.junit.jupiter.api.Test;
+
+class UserStoreTest {
+  @Test
+  void theUsersOfACatalogThatWentBackAreNotBelieved() {
+    MetadataStore store = new MemoryEnsemble().connect();
+    Catalog catalog = new Catalog(store);
+    byte[] firstHead = store.read(CatalogEntries.HEAD).orElseThrow().data();
+    catalog.users().bootstrap(() -> ScramVerifier.of("first"));
+    try (Lease lease = catalog.openWrite()) {
+      catalog.update(lease, head -> new CatalogChange(head.withTable(new Table(lease.id(), "t", List.of(), List.of()))));
+    }
+    catalog.users().refresh();
+    Accounts before = catalog.users().known();
+
+    store.apply(
+        List.of(new StoreOperation.Replace(CatalogEntries.HEAD, firstHead, StoreOperation.ANY)));
+    catalog.users().update(_ -> Accounts.none().readmit(ScramVerifier.of("second")));
+
+    assertThatThrownBy(catalog.users()::refresh).hasMessageContaining("went back");
+    catalog.users().refreshIfPossible();
+    assertThat(catalog.users().known()).isEqualTo(before);
+  }
+}
