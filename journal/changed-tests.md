@@ -92,6 +92,7 @@ Each was judged by someone who did not change it.
 
 - `EarlierLabelsTest.onlyARetrySucceeds`: a trade. Under a label of 0.1, a true retry into a truncated table had to succeed, and so had other rows. Both must now get 55000; the retry must still succeed once the table has other rows.
   The expected failure is narrowed to that case. It is stricter about other rows, which were lost, and looser about the true retry, whose old assertion was right by the promise that a retry succeeds. The two cannot be told apart, and losing rows is worse.
+- The same, in 7491699a and 71723dd8: only added to. The latter also pins a cost: a true retry that leaves one table empty gets 55000 once its rows in another are gone.
 
 ## Temporary tables
 
@@ -100,6 +101,7 @@ Each was judged by someone who did not change it.
 ## The last replica
 
 - `DispatchTest.theLastReplicaAnswersAfterTwoDiedUnderTheTask`: stricter, and no longer an expected failure. The task used to kill only the first two workers. It now kills any that runs it outside a sandbox, and exactly two may be sent it so.
+- `DispatchTest.aTaskThatKillsItsWorkersIsKeptFromTheLastReplica`, in c461e5cd: as strict. Its body moved to a method that a new test shares, with the same deaths and assertions.
 
 ## The letters of a name
 
@@ -108,3 +110,4 @@ Each was judged by someone who did not change it.
 ## Temporary tables
 
 - `TemporaryTablesTest.noOtherSessionCanReachIt`: rightly changed, as PostgreSQL lets a superuser drop such a table; reading and writing stay refused. It required that an administrator's `DROP` fails, which was a bug. `onlyAnAdministratorCanDropIt` now requires that of a loader's.
+- `TemporaryTablesTest`, in 245289b4: as strict; only added to.
