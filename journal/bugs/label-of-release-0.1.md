@@ -19,8 +19,10 @@ A digest of each such load's rows, taken at the upgrade, was not built. It would
 **Cost** A new optional field in a user's entry. A retry under such a label stores its rows for a moment and runs queries, at worst over the ids of every table; not measured. A true retry that computes other values, as `SET n = n + 1` does, now gets 55000, and so does one whose table has been emptied since.
 
 **Attacked.** The tester of the refusal found that it also hit a staging table which the load itself empties. That one is exempt now.
-Another tester then sent other rows through such a table, which had taken the load's id. So a load that leaves a table empty must now find all its rows in its other tables. Without one, only a load's first table can be compared, and that stays open.
-What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
+Another tester then sent other rows through such a table, which had taken the load's id. So a load that leaves a table empty must now find all its rows in its other tables. The same tester sent the first table its old row, and replaced the second by other rows.
+That is refused now if the second table has lost rows only once, and the load truncates it: for a retry, that was its own first attempt, so all its rows must be there.
+Otherwise it stays open. A part does not say which load made it, and the next ids may be those of a concurrent load that replaced the rows, so to compare them would refuse true retries.
+What remains has two tests that are marked as a known bug, in `EarlierLabelsTest`.
 Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.
 That was tried again on a real 0.1, with 17 true retries of all kinds: those succeeded, and of 14 other loads only one passed, whose table had been rewritten by `ALTER TABLE`.
 

@@ -5,10 +5,10 @@
 **Cause.** GDAL 3.6 looks a system up by its numeric code, then by its exact text, and else inserts it under the next free SRID. The list is a view here, which writes do not find.
 GeoJSON that names CRS84 is not affected: GDAL reads it as EPSG:4326, and it loaded so, also by way of GeoPackage, FlatGeobuf, KML, GML and shapefiles.
 
-**Fix.** A change of the list, which was never promised, gets 0A000 and a hint, and [clients.md](../../docs/clients.md) says so. Two ways to make that load work lost. A second row for 4326 would double every join with the list.
+**Still open.** PostGIS loads such a file. Only the error is mended: a change of the list, which was never promised, gets 0A000 and a hint, and [clients.md](../../docs/clients.md) says so. Two ways to make that load work lost. A second row for 4326 would double every join with the list.
 And PostGIS stores such a file in SRID 900914, which in another database means whatever was added first: listing it would transform those shapes wrongly.
 
-**Test.** `CatalogForToolsTest.addingACoordinateSystemIsRefusedWithAWayOut`.
+**Test.** `CatalogForToolsTest.addingACoordinateSystemIsRefusedWithAWayOut`, and `ogr2ogrCanAddASystemThatItDoesNotFind`, which is marked as a known bug.
 
 **Cost.** None.
 

@@ -20,7 +20,10 @@ class UserStoreTest {
     byte[] firstHead = store.read(CatalogEntries.HEAD).orElseThrow().data();
     catalog.users().bootstrap(() -> ScramVerifier.of("first"));
     try (Lease lease = catalog.openWrite()) {
-      catalog.update(lease, head -> new CatalogChange(head.withTable(new Table(lease.id(), "t", List.of(), List.of()))));
+      catalog.update(
+          lease,
+          head ->
+              new CatalogChange(head.withTable(new Table(lease.id(), "t", List.of(), List.of()))));
     }
     catalog.users().refresh();
     Accounts before = catalog.users().known();

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.KnownBug;
+import org.geoquilt.metadata.EarlierRecords;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,6 +27,10 @@ class EarlierLabelsTest {
       SET geoquilt.load_label = 'west/1';
       INSERT INTO spots (geom, kind) SELECT ST_Point(x, y), 'west'
         FROM generate_series(-10, -1) x, generate_series(-10, 10) y ORDER BY x, y""";
+  private static final String TWO_TABLES =
+      """
+      SET geoquilt.load_label = 'two';
+      INSERT INTO notes (n) VALUES (0); TRUNCATE areas; INSERT INTO areas (id) VALUES (7)""";
 
   @TempDir private Path directory;
 
@@ -143,6 +150,46 @@ class EarlierLabelsTest {
               () -> loader.run(LABEL + "INSERT INTO notes (n) VALUES (7), (8), (9)"),
               "as many other rows")
           .hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aSecondTableThatOnlyTheLoadHasTruncatedIsCompared() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, 4);
+        SqlClient loader = logIn(cluster, "geoquilt")) {
+      commitAsTheFirstRelease(cluster, loader);
+      assertThat(loader.failure(TWO_TABLES.replace("(7)", "(8)"))).isEqualTo("55000");
+      loader.run(TWO_TABLES);
+      loader.run("TRUNCATE areas; INSERT INTO areas (id) VALUES (9)");
+      loader.run(TWO_TABLES);
+      assertThat(loader.run("SELECT id FROM areas")).containsExactly("9");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  @KnownBug(name = "label-of-release-0.1", failsWith = "other rows for the second table")
+  void soIsOneThatHadLostRowsBefore() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, 4);
+        SqlClient loader = logIn(cluster, "geoquilt")) {
+      loader.run("TRUNCATE areas");
+      commitAsTheFirstRelease(cluster, loader);
+      assertThatThrownBy(
+              () -> loader.run(TWO_TABLES.replace("(7)", "(8)")), "other rows for the second table")
+          .hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
+  }
+
+  private static void commitAsTheFirstRelease(TestCluster cluster, SqlClient loader)
+      throws Exception {
+    loader.run(TWO_TABLES);
+    try (ZooKeeperStore store =
+        new ZooKeeperStore(
+            cluster.ensemble().servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty())) {
+      EarlierRecords.keepOnlyTheCount(store, "two");
     }
   }
 

@@ -106,7 +106,9 @@ record StoredEffects(
     // Whoever sends rows to an empty table may well mean to fill it again.
     boolean fills = stored.rows() == 0 && own.table(edit.table().id()).orElseThrow().rows() > 0;
     requireThat(left > 0 || !fills, stored, "is empty, with no rows left to compare");
-    boolean hasLostNone = stored.id() < earlier.id() && stored.deletions() == 0;
+    // If this is a retry, the first attempt's truncation is counted too, and took none of its rows.
+    int ownDeletions = edit.kind() == TableEdit.Kind.TRUNCATE && !deletes ? 1 : 0;
+    boolean hasLostNone = stored.id() < earlier.id() && stored.deletions() <= ownDeletions;
     // Unlike a replacement of all rows, such a change is seldom sent again after the next one.
     boolean changesSome = deletes && own.table(stored.id()).orElseThrow().rows() > edit.addedRows();
     if ((hasLostNone || changesSome) && left < edit.addedRows()) {
