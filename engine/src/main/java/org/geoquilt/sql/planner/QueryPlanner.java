@@ -108,10 +108,11 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
     Plan plan = new RelationTranslator(bindings).result(algebra.root());
     List<Column> columns = new ArrayList<>();
     List<ColumnOrigin> origins = new ArrayList<>();
+    ColumnModifiers kept = new ColumnModifiers(bindings);
     for (Expr column : PlanBuilder.columns(plan)) {
       origins.add(bindings.originOf(ColumnLineage.of(algebra.root(), columns.size())));
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
-      List<String> modifiers = new ColumnModifiers(bindings).of(algebra.root(), columns.size());
+      List<String> modifiers = kept.of(algebra.root(), columns.size(), column.type());
       columns.add(new Column(name, column.type(), modifiers, false));
     }
     return new PlannedQuery(plan, columns, origins);

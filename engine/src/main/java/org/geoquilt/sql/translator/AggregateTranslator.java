@@ -137,11 +137,12 @@ record AggregateTranslator(RowScope row) {
     ImmutableBitSet.Builder keys = set.rebuild();
     for (int key : node.getGroupSet()) {
       for (int present : set) {
-        if (uncast(written, written.getProjects().get(key), modifiers)
-                .equals(uncast(written, written.getProjects().get(present), modifiers))
-            && (modifiers.of(written, key).isEmpty()
-                ? project.expressions().get(key).equals(project.expressions().get(present))
-                : project.types().get(key) == project.types().get(present))) {
+        RexNode one = written.getProjects().get(key);
+        RexNode other = written.getProjects().get(present);
+        // Only the typed expressions tell whether a cast without modifiers is idle.
+        boolean typedAlike = project.expressions().get(key).equals(project.expressions().get(present));
+        if (uncast(written, one, modifiers, typedAlike)
+            .equals(uncast(written, other, modifiers, typedAlike))) {
           keys.set(key);
         }
       }
@@ -149,21 +150,22 @@ record AggregateTranslator(RowScope row) {
     return keys.build();
   }
 
-  /** To drop a modifier is a change, though no value shows it. */
-  private static RexNode uncast(LogicalProject list, RexNode value, ColumnModifiers modifiers) {
-    if (OpaqueCalls.meaning(value) instanceof CallMeaning.Cast cast && !cast.ownKey()) {
-      RexNode operand = OpaqueCalls.operands(value).getFirst();
-      List<String> had =
-          operand instanceof RexInputRef column
-              ? modifiers.of(list.getInput(), column.getIndex())
-              : OpaqueCalls.meaning(operand) instanceof CallMeaning.Cast inner
-                  ? inner.modifiers()
-                  : List.of();
-      if (cast.modifiers().equals(had)) {
-        return uncast(list, operand, modifiers);
+  /**
+   * A value's casts that are not idle, and then their operand. To drop a modifier is a change,
+   * though no value shows it.
+   */
+  private static List<Object> uncast(
+      LogicalProject list, RexNode value, ColumnModifiers modifiers, boolean typedAlike) {
+    List<Object> parts = new ArrayList<>();
+    RexNode rest = value;
+    while (OpaqueCalls.meaning(rest) instanceof CallMeaning.Cast cast && !cast.ownKey()) {
+      if (!modifiers.keptBy(list, rest) || (cast.modifiers().isEmpty() && !typedAlike)) {
+        parts.add(cast);
       }
+      rest = OpaqueCalls.operands(rest).getFirst();
     }
-    return value;
+    parts.add(rest);
+    return parts;
   }
 
   /** Calcite has put the keys and all the operands into one projection. */

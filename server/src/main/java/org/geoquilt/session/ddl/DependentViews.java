@@ -3,6 +3,7 @@ package org.geoquilt.session.ddl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TypeModifierText;
@@ -36,13 +37,50 @@ record DependentViews(StatementContext context) {
   void requireReplaceable(Table view, List<Column> columns) {
     int kept = view.columns().size();
     if (columns.size() < kept
-        || !described(columns.subList(0, kept)).equals(described(view.columns()))) {
+        || !keepsColumns(view, columns.subList(0, kept))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot drop, rename or retype the columns of view \"" + view.name() + "\"");
     }
     List<String> added = columns.stream().skip(kept).map(Column::name).toList();
     requireUnaffected(view, query -> ColumnReferences.mayNotice(query, added));
+  }
+
+  /** Earlier releases stored no modifiers for a UNION and its like, so the old query is asked. */
+  private boolean keepsColumns(Table view, List<Column> columns) {
+    List<List<Object>> stored = described(view.columns());
+    List<List<Object>> wanted = described(columns);
+    if (stored.equals(wanted)) {
+      return true;
+    }
+    List<Column> derived = derivedColumns(view);
+    return IntStream.range(0, columns.size())
+        .allMatch(
+            i ->
+                stored.get(i).equals(wanted.get(i))
+                    || (i < derived.size()
+                        && gains(view.columns().get(i), derived.get(i), columns.get(i))));
+  }
+
+  private static boolean gains(Column stored, Column derived, Column wanted) {
+    return stored.modifiers().isEmpty()
+        && stored.name().equals(wanted.name())
+        && stored.type() == wanted.type()
+        && derived.type() == wanted.type()
+        && TypeModifierText.parse(derived).equals(TypeModifierText.parse(wanted));
+  }
+
+  /** None if its query no longer works. */
+  private List<Column> derivedColumns(Table view) {
+    try {
+      Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+      return Planner.describe(query, context, List.of()).columns();
+    } catch (SqlException broken) {
+      if (!broken.blamesStatement()) {
+        throw broken;
+      }
+      return List.of();
+    }
   }
 
   /** One modifier has several spellings, and a restore keeps the meaning alone. */
