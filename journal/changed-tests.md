@@ -96,7 +96,8 @@ Each was judged by someone who did not change it.
 
 ## Temporary tables
 
-- `TransactionsTest.aTemporaryTableIsItsSessionsAloneAndEndsWithIt`, not yet judged: it waits for the table to leave the stored catalog, since another session's `pg_tables` no longer lists it at all.
+- `TransactionsTest.aTemporaryTableIsItsSessionsAloneAndEndsWithIt`: rightly changed, and as strict. It waited for the table to leave another session's `pg_tables`, which no longer lists it at all, so that would pass at once.
+  It now waits, with the same limit, for the table to leave the stored catalog. The other assertions are unchanged.
 
 ## The last replica
 
@@ -105,9 +106,14 @@ Each was judged by someone who did not change it.
 
 ## The letters of a name
 
-- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, not yet judged: its two statements must now hold, in `holdsInPostgresql`. The expected failure has three others, which are still open.
+- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`: stricter. Its two statements, which were expected to fail, must now hold word for word, in `holdsInPostgresql`.
+  The expected failure has three others, with the same assertion and the same expected message. They are the three cases that the README lists.
 
 ## Temporary tables
 
 - `TemporaryTablesTest.noOtherSessionCanReachIt`: rightly changed, as PostgreSQL lets a superuser drop such a table; reading and writing stay refused. It required that an administrator's `DROP` fails, which was a bug. `onlyAnAdministratorCanDropIt` now requires that of a loader's.
 - `TemporaryTablesTest`, in 245289b4: as strict; only added to.
+
+## Grouping keys that are spelt twice
+
+- `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, not yet judged: no longer an expected failure. Its statement with a cast must hold, and that with `COLLATE "C"` must be refused, in `refusesWhatItMightAnswerOtherwise`.

@@ -1,11 +1,14 @@
-# Grouping keys that are spelt in two ways (open)
+# Grouping keys that are spelt in two ways
 
 **Shown by** `grouping-keys-that-are-spelt-twice`, found by the tester of the fixes. With `n` a `numeric(6,2)` and `vc` a `varchar(5)`:
 - one key here and two in PostgreSQL: `coalesce(n, n)` and its cast to `numeric`; `s` and `s COLLATE "C"`; beside a primary key, `s COLLATE "default"` and `s`;
 - two here and one there: `vc::varchar` and `vc::varchar(5)::varchar`; over a `UNION ALL`, `vc` and `vc::varchar(5)`; `percentile_cont(p)` and `ROLLUP (p::float8)`.
 
-**Cause** By reading: PostgreSQL compares keys after it has left out idle casts. Here keys are matched before they have types, `AggregateTranslator` knows the modifiers only of a column or a cast, and the parser drops `COLLATE "C"`.
+**Cause** PostgreSQL compares keys after it has left out idle casts. `AggregateTranslator` knew the modifiers only of a column or a cast, and stopped at the first cast that was not idle. The parser drops `COLLATE "C"`.
 
-**Tried** [Two mends](keyed-groups-are-not-rolled-up.md) cover the casts of plain columns. Not yet tried: to refuse any other two keys that come to one expression.
+**Fix** After [two mends](keyed-groups-are-not-rolled-up.md) for plain columns, it now knows the [modifiers of any value](union-forgets-type-modifiers.md), and leaves out idle casts under others too.
+Refused with 0A000 are: a key both with and without `COLLATE "C"`; beside a primary key, a rolled-up column both with and without `COLLATE "default"`; and a percentile by the operand of a rolled-up cast.
 
-**Test** `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, which is expected to fail.
+**Test** In `TranscriptsTest`: `anotherSpellingOfAKeyIsNullInTheTotal`, `anIdleCastMakesNoOtherKey` and four statements of `refusesWhatItMightAnswerOtherwise`.
+
+**Cost** Those refusals. Time was not measured.

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,6 +55,10 @@ class TranscriptsTest {
         "SELECT (ARRAY[1, 2, 3])[2:3][1]",
         "SELECT id, s FROM keyed GROUP BY id, ROLLUP (s COLLATE \"C\")",
         "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY v) FROM (SELECT 0.5::float8 p, v FROM a) x GROUP BY ROLLUP (p)",
+        "SELECT s COLLATE \"C\" FROM a WHERE id = 1 GROUP BY s, ROLLUP (s COLLATE \"C\")",
+        "SELECT s COLLATE \"C\" FROM a GROUP BY a.s, ROLLUP (1)",
+        "SELECT s FROM keyed GROUP BY id, ROLLUP (s COLLATE \"default\", s)",
+        "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY v) FROM (SELECT 0.5::float8 p, v FROM a) x GROUP BY ROLLUP (p::float8)",
         "SELECT keyed FROM keyed GROUP BY id, ROLLUP (k)",
         "SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a GROUP BY ROLLUP (k)",
         "SELECT format_type(1043, id + 1000) FROM a"
@@ -71,15 +74,22 @@ class TranscriptsTest {
         .isEqualTo("error 22007");
   }
 
+  @Test
+  void anotherSpellingOfAKeyIsNullInTheTotal() {
+    String sql =
+        "SELECT coalesce(w, w)::numeric FROM b WHERE id = 1 GROUP BY coalesce(w, w), ROLLUP (coalesce(w, w)::numeric)";
+    assertThat(Transcript.answer(connection, sql)).contains("null]");
+  }
+
   @ParameterizedTest
-  @KnownBug(name = "grouping-keys-that-are-spelt-twice", failsWith = "to contain")
   @ValueSource(
       strings = {
-        "SELECT s COLLATE \"C\" FROM a WHERE id = 1 GROUP BY s, ROLLUP (s COLLATE \"C\")",
-        "SELECT coalesce(w, w)::numeric FROM b WHERE id = 1 GROUP BY coalesce(w, w), ROLLUP (coalesce(w, w)::numeric)"
+        "SELECT s::varchar(3) FROM (TABLE x UNION ALL TABLE x) u GROUP BY s, ROLLUP (s::varchar(3))",
+        "SELECT s::varchar(3)::varchar FROM x GROUP BY s::varchar, ROLLUP (s::varchar(3)::varchar)"
       })
-  void anotherSpellingOfAKeyIsNullInTheTotal(String sql) {
-    assertThat(Transcript.answer(connection, sql)).contains("null]");
+  void anIdleCastMakesNoOtherKey(String sql) {
+    assertThat(Transcript.answer(connection, "WITH x AS (SELECT 'a'::varchar(3) AS s) " + sql))
+        .endsWith("[a, a]");
   }
 
   @Test

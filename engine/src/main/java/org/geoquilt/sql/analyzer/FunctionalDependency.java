@@ -55,7 +55,7 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
             .flatMap(sets -> keyColumns(sets, keyed))
             .filter(key -> !grouped.contains(key))
             .collect(Collectors.toSet());
-    if (collated && !rolledUp.isEmpty()) {
+    if ((collated && !rolledUp.isEmpty()) || isAlsoCollatedByDefault(rolledUp, group, keyed)) {
       throw SqlException.unsupported("COLLATE in grouping sets beside a primary key");
     }
     group.replaceAll(
@@ -66,6 +66,32 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
         .filter(column -> !grouped.contains(column) && !rolledUp.contains(column))
         .distinct()
         .forEach(column -> group.add(NodeFactory.name(column.getFirst(), column.getLast())));
+  }
+
+  /** Such a key stands for its column only if the column is not a key itself. */
+  private static boolean isAlsoCollatedByDefault(
+      Set<List<String>> rolledUp, SqlNodeList group, Map<String, SourceTable> keyed) {
+    Map<Boolean, Set<List<String>>> columns =
+        keysOf(group)
+            .collect(
+                Collectors.partitioningBy(
+                    FunctionalDependency::isCollatedByDefault,
+                    Collectors.flatMapping(key -> keyColumns(key, keyed), Collectors.toSet())));
+    return Sets.intersection(columns.get(true), columns.get(false)).stream()
+        .anyMatch(rolledUp::contains);
+  }
+
+  private static Stream<SqlNode> keysOf(SqlNode keys) {
+    return switch (keys) {
+      case SqlNodeList list -> list.stream().flatMap(FunctionalDependency::keysOf);
+      case SqlCall call when call.isA(SelectNames.SETS) || call.getKind() == SqlKind.ROW ->
+          call.getOperandList().stream().flatMap(FunctionalDependency::keysOf);
+      default -> Stream.of(keys);
+    };
+  }
+
+  private static boolean isCollatedByDefault(SqlNode key) {
+    return new CallMeaning.Function(Collations.BY_DEFAULT).equals(OpaqueOperator.meaningOf(key));
   }
 
   /** A set that has an idle cast gets its column too, for the query to use. */
@@ -117,8 +143,7 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
           keyColumns(call.operand(0), keyed)
               .filter(name -> isIdle(cast, keyed.get(name.getFirst()), name.getLast()));
       case SqlCall call
-          when new CallMeaning.Function(Collations.BY_DEFAULT)
-              .equals(OpaqueOperator.meaningOf(call)) ->
+          when isCollatedByDefault(call) ->
           keyColumns(call.operand(0), keyed);
       default -> Stream.empty();
     };

@@ -22,6 +22,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.analyzer.VisibleColumns.Named;
 import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.Collations;
 import org.geoquilt.sql.tree.ColumnAliases;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -60,7 +61,16 @@ final class SelectNames {
 
   private final Set<Integer> distinguished = new HashSet<>();
 
-  SelectNames(SqlSelect select, VisibleColumns inputs, OuterNames outer) {
+  private final Collations collations;
+
+  /** COLLATE "C" is no part of a value, so these outputs and keys are noted as they are read. */
+  private final Set<Integer> collatedOutputs = new HashSet<>();
+
+  private final List<SqlNode> collatedKeys = new ArrayList<>();
+  private final List<SqlNode> plainKeys = new ArrayList<>();
+
+  SelectNames(SqlSelect select, VisibleColumns inputs, OuterNames outer, Collations collations) {
+    this.collations = collations;
     this.outer = outer;
     this.select = select;
     this.inputs = inputs;
@@ -70,6 +80,9 @@ final class SelectNames {
     for (SqlNode item : select.getSelectList()) {
       if (item instanceof SqlCall aliased) {
         String name = aliased.<SqlIdentifier>operand(1).getSimple();
+        if (collations.isCollated(aliased)) {
+          collatedOutputs.add(outputs.size());
+        }
         outputs.add(new Named(name, expand(aliased.operand(0))));
       } else if (select.getFrom() == null && ((SqlIdentifier) item).names.size() == 1) {
         throw new SqlException(
@@ -92,6 +105,9 @@ final class SelectNames {
     }
     outputs.forEach(output -> written.add(output.value()));
     SqlNode group = mapKeys(select.getGroup(), this::groupKey);
+    if (collatedKeys.stream().anyMatch(this::isAlsoPlain) && hasSets()) {
+      throw SqlException.unsupported("a key of grouping sets both with and without COLLATE");
+    }
     if (grouped.stream().anyMatch(this::repeatsButForCasts)) {
       group = mapKeys(group, SelectNames::asOwnKey);
     }
@@ -175,16 +191,29 @@ final class SelectNames {
             && inputs.find(name.getSimple()).isPresent();
     int position = input ? -1 : outputPosition(key, "GROUP BY");
     if (position < 0) {
-      return VisibleColumns.unmerged(expand(key));
+      boolean collated = collations.isCollated(key);
+      return noted(VisibleColumns.unmerged(expand(key)), collated);
     }
     // Two outputs are two keys even if they are equal, and a grouping set may have only one.
-    boolean hasSets = select.getGroup().stream().anyMatch(each -> each.isA(SETS));
-    if (hasSets
+    if (hasSets()
         && grouped.add(position)
         && grouped.stream().anyMatch(other -> other != position && areEqual(other, position))) {
       distinguish(position);
     }
-    return VisibleColumns.unmerged(ownValue(position));
+    return noted(VisibleColumns.unmerged(ownValue(position)), collatedOutputs.contains(position));
+  }
+
+  private boolean hasSets() {
+    return select.getGroup().stream().anyMatch(each -> each.isA(SETS));
+  }
+
+  private SqlNode noted(SqlNode key, boolean collated) {
+    (collated ? collatedKeys : plainKeys).add(key);
+    return key;
+  }
+
+  private boolean isAlsoPlain(SqlNode key) {
+    return plainKeys.stream().anyMatch(plain -> plain.equalsDeep(key, Litmus.IGNORE));
   }
 
   /** Such an output is another key than the earlier one, even if the casts change nothing. */

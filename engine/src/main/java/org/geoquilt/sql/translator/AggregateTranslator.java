@@ -100,6 +100,14 @@ record AggregateTranslator(RowScope row) {
       boolean lacking = !node.written().stream().allMatch(set -> set.get(key));
       rolledUp.merge(value.apply(key), lacking, Boolean::logicalOr);
     }
+    // A cast may be idle, and so stand for its operand.
+    for (RexNode key : List.copyOf(rolledUp.keySet())) {
+      RexNode rest = key;
+      while (rolledUp.get(key) && OpaqueCalls.meaning(rest) instanceof CallMeaning.Cast) {
+        rest = OpaqueCalls.operands(rest).getFirst();
+        rolledUp.putIfAbsent(rest, true);
+      }
+    }
     if (isRolledUp(value.apply(fraction), rolledUp)) {
       throw SqlException.unsupported("a percentile by a key that some grouping set lacks");
     }
