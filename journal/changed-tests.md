@@ -117,3 +117,7 @@ Each was judged by someone who did not change it.
 ## Grouping keys that are spelt twice
 
 - `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, not yet judged: no longer an expected failure. Its statement with a cast must hold, and that with `COLLATE "C"` must be refused, in `refusesWhatItMightAnswerOtherwise`.
+
+## Arrays made from a vector
+
+- `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, not yet judged: its assertion must now hold, beside a new one. The expected failure is `soDoesALongerOne`.

@@ -71,7 +71,7 @@ public final class Expressions {
         : ZeroBasedArrays.call(name, arguments, Expressions::resolved);
   }
 
-  private static Expr resolved(String name, List<Expr> arguments) {
+  static Expr resolved(String name, List<Expr> arguments) {
     Overload overload = BuiltinFunctions.REGISTRY.resolve(name, typesOf(arguments));
     List<Expr> coerced = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {

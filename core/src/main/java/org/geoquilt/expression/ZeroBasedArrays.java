@@ -11,7 +11,7 @@ import org.geoquilt.expression.ir.Expr;
  * Calls on an {@code int2vector}. It is given to the functions of a {@code smallint[]}, and the
  * positions that they take and return are shifted.
  */
-final class ZeroBasedArrays {
+public final class ZeroBasedArrays {
   private static final Set<String> TAKE_POSITIONS = Set.of("subscript", "slice");
   private static final Set<String> RETURN_POSITIONS =
       Set.of("array_lower", "array_upper", "array_position");
@@ -23,9 +23,23 @@ final class ZeroBasedArrays {
 
   /** The call is made by a function that knows only arrays which start at 1. */
   static Expr call(String name, List<Expr> given, BiFunction<String, List<Expr>, Expr> ordinary) {
-    if (given.stream().noneMatch(ZeroBasedArrays::isOne) || PRINT.contains(name)) {
-      return ordinary.apply(name, given);
-    }
+    return given.stream().noneMatch(ZeroBasedArrays::isOne) || PRINT.contains(name)
+        ? ordinary.apply(name, given)
+        : shifted(name, given, ordinary);
+  }
+
+  /** Whether it takes or returns a position in its first argument. */
+  public static boolean usesPositions(String name) {
+    return TAKE_POSITIONS.contains(name) || RETURN_POSITIONS.contains(name);
+  }
+
+  /** Such a call on an array that starts at 0, whether or not its expression shows that. */
+  public static Expr call(String name, List<Expr> given) {
+    return shifted(name, given, Expressions::resolved);
+  }
+
+  private static Expr shifted(
+      String name, List<Expr> given, BiFunction<String, List<Expr>, Expr> ordinary) {
     boolean readsVector =
         COMPARISONS.contains(name)
             && given.stream().anyMatch(each -> each.type() == Type.INT2VECTOR);

@@ -75,11 +75,22 @@ class SmallAnswersTest {
   }
 
   @Test
-  @KnownBug(name = "arrays-made-from-a-vector", failsWith = "[\"1\"]")
   void anArrayKeepsTheBoundsOfAVector() throws SQLException {
     String keys = "SELECT indkey::int2[] FROM pg_index WHERE indrelid = 't'::regclass";
     assertThat(client.run("SELECT array_lower(k, 1) FROM (" + keys + ") i(k)"))
         .containsExactly("0");
+    client.run("CREATE VIEW key_numbers (k) AS " + keys);
+    assertThat(client.run("SELECT k[0], generate_subscripts(k, 1) FROM key_numbers"))
+        .containsExactly("1|0");
+    assertThat(client.run("SELECT i, k[i] FROM key_numbers, generate_subscripts(k, 1) i"))
+        .containsExactly("0|1");
+  }
+
+  @Test
+  @KnownBug(name = "arrays-made-from-a-vector", failsWith = "[\"1\"]")
+  void soDoesALongerOne() throws SQLException {
+    String index = " FROM pg_index WHERE indrelid = 't'::regclass";
+    assertThat(client.run("SELECT array_lower(indkey || 5::int2, 1)" + index)).containsExactly("0");
   }
 
   @Test

@@ -142,9 +142,7 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
           when OpaqueOperator.meaningOf(call) instanceof CallMeaning.Cast cast && !cast.ownKey() ->
           keyColumns(call.operand(0), keyed)
               .filter(name -> isIdle(cast, keyed.get(name.getFirst()), name.getLast()));
-      case SqlCall call
-          when isCollatedByDefault(call) ->
-          keyColumns(call.operand(0), keyed);
+      case SqlCall call when isCollatedByDefault(call) -> keyColumns(call.operand(0), keyed);
       default -> Stream.empty();
     };
   }

@@ -79,7 +79,10 @@ final class Validator extends SqlValidatorImpl {
     boolean collated =
         nodes.collations().isCollated(select.getGroup()) || nodes.collations().isCollated(select);
     new SelectNames(
-            select, columns.of(select.getFrom()), new OuterNames(getWhereScope(select), nodes), nodes.collations())
+            select,
+            columns.of(select.getFrom()),
+            new OuterNames(getWhereScope(select), nodes),
+            nodes.collations())
         .spellOut();
     keys.addDependentColumns(select, collated);
     super.validateWhereClause(select);

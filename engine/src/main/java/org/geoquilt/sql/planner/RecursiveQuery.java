@@ -178,7 +178,10 @@ final class RecursiveQuery {
             .allMatch(
                 i ->
                     first.get(i).modifiers().isEmpty()
-                        || first.get(i).modifiers().equals(modifiers.of(root, i, first.get(i).type())));
+                        || first
+                            .get(i)
+                            .modifiers()
+                            .equals(modifiers.of(root, i, first.get(i).type())));
     return kept ? first : first.stream().map(each -> new Column(each.name(), each.type())).toList();
   }
 

@@ -148,7 +148,8 @@ record AggregateTranslator(RowScope row) {
         RexNode one = written.getProjects().get(key);
         RexNode other = written.getProjects().get(present);
         // Only the typed expressions tell whether a cast without modifiers is idle.
-        boolean typedAlike = project.expressions().get(key).equals(project.expressions().get(present));
+        boolean typedAlike =
+            project.expressions().get(key).equals(project.expressions().get(present));
         if (uncast(written, one, modifiers, typedAlike)
             .equals(uncast(written, other, modifiers, typedAlike))) {
           keys.set(key);

@@ -15,7 +15,7 @@ import org.geoquilt.sql.tree.TableName;
 public sealed interface ColumnLineage {
   record Read(TableName table, int index) implements ColumnLineage {}
 
-  record Computed(RexNode value) implements ColumnLineage {}
+  record Computed(RelNode list, RexNode value) implements ColumnLineage {}
 
   /** Of an aggregate, a set operation or VALUES. */
   record Mixed() implements ColumnLineage {}
@@ -27,7 +27,7 @@ public sealed interface ColumnLineage {
       case Project project ->
           project.getProjects().get(column) instanceof RexInputRef input
               ? of(project.getInput(), input.getIndex())
-              : new Computed(project.getProjects().get(column));
+              : new Computed(project, project.getProjects().get(column));
       case Join join -> {
         int width = join.getLeft().getRowType().getFieldCount();
         yield column < width ? of(join.getLeft(), column) : of(join.getRight(), column - width);

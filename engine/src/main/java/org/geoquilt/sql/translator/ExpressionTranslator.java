@@ -11,6 +11,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ZeroBasedArrays;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
@@ -273,7 +274,21 @@ record ExpressionTranslator(
     }
     return bindings()
         .call(name, arguments)
-        .orElseGet(() -> perOuterRow(call(variant(name, node, arguments), arguments), arguments));
+        .orElseGet(
+            () -> perOuterRow(call(variant(name, node, arguments), node, arguments), arguments));
+  }
+
+  /** The call's operands tell whether its array starts at 0. */
+  Expr call(String name, RexNode node, List<Expr> arguments) {
+    return ZeroBasedArrays.usesPositions(name)
+            && !arguments.isEmpty()
+            && arguments.getFirst().type().element() != null
+            && relations
+                .vectors()
+                .startsAtZero(
+                    relations.collation().operator(), OpaqueCalls.operands(node).getFirst())
+        ? ZeroBasedArrays.call(name, arguments)
+        : call(name, arguments);
   }
 
   /** A row is NULL if all its fields are, and NOT NULL if none is. */

@@ -39,10 +39,14 @@ import org.geoquilt.sql.tree.TableName;
  *     may take whichever rows arrive first
  */
 public record RelationTranslator(
-    Bindings bindings, List<Expr> captured, boolean repeatable, NameCollation collation) {
+    Bindings bindings,
+    List<Expr> captured,
+    boolean repeatable,
+    NameCollation collation,
+    VectorCasts vectors) {
   /** For a whole statement. */
   public RelationTranslator(Bindings bindings) {
-    this(bindings, List.of(), false, new NameCollation(bindings));
+    this(bindings, List.of(), false, new NameCollation(bindings), new VectorCasts(bindings));
   }
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
@@ -99,22 +103,28 @@ public record RelationTranslator(
 
   /** For a subquery, which refers in this way to the values that it reads. */
   RelationTranslator capturing(List<Expr> references) {
-    return new RelationTranslator(bindings, references, repeatable, collation);
+    return new RelationTranslator(bindings, references, repeatable, collation, vectors);
   }
 
   /** The same, given those values as this operator has them. */
   RelationTranslator capturing(List<Expr> references, List<RexNode> values) {
-    return new RelationTranslator(bindings, references, repeatable, collation.capturing(values));
+    return new RelationTranslator(
+        bindings,
+        references,
+        repeatable,
+        collation.capturing(values),
+        vectors.capturing(collation.operator(), values));
   }
 
   /** For the expressions of this operator. */
   RelationTranslator at(RelNode node) {
-    return new RelationTranslator(bindings, captured, repeatable, collation.at(node));
+    return new RelationTranslator(bindings, captured, repeatable, collation.at(node), vectors);
   }
 
   /** For a view's query, which has no name of this statement in scope. */
   RelationTranslator inView(Bindings view) {
-    return new RelationTranslator(view, List.of(), repeatable, collation.inView(view));
+    return new RelationTranslator(
+        view, List.of(), repeatable, collation.inView(view), new VectorCasts(view));
   }
 
   /** Values of this query's row, for a subquery to read. */
@@ -123,7 +133,7 @@ public record RelationTranslator(
   }
 
   RelationTranslator repeatableIf(boolean runsTwice) {
-    return new RelationTranslator(bindings, captured, repeatable || runsTwice, collation);
+    return new RelationTranslator(bindings, captured, repeatable || runsTwice, collation, vectors);
   }
 
   OrderedPlan typed(RelNode node, boolean ordered) {

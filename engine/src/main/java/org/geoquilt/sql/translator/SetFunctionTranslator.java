@@ -96,8 +96,8 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     if (name.equals("generate_subscripts")) {
       return Expressions.call(
           FunctionRegistry.allOf("generate_series"),
-          Expressions.call("array_lower", arguments),
-          Expressions.call("array_upper", arguments));
+          expressions.call("array_lower", call, arguments),
+          expressions.call("array_upper", call, arguments));
     }
     if (name.equals("unnest")) {
       if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {

@@ -36,8 +36,7 @@ record DependentViews(StatementContext context) {
   /** As in PostgreSQL, a view that is replaced keeps its columns, and may gain more. */
   void requireReplaceable(Table view, List<Column> columns) {
     int kept = view.columns().size();
-    if (columns.size() < kept
-        || !keepsColumns(view, columns.subList(0, kept))) {
+    if (columns.size() < kept || !keepsColumns(view, columns.subList(0, kept))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot drop, rename or retype the columns of view \"" + view.name() + "\"");
