@@ -100,6 +100,14 @@ class OddFilesTest {
   }
 
   @Test
+  void aTabBesideAnotherMarkOrAtTheEndDoesNotSeparate() throws Exception {
+    assertThat(loaded("a,b,c\t\nx,y,z\t\n", "b")).containsExactly("y");
+    assertThat(loaded("a, \tb\nx, \ty\n", "a")).containsExactly("x");
+    assertThat(loaded("a\t,lon\t,lat\nx\t,1\t,2\n", "ST_Y(geom)")).containsExactly("2");
+    assertThat(loaded("a; b; c,d\nx; y; 1,5\n", "a")).containsExactly("x");
+  }
+
+  @Test
   void badRowsDoNotChooseAnotherSeparator() {
     for (String text :
         List.of(
@@ -151,6 +159,7 @@ class OddFilesTest {
             "n,j\n1,[tr",
             "n,id\n1,a0ee",
             "n,i\n1,1 da",
+            "n,day\n1,05-JAN-",
             "b\nPOI",
             "b\nPOINT(")) {
       Files.writeString(file, "wkt," + cut.replace("\n", "\n,"));

@@ -25,8 +25,7 @@ import org.locationtech.jts.geom.Geometry;
 /** Turns the rows of one file into the values of a table's columns. */
 final class RowFitter {
   /** What a cut may leave of a number or a time. Of other types, it may leave any bad value. */
-  private static final Pattern START_OF_A_NUMERAL =
-      Pattern.compile("(?s)[-+.\\d][-+.:/\\d TeE]*|.*[\\d\0]");
+  private static final Pattern START_OF_A_NUMERAL = Pattern.compile("(?s)[-+.]+|.*[\\d\0].*");
 
   /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
   private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);

@@ -26,6 +26,10 @@ record CsvDialect(char separator, char quote, boolean declared) {
   private static final Splitter LINES = Splitter.on(CharMatcher.anyOf("\r\n")).omitEmptyStrings();
   private static final Pattern BLANK_LINES = Pattern.compile("\\A[ \r\n]*[\r\n]");
   private static final Pattern BRACKETS = Pattern.compile("\\([^()\t]*\\)|\\[[^\\[\\]\t]*]");
+
+  /** Tabs beside another mark, or at the end, only align the columns. */
+  private static final Pattern PADDING = Pattern.compile("(?<=[,;]) *\t[ \t]*|\t[ \t]*(?=[,;]|$)");
+
   private static final Pattern DECLARATION = Pattern.compile("(?i)(\"?)sep=([^\"])\\1[\r\n]");
 
   /** The text may end anywhere after the header. */
@@ -50,8 +54,7 @@ record CsvDialect(char separator, char quote, boolean declared) {
    * one, for then they would be stored instead of being refused.
    */
   private static char separator(String header, List<String> rows) {
-    // A tab after a comma only aligns the columns.
-    String marks = BRACKETS.matcher(header).replaceAll("").replaceAll(",\t+", ",");
+    String marks = PADDING.matcher(BRACKETS.matcher(header).replaceAll("")).replaceAll("");
     return SEPARATORS.stream()
         .filter(mark -> count(mark, header) > 0)
         .max(
@@ -70,7 +73,11 @@ record CsvDialect(char separator, char quote, boolean declared) {
   private static int weight(char mark, String marks) {
     int bare = count(mark, marks.replace(mark + " ", ""));
     int spaced = count(mark, marks) - bare;
-    return mark == '\t' ? 10 * (bare + spaced) : 5 * bare + 2 * spaced;
+    return switch (mark) {
+      case '\t' -> 10 * (bare + spaced);
+      case ';' -> 5 * bare + 3 * spaced;
+      default -> 5 * bare + 2 * spaced;
+    };
   }
 
   private static long fitting(char mark, String header, List<String> rows) {

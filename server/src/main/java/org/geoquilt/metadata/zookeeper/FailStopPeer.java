@@ -143,6 +143,12 @@ class FailStopPeer extends QuorumPeer {
       }
     }
 
+    /** After each lost quorum. ZooKeeper would try for ever; a new start replaces the copy. */
+    @Override
+    public long loadDataBase() throws IOException {
+      return guard(super::loadDataBase);
+    }
+
     @Override
     public boolean truncateLog(long zxid) throws IOException {
       return guard(

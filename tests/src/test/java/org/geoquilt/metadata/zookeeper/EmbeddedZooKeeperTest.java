@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** A ZooKeeper server that cannot keep its copy must say so, whichever of its threads finds out. */
 @Tag("slow")
 class EmbeddedZooKeeperTest {
+  private static final int FIRST_RECORDS_BODY = 28;
+
   private final Ensemble ensemble =
       new Ensemble(
           IntStream.range(0, 3)
@@ -132,6 +138,24 @@ class EmbeddedZooKeeperTest {
     start(2, 3);
 
     assertOnlyTheFirstFails();
+  }
+
+  /** It reads its log again whenever it has lost its quorum. */
+  @Test
+  void whenItsLogHasRottedUnderIt() throws IOException {
+    start(1, 2, 3);
+    commitThrough(1);
+    await(() -> servers.get(1).hasSynced(disk(2).position().transaction()));
+    for (Path file : MoreFiles.listFiles(disk(1).directory().resolve("version-2"))) {
+      if (file.getFileName().toString().startsWith("log.")) {
+        try (FileChannel log = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          log.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), FIRST_RECORDS_BODY);
+        }
+      }
+    }
+    stop(2, 3);
+
+    await(() -> failed.contains(1));
   }
 
   @Test
