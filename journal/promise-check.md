@@ -78,6 +78,7 @@ They were not independent.
 | 5d9084fc | `test` on two cores; `faults/check --seed 4401 --upgrade-from` | no verdict: the machine was shut down under them |
 | 79fd6cff | 200 workers on 17 cores, two of them killed; Atlas at 0.00025 | all ten answers of Atlas, and all of Fieldwork and its relatives, were those on file |
 | bee94650 | the cases of `lost-data` and `wrong-answers` | 56 of 57 hold. `stored-values.sql` was undecided, since its PostgreSQL could not start |
+| db26b977 | `faults/check --seed 4401 --upgrade-from` b587c5f, on six cores | **failed** once, in healing: [a bug](bugs/rotten-log-keeps-the-quorum-away.md), since mended. The upgrade passed, and no answer or load was wrong. It was stopped after 27 minutes, with episodes unplayed, and not run again |
 
 ## At 19500acb
 

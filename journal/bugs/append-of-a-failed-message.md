@@ -2,6 +2,8 @@
 
 **Shown by** `failed-command-has-written`: `CALL system.append(...); SELECT 1/0` gave 22012, and the rows had moved.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The procedure committed at once, and looked only at the statements before it.
 
 **Fix.** It commits when its transaction ends, and a statement in between is refused with 25001, in a pipeline too.

@@ -2,6 +2,8 @@
 
 **Shown by** `area-contains-what-lies-outside` and `area-predicates-round`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** RelateNG rounds crossings, and takes one that rounds to a vertex for that vertex.
 
 **Fix.** RelateNG is asked only if the edges of the two shapes keep clear of each other. All else is decided from the exact `Arrangement`,

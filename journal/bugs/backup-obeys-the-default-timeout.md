@@ -13,3 +13,5 @@
 **Cost.** Three more statements for each reader. A backup that is paused keeps its snapshot until it is ended.
 
 **Attacked** by a tester who did not write the fix, at 49aeada9. Defaults for the shard, the zone, read-only and idle sessions left a backup's row files byte for byte the same, but a timeout shorter than the readers' logins still ends it (`backup-times-out-before-it-lifts-the-timeouts`).
+
+**Attacked** by a tester who did not write the fix, at e78dc49d. A backup and `query --files`, each with 24 readers under a default idle timeout of 1 s, wrote all their rows.

@@ -2,6 +2,8 @@
 
 **Shown by** `backup-with-view-cannot-be-restored`: the backup and its check succeeded, and the restore made no table.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A large view has several files. The first `COPY` filled the view, and the second was refused as a change of it.
 
 **Fix** All files of a table go as one `COPY`, also from backups that exist.

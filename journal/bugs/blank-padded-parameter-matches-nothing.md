@@ -2,6 +2,8 @@
 
 **Shown by** `blank-padded-parameter-matches-nothing`: `'ab  '` as `Types.CHAR` matched no row of a `char(4)` column.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Its OID was still mapped to `text`, from before there was such a type.
 
 **Fix.** The mapping is gone.

@@ -2,6 +2,8 @@
 
 **Shown by** `box3d-drops-z`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `box3d` is another name for `box2d`.
 
 **Fix.** The cast of a shape with Z is refused (0A000), as a literal was.

@@ -2,6 +2,8 @@
 
 **Shown by** `buffer-beyond-its-tolerance`: up to 49% too small.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** JTS smooths its input by 1% of the distance, and drops real corners in doing so.
 
 **Fix.** No smoothing, but for round, positive buffers, where it is a fifth of what it was. Of 3,185 random shapes of up to 13 vertices, 66

@@ -2,6 +2,8 @@
 
 **Shown by** reading; it has no case. Three replicas that had too many tasks for half a second gave 58000.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** A full worker answered as a broken one does, and a dispatch gives those two more chances of 250 ms.
 
 **Fix.** It answers `Busy`, which is waited for, for five minutes at most, since its tasks may be waiting for the asker's; then the error is 53000. Each task that waits for a peer still holds a thread, of which a worker takes 4,096, and 256 more for each user who has fewer.

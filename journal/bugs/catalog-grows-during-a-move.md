@@ -2,6 +2,8 @@
 
 **Shown by** `catalog-grows-during-a-move`: coordinators of 384 MiB ran out of memory within 300 loads during a throttled drain.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Old versions were trimmed, and garbage collected, only between moves, on the same thread.
 
 **Fix.** Trimming has a thread of its own. Garbage is collected while a move waits for copies, on the same thread as before, and those orders spare all that the move's

@@ -3,6 +3,8 @@
 **Shown by** a query of 7 kB, with 25 `WITH` items that each add 1 to the last 120 times: XX000, from a `StackOverflowError` on a worker. Such an error in a class's initialiser would [stop the node](stack-overflow-breaks-gateway-for-good.md).
 With 5,000 levels, the gateway was still encoding the plan 50 s after its timeout.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** Merging projections puts one expression into the next. `PlanLimits` bounded the nodes of the result, but not its depth.
 
 **Fix.** An expression has at most 2,000 levels, and a task's thread has a stack of 8 MiB, like a session's.

@@ -2,6 +2,8 @@
 
 **Shown by** `clip-drops-a-retraced-stretch`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Lines were clipped by an overlay, which merges what coincides.
 
 **Fix.** `LineClip` clips edge by edge.

@@ -2,6 +2,8 @@
 
 **Shown by** `clock-differs-within-a-statement`: a CTE with it, joined with itself, had 0 rows of 200.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** Each call read the clock while it was planned.
 
 **Fix** `StatementContext` has one time, which in a transaction's first statement is `now()`. The shards of a result use the time of their shared

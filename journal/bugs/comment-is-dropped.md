@@ -2,6 +2,8 @@
 
 **Shown by** the block `comment-is-dropped`: `obj_description` was NULL after `COMMENT ON TABLE`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** It was parsed and ignored, since GDAL sends one with most tables.
 
 **Fix** A comment is a `TableRule` that binds no row. It follows renames, is shown by `pg_description` and its functions, and is a row of kind `comment` in `system.definitions`, and so in backups. It does not conflict with loads. Comments on what dumps name but Geoquilt does not keep still do nothing; the rest are refused.

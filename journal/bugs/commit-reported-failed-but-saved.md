@@ -2,6 +2,8 @@
 
 **Shown by** `commit-reported-failed-but-saved`: at a busy gateway, psycopg's `commit()` raised a timeout, and the row was there.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The Sync after the `COMMIT` waited for a core under a timeout of its own.
 
 **Fix.** Flush, Close, and a Sync with nothing to commit wait for nothing. By reading, there were three more ways: `COMMIT` ran under the statement's checkpoint,

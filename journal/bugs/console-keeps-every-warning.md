@@ -2,6 +2,8 @@
 
 **Shown by** a download of `pg_cancel_backend(-n)` over a long series, which needs only `reader`: the gateway's live heap grew from 28 to 266 MB in 15 s, and in no budget.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** [The bound on warnings](session-state-in-no-budget.md) is for one batch, after which the SQL port sends them. `ConsoleSession` keeps them to the end of the request.
 
 **Fix** It keeps 1,024.

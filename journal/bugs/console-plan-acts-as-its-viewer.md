@@ -2,6 +2,8 @@
 
 **Shown by** `console-plan-acts-as-its-viewer`: showing the plan of a reader's recursive query ended a third user's session. And the block `set-config-acts-without-being-called`: `set_config` acted under `WHERE false`, in a branch that was not taken, and at Describe.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The steps of `WITH RECURSIVE` run while a statement is planned, also for a plain `EXPLAIN`. `set_config` was folded like a constant.
 
 **Fix.** Under a plain `EXPLAIN` the planner's queries give no rows and do not run. The console builds that statement itself, and pastes no text. `set_config` is a call back into the session, as the signals are (`Callbacks`), so it acts only when it is computed; a `current_setting` after it is computed too.

@@ -2,6 +2,8 @@
 
 **Shown by** `controller-that-reaches-no-worker-stays`: 150 s after a worker came back empty, 253 tiles still lacked a replica.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A term ended only with the controller's session with the catalog.
 
 **Fix.** `Candidacy`: a controller that has reached fewer than half of the living workers for 20 s resigns, if another coordinator is up. For ten minutes it then gives the

@@ -2,6 +2,8 @@
 
 **Shown by** the test: a coordinator returned after an absence, copied the catalog, and then refused to start for another reason. The version on its disk was trimmed. A recovery forced from it would have named rows that were gone.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** A coordinator moved its pin only at the end of its start.
 
 **Fix.** Before it joins a running quorum, it opens a new span at the head, and pins the version that its disk has beside that until it is known to have caught up.

@@ -3,6 +3,8 @@
 **Shown by** `correlated-cte-reads-wrong-row`: counts of 0 for 3, 2 and 1. `outer-column-hidden-by-inner-alias`: wrong rows for `public.site.id`,
 42703 for a bare name, and XX000 in a lateral subquery.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A correlated name was qualified by its alias, and that text was looked up again in each query around the place of use. The parser dropped a
 column's schema.
 

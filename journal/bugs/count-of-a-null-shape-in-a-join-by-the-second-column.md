@@ -2,6 +2,8 @@
 
 **Shown by** `count-of-a-null-shape-in-a-join-by-the-second-column`: 3,085 for 2,777.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Pre-aggregation drops the argument of a count if the segment has no NULL there. It asked a secondary index, which sorts its
 placeless rows last, as if they came first; and `mayHaveNulls` was always false for the tiled column.
 

@@ -10,3 +10,5 @@ Found by the tester of [the fix](csv-with-comma-and-space-is-cut-elsewhere.md) t
 **Test** `OddFilesTest.aMarkWithinNamesAndValuesDoesNotSeparate` and `badRowsDoNotChooseAnotherSeparator`.
 
 **Cost** It is still a guess, which a `sep=` line overrules. A sound file whose header misleads now mostly fails on its first row.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d. Of 32 small files, loaded by this build and by 2ac506ec, some with a tab beside their commas, or with two spaced marks beside a bare one, were now cut at the wrong mark with exit code 0 ([since mended](csv-with-a-stray-tab-is-cut-there.md)).

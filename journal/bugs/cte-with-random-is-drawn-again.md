@@ -4,6 +4,8 @@
 `cte-beside-recursion-runs-anew`: its `LIMIT` took other rows at each step. `later-cte-hides-table-in-recursive-with`: a table was read in place of a
 later CTE.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A CTE is expanded where it is used, and there its volatile calls were tied to the outer row. `RecursiveQuery` pasted the other items into
 each step, in the order written, so nothing saw a second use. And a view's `random()` was overlooked in a CTE that is used twice.
 

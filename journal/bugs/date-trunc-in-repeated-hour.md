@@ -2,6 +2,8 @@
 
 **Shown by** `date-trunc-in-repeated-hour`: 00:15Z in Berlin was cut to 01:00Z.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** The wall clock was cut, and converted back by the later of its two offsets.
 
 **Fix** Below a day the argument's offset is kept, as in PostgreSQL.

@@ -2,6 +2,8 @@
 
 **Shown by** `different-bad-blocks`: one flipped bit in each of three files, in different blocks, gave 58000 for good.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A bad block condemns its file, and repair copied only from sound files.
 
 **Fix.** `Salvage` reads the peers' files, sound or corrupt, and tries in turn:

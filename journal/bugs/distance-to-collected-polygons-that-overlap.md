@@ -2,6 +2,8 @@
 
 **Shown by** `distance-to-collected-polygons-that-overlap` (480 points for 920) and `same-pair-twice-two-answers`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Fast paths, and RelateNG once prepared, take the parity of all rings, which is right only for a valid multipolygon.
 
 **Fix.** `EdgeChains.suit` keeps such a shape from searches by fragments and from windowed overlays. The functions test each polygon apart

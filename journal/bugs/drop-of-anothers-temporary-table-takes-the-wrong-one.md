@@ -10,3 +10,5 @@ Such a `DROP` also succeeded under that session's view, which then read a lastin
 **Test** `TemporaryTablesTest.aNameThatIsCutShortDropsNoOtherTable` and `itsViewHoldsItAgainstAnAdministratorToo`.
 
 **Cost** That refusal.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d. Drops by id, by a loader, of the wrong kind, under views and of a name beyond ASCII did right, and no table can be named like an id; but once one of two tables whose names are cut alike is gone, `DROP TABLE IF EXISTS` of its name takes the other.

@@ -2,6 +2,8 @@
 
 **Shown by** `dropped-tables-keep-their-spilled-indexes`: 125 MiB of nameless files were still open minutes after `DROP TABLE`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** An index's file was closed only when the index was evicted to make room.
 
 **Fix.** A worker sweeps its cache every 15 s, and empties the indexes of segments that are closed.

@@ -2,6 +2,8 @@
 
 **Shown by** `earlier-shares-hide-other-files`: under the label of a `load --writers` that an earlier build began, other files of the same names and sizes were taken as loaded.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** Nothing else was kept of them.
 
 **Fix** `EarlierShares` sends such a share to a temporary table, and wants all its rows among the staged or published ones.

@@ -2,6 +2,8 @@
 
 **Shown by** `equi-join-does-not-spill`: three forms of a self-join of 1.5 million rows gave 53200.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Right rows with a NULL key all hashed to one partition, which could not be divided. And a side that cannot be partitioned was broadcast whole, whatever its size: one that ends at the gateway (sorted, limited, generated), or either side of a join that depends on chance. Gateway and workers each had to hold it.
 
 **Fix.** A join that spills leaves NULL keys out, or keeps them apart if it must show them unmatched. An equi-join's broadcast goes in pieces, which a worker fetches one at a time and spills. A side that is too large for the gateway's memory is dropped unseen and run again, into a join at the gateway, which spills. Any later exchange that finds more rows at the gateway than it can keep for a lost file stays there too.

@@ -2,6 +2,8 @@
 
 **Shown by** `failed-export-replaces-some-files`: the third file's sync failed after two had been renamed.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `Export.toFiles` published the files one by one.
 
 **Fix** `AtomicFile.publishAll` syncs all, keeps each predecessor under a second name, renames, and puts the predecessors back on any failure. A single file goes the same way.

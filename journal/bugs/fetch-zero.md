@@ -2,6 +2,8 @@
 
 **Shown by** the block `fetch-zero`: PostgreSQL gives the current row again.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** It was taken for a fetch of no rows.
 
 **Fix.** A cursor remembers the rows that it gave last.

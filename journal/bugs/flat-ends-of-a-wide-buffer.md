@@ -3,6 +3,8 @@
 **Shown by** `flat-ends-of-a-wide-buffer`: 2.6% off. Then by 1,980 random lines and polygons, in every style, at distances of -10 to 1,000:
 515 were over 0.1% off. At 10,000 a one-sided buffer was up to thousands of times as large as PostGIS's.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** A flat end or a mitre reaches far in the direction of one edge, so it matters which edges count. GEOS 3.11 passes over an inner corner
 if the edge before it is shorter than 1% of the distance, on each side apart. JTS 1.20 drops other corners, or none, and gives an outer corner of
 under 0.05 radians one vertex, where GEOS does that under 0.001.

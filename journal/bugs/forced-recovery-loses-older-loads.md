@@ -2,6 +2,8 @@
 
 **Shown by** `forced-recovery-loses-older-loads`: a load was merged with a later one while a coordinator was down. After a recovery from that coordinator's copy, the first load gave 58000, and then the workers had no segment at all.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Garbage collection knew the nodes' pins, but not that a lagging copy of the catalog still named the merge's sources. After the recovery it took the merged part for an aborted write's.
 
 **Fix.** `CopyPins`: twice a second each coordinator pins the version that its own disk has synced, and all later ones. If it is away and behind for five seconds, the leader closes that span at the head. The span stays until

@@ -4,6 +4,8 @@
 `given-up-coordinator-undoes-later-loads`: a coordinator returned after a forced recovery, won the next election, and undid the loads since.
 `restored-newest-directories-are-overwritten`: two directories were restored as the error advised, and the third, old one overwrote them.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `RejoinRule` and ZooKeeper's election compare positions in the log. Between two histories those mean nothing: the one that has seen more elections wins.
 
 **Fix.** Each coordinator reports its copy's `CopyHistory`: the cluster, a token for each forced recovery, the version and the list of starts. Two lists of starts say up to

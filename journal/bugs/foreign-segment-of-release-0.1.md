@@ -2,6 +2,8 @@
 
 **Shown by** `foreign-segment-of-release-0.1`: with one of three files replaced, `sum(n)` was 100, and 66600 once another worker was down.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Segments of 0.1 name no cluster, and the catalog knows only a part's types, number of rows and extent.
 
 **Fix.** Before it joins, a worker that has adopted segments asks the other replicas for digests of the same keys (`AdoptionVote`). A file that is contradicted where none agrees becomes a stray, and is repaired from the others; of two that disagree with no third, both do. With no other replica running within 20 s there is no evidence, and the file is served as before.

@@ -2,6 +2,8 @@
 
 **Shown by** `gdal-append-stores-null-for-defaults`: `-append` with COPY left `status` NULL.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `pg_attrdef` was empty, so GDAL sent NULL for the field that it lacked.
 
 **Fix** `PgConstraints` fills `pg_attrdef`, `atthasdef` and `column_default`, with `nextval` for a serial column.

@@ -2,6 +2,8 @@
 
 **Shown by** `gdal-load-succeeds-and-stores-nothing`: a layer named `cote d'or`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `SequenceGrammar` did not know doubled quotes, nor letters beyond ASCII, and refused the `setval` whose outcome GDAL ignores.
 
 **Fix** Its patterns follow the lexer's quoting.

@@ -2,6 +2,8 @@
 
 **Shown by** `gdal-replaces-values-of-a-serial-column`: survey 100 was stored as 1, and an export lacked the column.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `pg_index` showed the first serial column as a primary key, so GDAL took it for the feature id.
 
 **Fix** Only a primary key is shown as one. QGIS falls back on `oid`.

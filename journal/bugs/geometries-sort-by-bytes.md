@@ -2,6 +2,8 @@
 
 **Shown by** `geometries-sort-by-bytes`: batches cut from that order were scattered.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `ValueOrder` had no case for shapes.
 
 **Fix.** `ShapeOrder` follows PostGIS's Hilbert curve and its ties. For a geography it takes the centre of the box in space.

@@ -2,6 +2,8 @@
 
 **Shown by** `giant-geography-whose-parts-overlap`: 400 of 600.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A geography is not checked for validity, but a giant is cut into fragments by parity, and joins trusted those.
 
 **Fix.** Such a giant has an unbounded bulge (`Geodesy.storedBulge`), like one that holds a pole, and so is searched whole. Its fragments

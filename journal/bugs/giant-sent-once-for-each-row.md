@@ -2,6 +2,8 @@
 
 **Shown by** `giant-sent-once-for-each-row`: 880 MB were exchanged for a coast of 3.2 MB. And `giant-repeated-by-a-distance-join`: a three-way join of 3 MB asked for gigabytes.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `TaskRunner` cut any batch over 2 MiB, so one whose rows shared a larger giant ended at one row a message, each with the giant. A shape that a distance join had repeated counted as computed, and only stored probes were searched for once. The codec noticed repeats only among the first rows of a long vector.
 
 **Fix.** A batch is cut only as finely as adds no more than half to its bytes. Computed probes are searched for once for each shape and distance. The codec sends any large value of a vector once. A giant still travels once in each batch that has it.

@@ -4,6 +4,8 @@
 DISTINCT *` turned `30 days` into `1 mon`. `group-is-lost-when-a-shuffle-file-is-made-again`: a worker's death lost 479 groups and doubled 469.
 `small-value-differences`: a group of -0 showed 0.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** Keys were rebuilt from coders that keep the first of a column's equal values, for all groups. And within a group the first to arrive stood
 for it, so a shuffle file that was made again could spell a key otherwise, and send it to another partition.
 

@@ -2,6 +2,8 @@
 
 **Shown by** the block `held-cursor-dies-with-another-statement`: its `FETCH` reported the timeout of an unrelated query.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A cancellation stopped all of a session's queries.
 
 **Fix.** A held cursor's query is stopped by a statement's cancellation only while that statement reads it. A `FETCH` that fails closes its cursor, which would otherwise skip the rows that were not sent.

@@ -2,6 +2,8 @@
 
 **Shown by** a review, as `held-cursor-sets-too-late`: after `DECLARE c CURSOR WITH HOLD FOR SELECT set_config(...)` the parameter kept its old value until a `FETCH`.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** PostgreSQL runs a held cursor to its end at the commit. Here its rows are computed when they are fetched.
 
 **Fix** It is refused (0A000), as is a signal to a session in such a cursor.

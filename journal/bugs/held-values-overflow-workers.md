@@ -2,6 +2,8 @@
 
 **Shown by** `held-values-overflow-workers`: one reader's queries, each holding 64 texts of 500 kB, made workers' own threads run out of memory, and another user's join wait up to 4.8 s.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Each call of a function had a guard of its own, which looks at the heap only after some megabytes, so smaller results never added up. Service threads that died were not replaced.
 And a user's turn on a worker was counted in CPU time. A query that was refused cost its thread 20 ms, and the worker half a second of collections, so some twenty of them fitted into one turn.
 

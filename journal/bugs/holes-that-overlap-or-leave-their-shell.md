@@ -3,6 +3,8 @@
 **Shown by** a sibling of `distance-to-collected-polygons-that-overlap`: `ST_MakePolygon` with two holes that overlap held 1,180 points for PostGIS's 1,116, and their distances were 0.
 With a hole across the shell, `ST_Contains` gave 260 in a join and 244 row by row. As a geography, stored too, a join gave 100 and the function 164.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** The parity of all rings is the polygon only if its holes are apart and inside. And a polygon's box is its shell's.
 
 **Fix.** On the plane, chains do not suit such a polygon, and the functions cut its holes out by an overlay (`Irregularities.withHolesCutOut`). On the globe PostGIS goes by parity, and so does Geoquilt;

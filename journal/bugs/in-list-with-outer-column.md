@@ -2,6 +2,8 @@
 
 **Shown by** `in-list-with-outer-column`: XX000, with "bitIndex < 0".
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `SpecialForms.in` gathered a choice's columns in a bit set, and those of an enclosing query have negative numbers.
 
 **Fix** It only asks whether the choice reads any column.

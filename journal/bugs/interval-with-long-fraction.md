@@ -3,6 +3,8 @@
 **Shown by** `interval-with-long-fraction`: a third of an hour was 11 hours. `interval-from-other-text`: `10-20 minutes` and `2020-02-29` were
 accepted.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A number ended after 19 digits, a term needed nothing after it, and any number without a unit counted as days.
 
 **Fix** `IntervalText` takes all of a number's digits, lets no term begin inside a number or a date, and takes a bare number for days only before

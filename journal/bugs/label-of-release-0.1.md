@@ -2,6 +2,8 @@
 
 **Shown by** `label-of-release-0.1`: another user's three rows for a new table were acknowledged, and not stored.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** That release recorded only the count.
 
 **Fix** `RetryCheck` refuses where the catalog shows that it is another load: the table or the user was made after the upgrade, or the part that has the label's id is in a table which this load does not name, or it drops or truncates what the first did not. `StoredEffects` then asks the rows, whose ids begin with their load's: those that are left must be among the ones sent, a table that never lost a row must have all that were sent, no other table may have any, and no older row may be removed. A difference is 55000, "already committed", since a retry may compute other values.

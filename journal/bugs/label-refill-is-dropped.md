@@ -2,6 +2,8 @@
 
 **Shown by** `label-refill-is-dropped`: acknowledged if the new table had any row, and a true retry was refused after `ALTER TABLE` and `TRUNCATE`. `many-writers-skip-a-dropped-table`: `load --writers` exited with 0 after `DROP TABLE`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `ALTER TABLE` gives a table a new id, so the check guessed by whether it had rows. `system.append` did not look at its targets at all.
 
 **Fix** A table has an `Ancestry`, which a copy inherits. A label records that of each table that its load wrote to and left, and `RetryCheck` wants all of them still there, and no other under their names. A table that a *labelled* load drops and makes again in one transaction inherits it too: that is a replacement, like `TRUNCATE` and `COPY`, after which late retries were promised to succeed, and `faults/` sends them.

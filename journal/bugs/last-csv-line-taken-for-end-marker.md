@@ -2,6 +2,8 @@
 
 **Shown by** the block `last-csv-line-taken-for-end-marker`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `LineReader` took those bytes for the end marker without a line end after them.
 
 **Fix** In CSV the marker needs its line end.

@@ -3,6 +3,8 @@
 **Shown by** No case; as `letters-of-a-name`. `'É'::name ~* 'é'` was true, and is false in PostgreSQL, where a `name` has the collation "C". So it was with the classes of a regular expression, with `ILIKE ANY`, and with `upper`, `lower`,
 `initcap` and `ILIKE` of a text that a subquery, a view, or constants alone, made from a name. The author found the same of comments, by trying.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** Neither a column nor a constant carried a collation, and the regular expressions knew only Unicode's letters.
 
 **Fix** `NameCollation` derives the collation of each expression as it is typed, through subqueries, joins, groups, windows, set operations and views. Each function that sees letters has a variant for ASCII.

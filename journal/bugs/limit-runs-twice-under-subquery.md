@@ -2,6 +2,8 @@
 
 **Shown by** `limit-runs-twice-under-subquery`: a count of ten rows that each have a partner was 0.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `DependentJoin` runs the enclosing query again, and could strip a limit from only some shapes of plan. `NOT IN`, and `IN` as a value, ran
 their subquery twice in the same way: for the matches, and for its NULLs.
 

@@ -15,6 +15,8 @@
 
 Refused, though documented: a quoted name with more of another separator than the header has of its own, and a collection in FlatGeobuf.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** Each had its own. The separator was the commonest mark of the first line, quoted or not.
 
 **Fix** `CsvDialect` counts outside quotes, and takes a comma before a space for punctuation. The Parquet files and the second column are read as they say. The cut CSV and those GeoJSON files are refused.

@@ -2,6 +2,8 @@
 
 **Shown by** `loads-while-a-second-worker-joins`: an `INSERT` got 58000, with all workers up.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A load needs two replicas as soon as there are two workers, but the tiles had one until the move was over.
 
 **Fix.** A move begins by giving each tile with one replica its further ones, still empty (`Cutover.widened`). Loads go to them at once, and the old rows follow as in a repair.

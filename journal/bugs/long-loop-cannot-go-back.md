@@ -2,6 +2,8 @@
 
 **Shown by** the promise check (P76): after 300 times `SAVEPOINT`, `INSERT` and `RELEASE`, a `ROLLBACK TO` ended the connection with 40000. That is how psycopg and Django load row by row.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** A sorter cannot give up rows, so each savepoint sealed one, and that is limited.
 
 **Fix** A small sorter keeps a `RedoLog`, and going back fills a new one from it. Only one that outgrows 256 KiB is sealed. The limit stays for those: see [clients.md](../../docs/clients.md#savepoints).

@@ -2,6 +2,8 @@
 
 **Shown by** `many-writers-stick-to-a-cut-off-gateway`: exit code 1 at each run, beside two sound gateways.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** The first look at the table, and the reservation, always went to the first gateway.
 
 **Fix** Both go through `GatewayFailover`, which now stays with the gateway that worked.

@@ -2,6 +2,8 @@
 
 **Shown by** `merging-stops-after-a-fault`: 150 s after the workers were back, 60 small loads were still 60 parts. And `one-impossible-merge-stops-all-others`: without room to rewrite the table, they stayed so for good.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A failed merge made its table rest for ten times as long as it had run, whatever happened meanwhile; and once a tenth was deleted, only the merge of all parts was offered.
 
 **Fix.** A rest bars only merges of over a quarter of the failed one's rows. It ends when any worker's state changes, and after ten minutes at most.

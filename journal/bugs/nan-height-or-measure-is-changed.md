@@ -2,6 +2,8 @@
 
 **Shown by** `nan-height-or-measure-is-changed`: it became 0, or took all the heights with it.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** To JTS a NaN is a missing ordinate, and `Dimensions` follows that for what JTS computes.
 
 **Fix** `Dimensions.vertices`, by which every reader and constructor makes vertices, refuses it (0A000); so does the reader of FlatGeobuf. Keeping it lost: every function that copies vertices would have to tell a given NaN from a missing one.

@@ -2,6 +2,8 @@
 
 **Shown by** `no-repair-during-a-move`: 153 s after a worker died during a slow drain, 409 tiles still lacked their third replica.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `TileMover` kept the controller's thread for as long as the copies took, and only that thread gives workers up. The rebuild that followed was throttled too.
 
 **Fix.** While a move waits for copies it keeps asking the `FailureDetector`. When a worker is given up, it cancels its copies and fails, and is planned anew; a caller of

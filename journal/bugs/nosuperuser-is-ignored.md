@@ -2,6 +2,8 @@
 
 **Shown by** `nosuperuser-is-ignored`: after `ALTER USER ann NOSUPERUSER`, ann made another administrator.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The grammar skipped the option as true of every user.
 
 **Fix.** `NOSUPERUSER` revokes `administrator`. A statement that would leave an administrator with `NOSUPERUSER` or `NOCREATEROLE` is refused (0A000).

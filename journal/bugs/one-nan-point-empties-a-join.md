@@ -2,6 +2,8 @@
 
 **Shown by** `one-nan-point-empties-a-join`, `one-infinite-point-empties-a-join` (0 rows for 3,599) and `nan-point-is-in-a-polygon`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A NaN spread from one leaf of an R-tree to its root. Infinity became NaN when its box was widened. RelateNG located NaN inside
 polygons.
 

@@ -2,6 +2,8 @@
 
 **Shown by** `own-default-spoils-backups`: after `SET "a..b"`, the restore failed with "zero-length delimited identifier".
 
+**Found by** the review of 2ac506ec.
+
 **Cause** The dump quotes each part of a parameter's name, and SQL has no empty name.
 
 **Fix** `RestoredDefinition` reads the name as the dump writes it, so existing backups work too. Users are committed in groups, since many parameters could exceed the 10,000 changes of one transaction. `restore --check` parses every definition.

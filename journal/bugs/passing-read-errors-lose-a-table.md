@@ -2,6 +2,8 @@
 
 **Shown by** `passing-read-errors-lose-a-table`: after seconds of EIO on a shared disk, all three sound files were `.corrupt`, and stayed so.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Nothing ever read a corrupt file again. Besides, a part's second corrupt file replaced its first, any repair or trim of the part deleted it whatever keys it held, and the upgrade from 0.1 skipped a file whose read failed.
 
 **Fix.** A worker that lacks rows which no peer gives salvages them from its corrupt files (`Salvage`), also those that an earlier release set aside. Such a file is deleted only when a sound segment here covers its keys, its part has all its replicas, or the part is discarded. A failed read stops the upgrade, which the next start resumes.

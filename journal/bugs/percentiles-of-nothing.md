@@ -8,6 +8,8 @@
 | `percentile_cont(k / 4.0) ... GROUP BY ROLLUP (k)` had a value in the total, where `k` is NULL | the fraction is read from the rows | refused (0A000) |
 | the same with no `GROUP BY` took some row's `k` | likewise | 42803, as in PostgreSQL |
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Test** The percentiles at the end of the transcript `grouping`, and `TranscriptsTest.refusesWhatItMightAnswerOtherwise`.
 
 **Cost** That refusal, and one more count in each group. Time was not measured.

@@ -2,6 +2,8 @@
 
 **Shown by** `point-exactly-at-the-limit-from-a-level-edge`: 7.000000000000001 for 7.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** JTS's distance to an edge rounds twice.
 
 **Fix.** Every planar distance is correctly rounded (`RoundedDistance`), in the function and in joins. PostGIS's formula would mend level

@@ -2,6 +2,8 @@
 
 **Shown by** the blocks `primary-key-missing-from-pg-constraint` and `geometry-array-delimiter`; and pgJDBC 42.7.15, whose look-up of any type failed for want of `pg_is_other_temp_schema`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `pg_constraint` was empty, `_pg_expandarray` was a stub, and `typdelim` was a comma for every type.
 
 **Fix** `PgConstraints` lists keys and checks, a primary key has its index in `pg_class`, the two functions exist, and shapes have a colon.

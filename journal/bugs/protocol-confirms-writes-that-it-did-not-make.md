@@ -3,6 +3,8 @@
 **Shown by** `protocol-confirms-writes-that-it-did-not-make`: a described `INSERT ... RETURNING` wrote to a table that had been replaced, a second Execute repeated the tag,
 and a NUL cut the `WHERE` off a `DELETE`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Describe started the statement, a portal did not know that it had been run, and the rest of a message was not looked at.
 
 **Fix.** As in PostgreSQL: Describe only describes; a query takes its snapshot at Bind; a second Execute is 55000; bytes that are left over, and values too many, are 08P01;

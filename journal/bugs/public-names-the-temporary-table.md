@@ -2,6 +2,8 @@
 
 **Shown by** `public-names-the-temporary-table`: `DROP TABLE IF EXISTS public.result` dropped the temporary `result`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** Statements keep no schema, and a session sees its temporary tables among the lasting ones.
 
 **Fix** A command keeps the names that it has after `public.`, and is refused (0A000) if one is a temporary table of the session. No lasting table can

@@ -10,3 +10,5 @@ Found by the tester of [the fix for arguments](query-in-the-c-locale.md).
 **Test.** `LocaleTest.soAreSuchBytesInAQueryOnStandardInput` and `numbersAreNotWrittenInTheLocalesDigits`.
 
 **Cost.** Reports group their digits the same way in every locale.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d. Latin-1, UTF-16, surrogates, a cut character and a NUL on standard input all failed, and `load`, `query`, `query --files` and `status` were right under Arabic, Turkish and Latin-1 German locales.

@@ -2,6 +2,8 @@
 
 **Shown by** No case; seen beside PostgreSQL. `WITH RECURSIVE r AS (WITH c AS (...) SELECT ... UNION ALL SELECT ... FROM r, c)` gave 49 rows for 3, where there is a table `c`, and otherwise 42P01.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** The text is cut at its last `UNION`, and the inner `WITH` went only with the first term.
 
 **Fix** A recursive term that reads such a query is refused (0A000), with the hint to define it beside the recursive one.

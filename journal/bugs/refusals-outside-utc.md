@@ -2,6 +2,8 @@
 
 **Shown by** `TZ=IST ./geoquilt query 'SELECT now()'`, which failed to log in, and by a window with `RANGE interval '1 day' PRECEDING` over instants, which failed with 0A000 for pgJDBC in nearly any named zone. Neither failed while the zone was ignored.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** The driver logs in with its JVM's zone, also under a name that only Java knows. A frame's bound was a fixed number of microseconds.
 
 **Fix** The commands' JVM is in UTC. A `WindowCall` names the zone and the days of each bound, and `FrameBound` corrects for a change of the clocks within them.

@@ -3,6 +3,8 @@
 **Shown by** the block `regclass-prints-as-a-number`: `format('%s', 't'::regclass)` was `20052`. And `regclass-from-a-subquery-prints-as-a-number`: so was one that had
 passed through a subquery, a view, `CASE` or an array. One that was made from an OID sorted by its name, and was NULL for an index or an unknown OID.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** There was no such type: one that was made from a name was an OID, and one that was made from an OID a text. A first fix had the parser look the name up where it could see both ends.
 
 **Fix** `regclass`, `regtype` and `regnamespace` are types. A value carries its OID and its name (`NamedOid`), so it prints on any node, and is compared as an `oid`. A table keeps only the name,

@@ -2,6 +2,8 @@
 
 **Shown by** `rejected-row-moves-the-serial`: after a row with 2147483647 failed its check, every insert failed with 22003.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** The counter moved past a given value when the row arrived, before checks, keys and the commit.
 
 **Fix** The load remembers the greatest given value, and moves the counter just before it is published, after its keys were searched. Its own numbers

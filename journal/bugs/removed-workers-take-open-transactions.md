@@ -2,6 +2,8 @@
 
 **Shown by** `removed-workers-take-open-transactions`: after three workers were drained and stopped, an old snapshot and an open write both got 58000.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A move copied only the parts of the latest version. Those that only a pinned snapshot has, and those not yet committed, stayed on the old workers.
 
 **Fix.** `Handover`: a move also copies such parts, at the keys of the workers that leave, and a drain returns only when two of the new replicas have them. Queries already looked there.

@@ -2,6 +2,8 @@
 
 **Shown by** `repeated-sets-of-rollup-and-cube`: 7 rows for 13. Beside it, `GROUPING SETS (i::int, i)` took the cast for another key.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** Calcite's expansion gathers the sets in a set. Whether a cast changes anything is not known before types are.
 
 **Fix** `SetExpansion` writes both out as `GROUPING SETS`. `AggregateTranslator` adds to a set the keys that differ from its own by an idle cast.

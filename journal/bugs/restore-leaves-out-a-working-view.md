@@ -2,6 +2,8 @@
 
 **Shown by** `restore-leaves-out-a-working-view`: the view was gone, and the materialised one on it was a table.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** The backup's session lacked the parameter, and took the error for the view's.
 
 **Fix** A missing parameter does not make a view broken, and a view is restored without planning it. Those that earlier backups call broken are tried, with missing parameters as NULL (`DescribingEnvironment`).

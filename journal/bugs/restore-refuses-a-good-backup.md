@@ -2,6 +2,8 @@
 
 **Shown by** `restore-refuses-a-good-backup`, in all its scenes. Beside it: a `CHECK` that reads `now()`, and constraints whose generated names exceed 63 bytes.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A restore made each definition, and loaded each row, as if it were new, so all of today's rules had to hold in the restoring session. And:
 - `bpchar` was printed as `character`, which means `char(1)`;
 - every write planned every default, used or not;

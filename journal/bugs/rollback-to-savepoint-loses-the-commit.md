@@ -3,6 +3,8 @@
 **Shown by** `rollback-to-savepoint-loses-the-commit`: psycopg left the outer block normally, and its row was absent.
 Then by the promise check (P76): after `raise Rollback()` in a nested block, psycopg swallowed the refusal and rolled the outer block back, with no `COMMIT` that could fail.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `ROLLBACK TO` was refused, so the block stayed failed. Its `COMMIT` answered with the tag `ROLLBACK`, as PostgreSQL's does, and drivers take that for success.
 The same followed any error that PostgreSQL would not have made, if the client went on.
 

@@ -2,6 +2,8 @@
 
 **Shown by** `rolled-back-value-moves-the-serial`: a transaction gave the column 2147483646, drew a number and rolled back, and no number was left. So it was after a commit that failed with 40001.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** A load's numbers followed its greatest given value, which moved the counter; and the commit moved it before it looked for conflicts.
 
 **Fix** `GivenSerials` keeps which powers of two the given values lie in. Numbers pass over those that are in their way or near, and stay below the others, as PostgreSQL's do. The commit moves the counter once it has found no conflict.

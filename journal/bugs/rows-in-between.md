@@ -2,6 +2,8 @@
 
 **Shown by** No case. `(1, NULL::int) BETWEEN (1, 1) AND (2, 3)` was true, and is NULL in PostgreSQL. `(1, 2) BETWEEN (1, 1.5) AND (1, 2.5)` failed with 42804.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** Its operands were made into records, in whose order a NULL is the greatest value, and whose fields must have equal types.
 
 **Fix** Rows are compared field by field, as by `<=`.

@@ -3,6 +3,8 @@
 **Shown by** `search-through-a-cast-that-folds-the-latitude` (11 rows for 22) and `distance-sphere-skips-the-cast-to-geography` (7,991 km
 for 100 m).
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `BatchIndex.mayReach` pruned by the coordinates before the cast, and `ST_DistanceSphere` made no cast at all.
 
 **Fix.** A row off the globe is not pruned. `ST_DistanceSphere` checks SRIDs as the cast does. It, `ST_DistanceSpheroid` and

@@ -2,6 +2,8 @@
 
 **Shown by** a review, as `second-drop-takes-the-committed-load`: `SET` of a label, `DROP VIEW IF EXISTS v`, `DROP TABLE a`, `CREATE TABLE a`, `INSERT`. Sent again, the second drop took the stored rows, and the `INSERT` then failed with 42710. The table stayed empty.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** Only [the first drop](label-does-not-cover-a-lone-drop.md) after the `SET` had a key.
 
 **Fix** Once the label's load is committed, a later drop is passed over if the first attempt [recorded it](some-true-retries-fail.md). If it did not, the drop fails with 55000 where it would take a table of that load. A [second load](resent-script-doubles-its-second-load.md) into a table that was spared is refused.

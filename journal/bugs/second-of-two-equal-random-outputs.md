@@ -3,6 +3,8 @@
 **Shown by** `second-of-two-equal-random-outputs`: `ORDER BY y` sorted by x, and two keys made 3 groups for 9. `DISTINCT ON` even drew its key apart
 from the output that it named.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A name was replaced by its expression, which Calcite matches with the first equal output. A key of `DISTINCT ON` matched none.
 
 **Fix** `SelectNames` wraps a volatile output that a key names, so that it equals that key and nothing else. The other way round, windows that share

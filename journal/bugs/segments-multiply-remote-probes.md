@@ -2,6 +2,8 @@
 
 **Shown by** `segments-multiply-remote-probes`: after four repairs a three-way join needed about twice its tasks, for good.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A repair or a move stores one segment for each peer that it copies from, and a join sends remote probes for each segment at each level. Only a worker that lost keys rewrote them.
 
 **Fix.** Every 10 s a worker rewrites as one each part whose number of segments has stopped changing (`Consolidator`), giving way to queries.

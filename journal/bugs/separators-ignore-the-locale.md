@@ -2,6 +2,8 @@
 
 **Shown by** No case; who found it is not recorded. After `SET lc_numeric = 'de_DE.UTF-8'`, `to_char(1234.5, '9G999D9')` was `1,234.5`, which a German reader takes for another number.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** The parameter was accepted among those that only tune PostgreSQL.
 
 **Fix** It is still accepted, but `G` and `D` are refused (0A000) under any locale but C's and the American and British ones.

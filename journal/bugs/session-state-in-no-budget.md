@@ -15,6 +15,8 @@
 | reader | 660 described `SELECT $65535` | 169 |
 | reader | the warnings of `count(pg_cancel_backend(-n))`, after 8 s | 438 |
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** As in [cursors-kill-gateway](cursors-kill-gateway.md), `SessionMemory` counted only some things, and some by their message. A `numeric` counted as 48 bytes in every budget, whatever its digits.
 By reading: a portal kept its statement after that was closed and no longer counted, and the rows of `RETURNING` and `EXPLAIN` were not counted.
 

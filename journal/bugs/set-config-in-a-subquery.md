@@ -3,6 +3,8 @@
 **Shown by** `set-config-in-a-subquery`: `WITH s AS (SELECT set_config(...)) SELECT ... FROM s, t` and `SELECT (SELECT set_config(...))` got 0A000, though they worked on 2ac506ec. Found beside it: with several
 rows, `current_setting` saw the value of another row, so a counter in a parameter gave 6, 6, 6 for 6, 7, 8; and a call in a CTE under `EXISTS` was left out.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** [An earlier fix](console-plan-acts-as-its-viewer.md) made the call act when it is computed, and refused every place where the engine might compute it too often, too seldom or on a worker. Projections compute a column at a time.
 
 **Fix** To set one value many times is to set it once. So `ConfigHoisting` makes such a call just before the query starts, if a row would reach it, and puts its result, and that of each `current_setting`, into the plan.

@@ -2,6 +2,8 @@
 
 **Shown by** `settle-misses-dead-coordinator` and `settle-with-a-coordinator-that-cannot-vote`, also with `--killed`: it exited with 0 just after a coordinator's death, or while its disk hung, and stopping another ended all service.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A coordinator was up for as long as it had a session with the catalog. That outlasts it by 10 s, and needs neither its own server nor its disk.
 
 **Fix.** `system.coordinators` commits a write and then asks each one (`CoordinatorHealth`). It is up only if it answers that it is in the quorum, has synced that write, and is not stopping.

@@ -10,6 +10,8 @@
 | a serial column had `attidentity = 'd'`, and an identity a default | the catalog kept both alike | an identity `BY DEFAULT` has a rule that binds no row |
 | `$1::date` in a `WITH` query that nothing reads did not make `$1` a date | that query was never typed | it is, while types are inferred |
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Test** `SmallAnswersTest`, and `MessageOrderTest.aUseInAWithQueryThatNothingReadsGivesAType`.
 
 **Cost** A condition with `clock_timestamp()` is not pushed down, and rows that depend on it are gathered or broadcast, where they could be shuffled. Not measured. The catalog's `Rule` has a new kind, which only a table with

@@ -2,6 +2,8 @@
 
 **Shown by** `snapshot-after-catalog-outage`: well after all coordinators had come back, a table was truncated, and an older transaction got 58000.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The gateway had given its session up, but the restarted servers kept it for ten seconds more. The gateway wrote its pins into the entry that the old session owned, and they vanished with it.
 
 **Fix.** `CatalogEntries.putEphemeral`: the first write in a session deletes the entry and creates it again, in one transaction.

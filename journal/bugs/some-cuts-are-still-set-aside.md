@@ -10,3 +10,5 @@ Found by the tester of [the fix before](csv-with-comma-and-space-is-cut-elsewher
 **Test.** `OddFilesTest.aValueOfAnyTypeMayBeCut`.
 
 **Cost.** A whole file whose last value is bad, of one of the other types, and has no line end, fails. Adding the line end cures it.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d. Cuts in a uuid, an interval, bytes, JSON, an array and a geometry failed the load, and whole files without a line end loaded, but a time or number that was cut in its letters (`10:00:00 U`, `05-JAN-`, `Na`) was still set aside ([mostly mended since](csv-with-a-stray-tab-is-cut-there.md)).

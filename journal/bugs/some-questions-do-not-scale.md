@@ -2,6 +2,8 @@
 
 **Shown by** `ScalingLawTest`, which was switched off unless asked for. It has no case. In two runs, 19 and 28 of its 78 questions broke the law from 8 workers to 32.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** Several, listed in [exchanges.md](../../docs/exchanges.md#what-still-grows-with-the-cluster). None gives a wrong answer.
 
 **Fix.** None: each needs a new way to spread an operator.

@@ -2,6 +2,8 @@
 
 **Shown by** `srid-of-rows-that-take-no-part`: 22023 for rows that were deleted, filtered out, or kept apart by an equality.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A table with one SRID in the catalog was never looked at, and a search checks SRIDs before any other condition.
 
 **Fix.** Before it fails, a task asks whether the side has any shape at all. If the catalog knows of several SRIDs and the join has an

@@ -2,6 +2,8 @@
 
 **Shown by** `stale-copy-loses-a-load`: after any write, copy, `DROP` and `RENAME` left 1 of 3 acknowledged rows.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A `READ COMMITTED` transaction [kept the snapshot of its first write](stale-reads-after-a-write.md), and a `DROP` committed whatever the table held by then.
 
 **Fix.** Besides the fresh snapshots, a commit fails with 40001 if others have written to a table since it was dropped; PostgreSQL would have made them wait.

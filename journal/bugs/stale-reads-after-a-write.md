@@ -2,6 +2,8 @@
 
 **Shown by** `stale-reads-after-a-write`: `count(*)` missed acknowledged rows, and `DELETE` and `TRUNCATE` left them behind.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** A load was bound to one snapshot, and all statements of its transaction read that one.
 
 **Fix.** Each statement pins the latest version, and `Load.rebase` puts the edits on top of it. That first makes the commit's own checks, so that no conflict is forgotten;

@@ -2,6 +2,8 @@
 
 **Shown by** one run of `faults/check`, in which a coordinator never logged a status; see [guarantees](../../docs/guarantees.md#what-it-found). It did not recur in 1,297 starts, so no test shows it.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** Not found. One guess: the coordinator asked the others on virtual threads, and waited for them without a limit. A virtual thread that initialises a class, or waits for that, keeps its carrier, and there were two.
 A second look, at the jars of 2ac506ec, left that guess standing and unproved. The JVM's log shows those two threads waiting for each other's classes up to ten times in a start. But the static initialisers of the 956 classes that other threads than
 the main one initialise call each other in no circle, anonymous subclasses aside, so two threads alone should not deadlock; it would take a third that holds a lock and has no carrier. Over 300 fresh processes that only asked, on two to eight virtual threads, did not hang.

@@ -2,6 +2,8 @@
 
 **Shown by** `startup-packet-freezes-gateway`: 200 packets of hyphens from a stranger held up a gateway for 20 s. And `last-startup-option-must-win`: of a setting given twice the first counted, and `-e` was ignored.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `StartupMessage` searched `options` with a regular expression, which is quadratic, and skipped whatever did not match.
 
 **Fix.** `StartupOptions` splits the words in one pass. The last of a name counts, a parameter of its own overrides it, and any other switch is refused. The other patterns that a stranger reaches (SCRAM, the console's token and paths) were read, and are linear.

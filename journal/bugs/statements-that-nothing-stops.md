@@ -2,6 +2,8 @@
 
 **Shown by** `statements-that-nothing-stops`: a huge `search_path`, a huge name of a parameter and 50,000 sort keys each kept a core after termination.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Quadratic patterns of the JDK, and a quadratic loop of Calcite, which pass no checkpoint.
 
 **Fix.** `search_path` is split in one pass, a name's length is checked first, and `ORDER BY`, `GROUP BY` and `DISTINCT ON` take 1,664 keys, as in PostgreSQL.

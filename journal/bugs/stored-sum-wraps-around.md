@@ -2,6 +2,8 @@
 
 **Shown by** `CREATE TABLE t AS SELECT sum(9e131071) FROM generate_series(1, 2)`, which was acknowledged and held 0.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** The binary form has 16 bits for a number's weight, and a sum was not checked against that range.
 
 **Fix** Writing such a number fails with 22003.

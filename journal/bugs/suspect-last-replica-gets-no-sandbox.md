@@ -9,3 +9,5 @@
 **Test.** `DispatchTest.evenIfThatIsSuspectJustThen`.
 
 **Cost.** If two workers died under a task and the third is gone too, its 58000 comes after the wait of 30 s.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d. The last replica was resumed 0.3, 2 and 20 s after the second worker died, and each time gave the right answer from a sandbox; when it was killed instead, 58000 named the tile after 31 s.

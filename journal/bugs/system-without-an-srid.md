@@ -2,6 +2,8 @@
 
 **Shown by** `system-without-an-srid`: `ogr2ogr -a_srs OGC:CRS84` failed with 42P01, and loaded nothing.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** GDAL 3.6 looks a system up by its numeric code, then by its exact text, and else inserts it under the next free SRID. The list is a view here, which writes do not find.
 GeoJSON that names CRS84 is not affected: GDAL reads it as EPSG:4326, and it loaded so, also by way of GeoPackage, FlatGeobuf, KML, GML and shapefiles.
 

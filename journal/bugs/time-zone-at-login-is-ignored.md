@@ -2,6 +2,8 @@
 
 **Shown by** `time-zone-at-login-is-ignored`: under `PGTZ=America/Los_Angeles`, `'2020-01-01 20:00'` was stored eight hours off, and an instant assigned to a date a day off.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** `Settings` dropped the parameter, since pgJDBC always sends it and only UTC could be computed in.
 
 **Fix** The zone is followed. `SessionZone` is bound while a session plans, reads and prints; `InZone` writes it into each call that depends on it, so workers need no setting.

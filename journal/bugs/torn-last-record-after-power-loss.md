@@ -2,6 +2,8 @@
 
 **Shown by** `torn-last-record-after-power-loss`: a page of the last, unacknowledged record was missing on two coordinators. Both copies counted as damaged, and both remedies discarded them whole.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** `ZooKeeperDirectory.examine` took any bad checksum for damage. But all coordinators write the same record at the same moment.
 
 **Fix.** Bad bytes at the end of the last log, with no good record after them, are cut off, and the copy is merely old. A bad record before good ones may have been acknowledged, so it is still damage.

@@ -3,6 +3,8 @@
 **Shown by** five workers, one with its files cut in half and the others with one flipped bit in each: a table stayed at 58000. And `wide-damage-in-every-replica`: the same with
 more than a few bad values, such as a bad sector, in the same block of both.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** A file without its footer has no vote. A checksum condemned 64 KiB at once, so where the other two had the same values in bad blocks, nothing said which was right.
 
 **Fix.** A file ends in a [checksum for each sector](../../engine/src/main/java/org/geoquilt/storage/format/SectorChecksums.java) of 512 bytes. A salvage trusts the sectors of a bad block that pass, ids

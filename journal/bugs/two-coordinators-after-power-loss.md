@@ -2,6 +2,8 @@
 
 **Shown by** `two-coordinators-after-power-loss`: all nodes but one coordinator start again, and the other two wait for it.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** They cannot know that their disks are current. Take two runs, in both of which coordinator-1 is down for a while, and at the end 3 stays away:
 
 1. Nothing is committed meanwhile, and the power fails.

@@ -2,6 +2,8 @@
 
 **Shown by** `upgrade-breaks-views`: 42804 for a view with `array_agg` of a `varchar`, which backups then left out.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** A view's query had to give exactly the stored types, and some queries have other types now.
 
 **Fix** A column that can be assigned to the stored type is cast to it (`ViewQuery.fits`). A backup records the types.

@@ -2,6 +2,8 @@
 
 **Shown by** `upgrade-cannot-read-stored-values`: 22P05 for one `jsonb`, 0A000 for a `"char"`, and a `name` cut short.
 
+**Found by** the review of 2ac506ec.
+
 **Cause** That of [stored-value-cannot-be-read](stored-value-cannot-be-read.md).
 
 **Fix** The same, in scans and in a restore.

@@ -2,6 +2,8 @@
 
 **Shown by** `wide-geography-is-inside-out` and `world-envelope-as-geography-is-empty`.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The outside was taken to hold the antipode of the rings' mean, which is sure only within a hemisphere. An edge between antipodes
 has no arc.
 

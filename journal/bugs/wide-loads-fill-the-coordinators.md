@@ -2,6 +2,8 @@
 
 **Shown by** `wide-loads-fill-the-coordinators`: transactions that add a row to each of 100 tables of 32 numbers gave coordinators of 384 MiB an `OutOfMemoryError`, and the load 08007.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** Each commit wrote the sketches of all its tables again, up to 4 MiB. What kept those bytes was bounded only by counts: 64 spare versions, any number of pinned ones, and ZooKeeper's last 500 transactions.
 
 **Fix.** Bounds in bytes, whatever the bytes are of. `BoundedDatabase` keeps 8 MiB of recent transactions. Each coordinator measures its tree (`CopyMonitor`) and raises the flags of `CatalogSpace`: beyond a twelfth of its heap

@@ -3,6 +3,8 @@
 **Shown by** No case: `ntile` of NULL in a partition's first row made all of it NULL, and a `RANGE` offset of 9223372036854775807 gave NULL keys the
 wrong frame.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause** `ntile` read only the first row. That number also stands for UNBOUNDED.
 
 **Fix** `ntile` begins at the first row with a value, as in PostgreSQL. As a start the number is an offset; as an end it is refused.

@@ -2,6 +2,8 @@
 
 **Shown by** `worker-whose-reads-fail`: after 130 s, 453 tiles had two replicas, and 180 copies to the worker had failed.
 
+**Found by** the review of 2ac506ec.
+
 **Cause.** The controller knew only workers that are down, sick or silent. It ordered the same copies for ever.
 
 **Fix.** `CopyFailures` judges by outcome, so the reason does not matter. A worker counts as absent once two orders have left it without rows that a peer has, until it is

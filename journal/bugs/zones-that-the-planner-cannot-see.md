@@ -2,6 +2,8 @@
 
 **Shown by** `zones-that-the-planner-cannot-see`: 22023 for `a.zone = b.zone` beside a distance that reads both sides, or shapes from an aggregate.
 
+**Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
+
 **Cause.** The `SridGuard` was planned only for tables that are placed in several SRIDs, and only where boxes can stand for the condition.
 
 **Fix.** `SridEstimator` follows SRIDs through every operator and function, and takes a column that declares none to have any. A distance that reads
