@@ -183,6 +183,11 @@ class IsolationLevelsTest {
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | TRUNCATE nests",
         "ALTER TABLE nests RENAME TO late; TABLE late"
             + " | CREATE TABLE nests AS SELECT 1 AS id; DROP TABLE late",
+        "ALTER TABLE nests RENAME TO late; SAVEPOINT s; TABLE late; ROLLBACK TO s"
+            + " | CREATE TABLE nests AS SELECT 1 AS id; DROP TABLE late",
+        "ALTER TABLE nests RENAME id TO n; TABLE nests | DROP TABLE nests",
+        "ALTER TABLE nests ALTER id SET DEFAULT 1; TABLE nests | TRUNCATE nests",
+        "ALTER TABLE nests ALTER id DROP DEFAULT; TABLE nests | TRUNCATE nests",
         "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"
@@ -203,6 +208,10 @@ class IsolationLevelsTest {
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
             + " | INSERT INTO copies TABLE nests; TRUNCATE nests",
         "ALTER TABLE nests RENAME TO late | CREATE TABLE copies AS TABLE late",
+        "DELETE FROM notes; SAVEPOINT s; ALTER TABLE nests RENAME TO late; TABLE late;"
+            + " ROLLBACK TO s | CREATE TABLE copies AS TABLE nests; TRUNCATE nests",
+        "SAVEPOINT s; ALTER TABLE nests RENAME TO late; TABLE late; ROLLBACK TO s"
+            + " | CREATE TABLE copies AS TABLE nests; DROP TABLE nests",
         "UPDATE nests SET id = id | CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
       })
   void aCopyThatHasTheLoadIsNoConflict(String before, String after) throws SQLException {

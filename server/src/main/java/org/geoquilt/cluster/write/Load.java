@@ -163,6 +163,10 @@ public final class Load implements AutoCloseable {
     writes.redefine(table);
   }
 
+  public boolean hasRedefined(long table) {
+    return writes.hasRedefined(table);
+  }
+
   public void drop(long table) {
     remove(table, TableEdit.Kind.DROP);
   }

@@ -2,8 +2,10 @@ package org.geoquilt.cluster.write;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -14,6 +16,9 @@ import org.geoquilt.storage.store.PartRef;
 final class WriteSet {
   private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
+
+  /** Even if to what they were before. */
+  private final Set<Long> redefined = new HashSet<>();
 
   /** Tables that must still have these rows at the commit. */
   private final List<Table> guarded = new ArrayList<>();
@@ -39,7 +44,9 @@ final class WriteSet {
   Runnable savepoint() {
     Snapshot earlier = base;
     Map<Long, TableEdit> kept = Map.copyOf(edits);
+    Set<Long> keptRedefined = Set.copyOf(redefined);
     return () -> {
+      redefined.retainAll(keptRedefined);
       base = earlier;
       edits.clear();
       edits.putAll(kept);
@@ -80,7 +87,12 @@ final class WriteSet {
       throw TableEdit.conflict("altered", edit.table());
     }
     put(edit.redefined(table));
+    redefined.add(table.id());
     applyToBase();
+  }
+
+  boolean hasRedefined(long table) {
+    return redefined.contains(table);
   }
 
   void remove(long table) {

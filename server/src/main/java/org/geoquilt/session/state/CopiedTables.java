@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 
@@ -47,14 +48,17 @@ final class CopiedTables {
     sources.values().forEach(load::guardIfRenamed);
   }
 
-  /** Returns what forgets all that is noted from now on. */
-  Runnable savepoint() {
+  /**
+   * Returns what forgets all that is noted from now on, but for the tables that are still altered
+   * then: the client keeps the rows that it has read.
+   */
+  Runnable savepoint(LongPredicate isAltered) {
     Map<Long, Table> kept = Map.copyOf(sources);
     Set<Long> keptEmptied = Set.copyOf(emptied);
     return () -> {
       emptied.clear();
       emptied.addAll(keptEmptied);
-      sources.clear();
+      sources.keySet().removeIf(table -> !isAltered.test(table));
       sources.putAll(kept);
     };
   }

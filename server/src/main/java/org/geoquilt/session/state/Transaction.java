@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -302,17 +301,21 @@ public final class Transaction implements AutoCloseable {
     snapshots.current().table(table).ifPresent(copied::note);
   }
 
-  /** What it reads of a table that it has renamed, its client may store under the old name. */
+  /** PostgreSQL locks a table that is altered, so a client may take what it reads for all rows. */
   public void noteReadOf(long table) {
-    Optional<String> committedName = snapshots.current().table(table).map(Table::name);
-    if (!committedName.equals(definitions().table(table).map(Table::name))) {
+    if (hasAltered(table)) {
       noteCopyOf(table);
     }
   }
 
+  private boolean hasAltered(long table) {
+    return load != null && load.hasRedefined(table);
+  }
+
   public void drop(String command, long table) {
+    Load begun = load(command);
     requireCopyIsComplete(table);
-    load(command).drop(table);
+    begun.drop(table);
   }
 
   /**
@@ -356,7 +359,7 @@ public final class Transaction implements AutoCloseable {
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = ownLabel.savepoint();
-    Runnable ofCopied = copied.savepoint();
+    Runnable ofCopied = copied.savepoint(this::hasAltered);
     return () -> {
       if (Objects.equals(load, loadThen)) {
         ofLoad.run();
