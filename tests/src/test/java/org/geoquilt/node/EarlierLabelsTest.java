@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Earlier releases recorded less of a labelled load, so the tables must tell what they can. */
 class EarlierLabelsTest {
@@ -119,6 +120,27 @@ class EarlierLabelsTest {
       loader.run("UPDATE notes SET note = 'new'; INSERT INTO notes VALUES (5, 'five')");
       assertThat(loader.failure(LABEL + "UPDATE notes SET note = 'newer' WHERE n < 5"))
           .isEqualTo(refusal);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE z (n int); INSERT INTO z VALUES (%d), (5), (6);"
+            + " INSERT INTO notes (n) TABLE z; DROP TABLE z",
+        "CREATE TEMP TABLE z (n int); INSERT INTO z VALUES (%d), (9);"
+            + " INSERT INTO notes (n) SELECT min(n) FROM z"
+      })
+  @Tag("slow")
+  void rowsThatCameThroughATableThatDoesNotLastMustAllBeStored(String load) throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, 4);
+        SqlClient loader = logIn(cluster, "geoquilt")) {
+      // As after such a load, none of them has the label's id.
+      loader.run("TRUNCATE notes; INSERT INTO notes (n) VALUES (4), (5), (6)");
+      assertThat(loader.failure(LABEL + load.formatted(7))).isEqualTo("55000");
+      loader.run(LABEL + load.formatted(4));
+      assertThat(loader.run("SELECT n FROM notes ORDER BY n")).containsExactly("4", "5", "6");
     }
   }
 

@@ -63,6 +63,7 @@ public final class Load implements AutoCloseable {
   private final Set<Long> copies = new HashSet<>();
 
   private Sample expected = Sample.NONE;
+  private boolean hasAbandonedRows;
   private boolean closed;
 
   Load(
@@ -233,9 +234,14 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private void remove(long table, TableEdit.Kind how) {
+  private void abandonRows(long table) {
+    hasAbandonedRows |= sorters.openTables().contains(table) || writes.edit(table).addedRows() > 0;
     sorters.abandon(table);
     writes.statistics().forget(table);
+  }
+
+  private void remove(long table, TableEdit.Kind how) {
+    abandonRows(table);
     TableEdit edit = writes.seen(table);
     if (edit.kind() == TableEdit.Kind.CREATE) {
       writes.remove(table);
@@ -249,8 +255,7 @@ public final class Load implements AutoCloseable {
    * append are spared, so from now on no compaction may mix them with those that are to go.
    */
   public void truncate(long table) {
-    sorters.abandon(table);
-    writes.statistics().forget(table);
+    abandonRows(table);
     TableEdit edit = writes.seen(table).truncated();
     writes.put(
         edit.kind() == TableEdit.Kind.CREATE
@@ -390,6 +395,7 @@ public final class Load implements AutoCloseable {
     StoredEffects effects = new StoredEffects(earlier, writes.base(), snapshot(), id(), counter);
     effects.require(
         writes.edits(),
+        hasAbandonedRows,
         copies::contains,
         table -> noteGivenSerials(table, GivenSerials.NONE).greatest() > 0);
   }

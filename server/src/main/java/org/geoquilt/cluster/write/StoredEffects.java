@@ -37,16 +37,18 @@ record StoredEffects(
   private static final Pattern COMPUTED = Pattern.compile("(?i)\\w\"?\\s*\\(|current_|localtime");
 
   /**
+   * @param abandons whether the load has dropped or truncated rows of its own
    * @param isCopy whether a new table is one that ALTER TABLE has made
    * @param hasGivenSerials whether the load gives values to a table's serial column
    */
-  void require(Collection<TableEdit> edits, LongPredicate isCopy, LongPredicate hasGivenSerials) {
+  void require(
+      Collection<TableEdit> edits,
+      boolean abandons,
+      LongPredicate isCopy,
+      LongPredicate hasGivenSerials) {
     boolean found = false;
     // The first part, by which its rows are known, may have gone to a staging table.
-    boolean stages =
-        edits.stream()
-            .anyMatch(
-                edit -> own.table(edit.table().id()).filter(left -> left.rows() == 0).isPresent());
+    boolean stages = abandons || edits.stream().anyMatch(this::mayBeStaging);
     for (TableEdit edit : edits) {
       Table stored = base.table(edit.defined().name()).orElse(null);
       if (edit.removes() || stored == null || !RetryCheck.lasts(stored)) {
@@ -69,6 +71,11 @@ record StoredEffects(
     if (isOnlyCounted() && earlier.rows() > 0 && !found) {
       requireNoRowsElsewhere(edits);
     }
+  }
+
+  private boolean mayBeStaging(TableEdit edit) {
+    return (!RetryCheck.lasts(edit.defined()) && edit.addedRows() > 0)
+        || own.table(edit.table().id()).filter(left -> left.rows() == 0).isPresent();
   }
 
   /** Release 0.1 kept nothing else. Later ones kept a digest of the rows' statements. */
