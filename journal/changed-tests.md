@@ -121,3 +121,8 @@ Each was judged by someone who did not change it.
 ## Arrays made from a vector
 
 - `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, not yet judged: its assertion must now hold, beside a new one. The expected failure is `soDoesALongerOne`.
+
+## Removals under a committed label
+
+- `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, not yet judged: its last `DROP`, which follows a refused one, must now fail until the label is reset.
+- `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, not yet judged: it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.

@@ -39,6 +39,7 @@ record RetriedStatements(Transaction transaction, Command command) {
     } else if (statement instanceof Statement.AlterTable alter && command.wording().dropsColumn()) {
       transaction.label().noteDrop(List.of(alter.table()));
     }
+    transaction.label().noteRewrites(statement);
     Optional<StatementResult> idle =
         statement instanceof Statement.CopyFrom copy
             ? Optional.of(writes.skip(copy))

@@ -210,7 +210,8 @@ class LabelRetriesTest {
     assertThat(ann.failure("DROP TABLE IF EXISTS made, t")).isEqualTo("55000");
     ann.run(ONE);
     assertThat(ann.run("TABLE t")).containsExactly("1");
-    ann.run("DROP TABLE t");
+    assertThat(ann.failure("DROP TABLE t")).isEqualTo("55000");
+    ann.run("RESET geoquilt.load_label; DROP TABLE t");
   }
 
   private void send(String script) throws SQLException {
@@ -286,8 +287,10 @@ class LabelRetriesTest {
   @Test
   void aLabelledDropMakesNoSuccessor() throws SQLException {
     ann.run(labelled(ONE));
-    ann.run(labelled("DROP TABLE t; CREATE TABLE t (n int)"));
-    assertThat(ann.failure(ONE)).isEqualTo(TAKEN);
+    String anew = "DROP TABLE t; CREATE TABLE t (n int)";
+    assertThat(ann.failure(labelled(anew))).isEqualTo("55000");
+    ann.run(label.replace("= '", "= 'a") + "; " + anew);
+    assertThat(ann.failure(labelled(ONE))).isEqualTo(TAKEN);
   }
 
   @Test

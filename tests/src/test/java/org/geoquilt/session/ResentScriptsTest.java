@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -102,13 +103,74 @@ class ResentScriptsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE a|CREATE TABLE a (n int)|" + LOAD,
+        "DROP TABLE c|ALTER TABLE b RENAME TO c|CREATE TABLE b (n int)|INSERT INTO b VALUES (1)",
+        "CREATE TEMP TABLE own (n int)|DROP TABLE IF EXISTS own, a|CREATE TABLE a (n int)|" + LOAD
+      })
+  void aDropThatWasNotRecordedTakesNoRowsOnceTheLoadIsCommitted(String script) throws SQLException {
+    runAfresh(List.of("RESET geoquilt.load_label", "DROP TABLE a"));
+    List<String> steps = Splitter.on('|').splitToList(script);
+    sendDespiteErrors(steps);
+    List<String> once = contents("c");
+    assertThat(sendDespiteErrors(steps)).contains("55000");
+    assertThat(contents("c")).isEqualTo(once);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RESET geoquilt.load_label|ALTER TABLE a ADD m int|SET geoquilt.load_label = '%s'"
+            + "|UPDATE a SET m = n|"
+            + M_REPLACES_N,
+        "RESET geoquilt.load_label|CREATE TABLE c (n int)|SET geoquilt.load_label = '%s'"
+            + "|INSERT INTO c TABLE a|DROP TABLE a|ALTER TABLE c RENAME TO a",
+        "INSERT INTO b TABLE a|TRUNCATE a|INSERT INTO a TABLE b|TRUNCATE b",
+        "INSERT INTO b VALUES (1)|DELETE FROM a|INSERT INTO a TABLE b|DELETE FROM b",
+        "CREATE TABLE c AS TABLE a|TRUNCATE a|INSERT INTO a TABLE c|DROP TABLE c",
+        "CREATE TEMP TABLE own AS TABLE a|TRUNCATE a|INSERT INTO a TABLE own"
+      })
+  void nothingIsRemovedAfterALoadWhoseEffectsMayBeMissing(String script) throws SQLException {
+    List<String> steps = Splitter.on('|').splitToList(script);
+    runAfresh(steps);
+    List<String> once = values();
+    assertThat(sendDespiteErrors(steps)).contains("55000");
+    assertThat(values()).isEqualTo(once);
+  }
+
+  @Test
+  @KnownBug(name = "resent-script-prunes-its-own-table", failsWith = "the rows of the load")
+  void norFromTheTableThatItOnlyAddsTo() throws SQLException {
+    List<String> steps =
+        List.of("INSERT INTO a VALUES (-1)", "DELETE FROM a WHERE n > 0", "UPDATE a SET n = -n");
+    runAfresh(steps);
+    sendDespiteErrors(steps);
+    assertThat(values()).as("the rows of the load").containsExactly("1");
+  }
+
+  private static List<String> values() throws SQLException {
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      return client.run("SELECT n FROM a ORDER BY 1");
+    }
+  }
+
+  @Test
+  void aSessionGoesOnAfterRowsThatAreStillThereOrAReset() throws SQLException {
+    runAfresh(List.of(LOAD));
+    assertThat(send(List.of(LOAD, "TRUNCATE a"))).isEmpty();
+    assertThat(send(List.of(LOAD, "TRUNCATE b"))).isEqualTo("55000");
+    assertThat(send(List.of(LOAD, "RESET geoquilt.load_label", "TRUNCATE b"))).isEmpty();
+  }
+
   private List<String> sendDespiteErrors(List<String> steps) throws SQLException {
     List<String> errors = new ArrayList<>();
     try (SqlClient client = new SqlClient(CLUSTER.connect())) {
       client.run("SET geoquilt.load_label = '" + label + "'");
       for (String sql : steps) {
         try {
-          client.run(sql);
+          client.run(sql.formatted(label));
         } catch (SQLException failure) {
           errors.add(failure.getSQLState());
         }
@@ -153,12 +215,18 @@ class ResentScriptsTest {
     }
   }
 
-  /** Of a, b and v. */
   private static List<String> contents() throws SQLException {
+    return contents("v");
+  }
+
+  /** Of a, b and a third. */
+  private static List<String> contents(String third) throws SQLException {
     List<String> all = new ArrayList<>();
     try (SqlClient client = new SqlClient(CLUSTER.connect())) {
       for (String name :
-          client.run("SELECT relname FROM pg_class WHERE relname IN ('a', 'b', 'v') ORDER BY 1")) {
+          client.run(
+              "SELECT relname FROM pg_class WHERE relname IN ('a', 'b', '%s') ORDER BY 1"
+                  .formatted(third))) {
         all.add(name + client.run("SELECT * FROM " + name + " ORDER BY 1"));
       }
     }

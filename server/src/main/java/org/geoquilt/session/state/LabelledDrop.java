@@ -112,9 +112,7 @@ record LabelledDrop(Catalog catalog, Settings settings) {
     Optional<LoadRecord> found = record(suffix);
     Optional<LoadRecord> first =
         found.filter(step::isRecordedAs).filter(_ -> stillHolds(step, progress));
-    if (first.isEmpty()) {
-      requireLoadStays(step);
-    } else if (record("").isPresent()) {
+    if (first.isPresent() && record("").isPresent()) {
       noteVanished(step.script().tables());
     }
     Load.Outcome outcome = end(step, first, found.isEmpty() ? key(suffix) : null, progress, commit);
@@ -172,21 +170,6 @@ record LabelledDrop(Catalog catalog, Settings settings) {
     return failed || (step.drops.isEmpty() && !lasting(step.names(), catalog.latest()).isEmpty());
   }
 
-  /** A drop may take away the rows of the committed load, whose retry does not bring them back. */
-  private void requireLoadStays(Step step) {
-    Set<Long> loaded = record("").map(LoadRecord::tableIds).orElse(Set.of());
-    for (Table table : step.dropped) {
-      if (isLasting(table) && loaded.contains(table.ancestry().first())) {
-        throw new SqlException(
-            SqlState.NOT_IN_PREREQUISITE_STATE,
-            "load \"%s\" is already committed, and this would drop rows or values of its table \"%s\""
-                .formatted(settings.loadLabel(), table.name()),
-            "Nothing was changed. To drop them all the same, RESET geoquilt.load_label.",
-            null);
-      }
-    }
-  }
-
   /**
    * For a drop of these tables that was passed over. The script goes on as if they were new, so it
    * would apply its steps without a label twice; unless a table has just what the labelled load
@@ -232,11 +215,11 @@ record LabelledDrop(Catalog catalog, Settings settings) {
         && tables.stream().mapToLong(Table::rows).sum() == load.rows();
   }
 
-  private static List<Table> tablesOf(LoadRecord load, Snapshot snapshot) {
+  static List<Table> tablesOf(LoadRecord load, Snapshot snapshot) {
     return snapshot.tables().stream().filter(table -> wroteTo(load, table)).toList();
   }
 
-  private static boolean wroteTo(LoadRecord load, Table table) {
+  static boolean wroteTo(LoadRecord load, Table table) {
     return load.tableIds().contains(table.ancestry().first());
   }
 
@@ -252,21 +235,21 @@ record LabelledDrop(Catalog catalog, Settings settings) {
             .anyMatch(table -> isLasting(table) && (isLoad || table.rows() > 0))) {
       throw new SqlException(
           SqlState.NOT_IN_PREREQUISITE_STATE,
-          "a labelled step was already committed and not repeated, and \"%s\" has changed since, so this one, which has no label, may have been done already"
+          "a labelled step was already committed and not repeated, and \"%s\" may have changed since, so this one, which has no label, may have been done already"
               .formatted(spared.get()),
           "Nothing was changed. To go on all the same, RESET geoquilt.load_label.",
           null);
     }
   }
 
-  private static List<Table> lasting(Collection<String> names, Snapshot snapshot) {
+  static List<Table> lasting(Collection<String> names, Snapshot snapshot) {
     return names.stream()
         .flatMap(name -> snapshot.table(name).stream())
         .filter(LabelledDrop::isLasting)
         .toList();
   }
 
-  private static boolean isLasting(Table table) {
+  static boolean isLasting(Table table) {
     return !table.name().startsWith(Table.TEMPORARY);
   }
 

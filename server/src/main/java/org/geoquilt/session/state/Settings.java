@@ -43,6 +43,9 @@ public final class Settings {
   /** Any one that a {@link LabelledDrop} has spared since the label was last reset, or null. */
   private String sparedTable;
 
+  /** The loads since the last reset that were not repeated, and may be missed; or null. */
+  private ResentSteps.Missed missedLoad;
+
   /** The label that was set at the last definition without a key, or null. */
   private String preparedLabel;
 
@@ -118,6 +121,7 @@ public final class Settings {
       labelOfDrop = null;
     } else if (key.equals(Setting.LOAD_LABEL) && accepted.isEmpty()) {
       sparedTable = null;
+      missedLoad = null;
     }
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
@@ -176,6 +180,7 @@ public final class Settings {
 
   public void resetAll() {
     sparedTable = null;
+    missedLoad = null;
     local.keySet().removeIf(key -> !Setting.isMode(key));
     current = Map.copyOf(initial);
   }
@@ -199,6 +204,14 @@ public final class Settings {
 
   void noteSpared(String table) {
     sparedTable = table;
+  }
+
+  Optional<ResentSteps.Missed> missedLoad() {
+    return Optional.ofNullable(missedLoad);
+  }
+
+  void noteMissed(ResentSteps.Missed load) {
+    missedLoad = missedLoad == null ? load : missedLoad.and(load);
   }
 
   void notePreparation(String label) {

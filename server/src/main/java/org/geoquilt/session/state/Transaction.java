@@ -405,7 +405,7 @@ public final class Transaction implements AutoCloseable {
     }
     Load.Outcome outcome =
         changesRows()
-            ? ownLabel.endLoad(load, label, key -> commitLoad(key, keys, counter))
+            ? ownLabel.endLoad(load, label, sources, key -> commitLoad(key, keys, counter))
             : ownLabel.endDefinitions(load, key -> commitLoad(key, keys, counter));
     if (outcome.repeated()) {
       ownLabel.requireNoRowsPromised();

@@ -1,7 +1,9 @@
 package org.geoquilt.session.state;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,7 @@ public final class TransactionLabel {
   private final FailedWrites failedWrites = new FailedWrites();
   private final Map<String, Optional<LoadRecord>> replayed = new HashMap<>();
   private final List<String> drops = new ArrayList<>();
+  private final Set<String> rewritten = new HashSet<>();
   private LoadSignature signature;
   private String name;
   private boolean changesRows;
@@ -76,6 +79,16 @@ public final class TransactionLabel {
   /** The client has sent a DROP of tables, views or their columns, whatever comes of it. */
   public void noteDrop(List<String> names) {
     drops.addAll(names);
+  }
+
+  /** Keeps the tables whose rows or values the statement may remove, whatever comes of it. */
+  public void noteRewrites(Statement statement) {
+    switch (statement) {
+      case Statement.Truncate truncate -> rewritten.addAll(truncate.tables());
+      case Statement.Delete delete -> rewritten.add(delete.table());
+      case Statement.Update update -> rewritten.add(update.table());
+      case null, default -> {}
+    }
   }
 
   /** Whether it is a load: by its statements, or by those that failed being the label's own. */
@@ -342,21 +355,24 @@ public final class TransactionLabel {
     boolean lasts = load != null && load.changesLastingTables();
     if (settings.loadLabel() == null) {
       drop.requireNoneSpared(tables(), dropped, false);
+      steps.beforeRemoval(dropped, Set.of());
     } else if (drops.isEmpty()) {
       steps.noteDefinition();
     }
     return drop.end(
         new LabelledDrop.Step(signature, drops, dropped, lasts, excused),
         key -> {
-          steps.beforeDefinition(load, !drops.isEmpty());
+          steps.beforeDefinition(load, !drops.isEmpty(), dropped);
           return commit.apply(key);
         });
   }
 
   /** Ends a load, whose label may be null: as a retry, or by committing it. */
-  Load.Outcome endLoad(Load load, String label, Function<String, Load.Outcome> commit) {
+  Load.Outcome endLoad(
+      Load load, String label, Set<String> sources, Function<String, Load.Outcome> commit) {
     if (label == null && load != null) {
       drop.requireNoneSpared(tables(), load.dropped(), true);
+      steps.beforeRemoval(drops.isEmpty() ? List.of() : load.dropped(), rewritten);
     }
     Optional<String> overtaken =
         label == null
@@ -366,6 +382,7 @@ public final class TransactionLabel {
       Load.Outcome outcome = hasExcused() ? repeat() : commit.apply(label);
       if (outcome.repeated()) {
         drop.noteRetry(label, tables());
+        steps.noteRetry(label, tables(), Sets.union(sources, rewritten));
         overtaken.ifPresent(settings::noteSpared);
       }
       return outcome;
