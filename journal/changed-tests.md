@@ -124,5 +124,5 @@ Each was judged by someone who did not change it.
 
 ## Removals under a committed label
 
-- `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, not yet judged: its last `DROP`, which follows a refused one, must now fail until the label is reset.
-- `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, not yet judged: it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.
+- `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, judged stricter by someone who did not change it: its last `DROP`, which follows a refused one, must now fail until the label is reset.
+- `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, judged as strict by the same (it still demands 42710, but now of a drop under another label): it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.

@@ -5,8 +5,11 @@ And with `--rejects`, a file that was cut in `05-JAN-` was loaded. Found by the 
 
 **Cause.** Only a tab straight after a comma counted as padding, and a semicolon before a space as little as a comma. The start of a time could hold no letters.
 
-**Fix.** Tabs beside either mark, or at the end, do not count. Such a semicolon weighs more. Any unreadable last value with a digit counts as a cut.
+**Fix.** Tabs beside either mark, or at the end, do not count. Any unreadable last value with a digit counts as a cut.
 
-**Test.** `OddFilesTest.aTabBesideAnotherMarkOrAtTheEndDoesNotSeparate` and `aValueOfAnyTypeMayBeCut`.
+**Then** `csv-with-semicolons-in-a-name-is-cut-there`, found by the tester of this fix. Its first form gave such a semicolon more weight, and so cut `id,red; green; blue` wrongly. No weights get both files right.
+That is undone: where a comma outweighs more semicolons that fit every row, the load fails and asks for a `sep=` line.
+
+**Test.** `OddFilesTest.aTabBesideAnotherMarkOrAtTheEndDoesNotSeparate`, `whereOnlyItsAuthorCanTellTheSeparatorAFileIsRefused` and `aValueOfAnyTypeMayBeCut`.
 
 **Cost.** A last value such as `12x` without a line end now fails the load. A cut that leaves only letters of a number or a time, as `Na`, is still set aside as a bad row.

@@ -104,7 +104,14 @@ class OddFilesTest {
     assertThat(loaded("a,b,c\t\nx,y,z\t\n", "b")).containsExactly("y");
     assertThat(loaded("a, \tb\nx, \ty\n", "a")).containsExactly("x");
     assertThat(loaded("a\t,lon\t,lat\nx\t,1\t,2\n", "ST_Y(geom)")).containsExactly("2");
-    assertThat(loaded("a; b; c,d\nx; y; 1,5\n", "a")).containsExactly("x");
+  }
+
+  @Test
+  void whereOnlyItsAuthorCanTellTheSeparatorAFileIsRefused() throws Exception {
+    for (String text : List.of("a; b; c,d\nx; y; 1,5\n", "a,b; c; d\n1,2; 3; 4\n")) {
+      assertThatThrownBy(() -> loaded(text, "*"), text).hasMessageContaining("sep=");
+    }
+    assertThat(loaded("a, b; c\nw, x; y\nz, z\n", "a")).containsExactly("w", "z");
   }
 
   @Test

@@ -55,14 +55,23 @@ record CsvDialect(char separator, char quote, boolean declared) {
    */
   private static char separator(String header, List<String> rows) {
     String marks = PADDING.matcher(BRACKETS.matcher(header).replaceAll("")).replaceAll("");
-    return SEPARATORS.stream()
-        .filter(mark -> count(mark, header) > 0)
-        .max(
-            Comparator.<Character, Boolean>comparing(mark -> !isRefuted(mark, header, rows))
-                .thenComparingInt(mark -> weight(mark, marks))
-                .thenComparingLong(mark -> fitting(mark, header, rows))
-                .thenComparingInt(mark -> -SEPARATORS.indexOf(mark)))
-        .orElse(',');
+    char best =
+        SEPARATORS.stream()
+            .filter(mark -> count(mark, header) > 0)
+            .max(
+                Comparator.<Character, Boolean>comparing(mark -> !isRefuted(mark, header, rows))
+                    .thenComparingInt(mark -> weight(mark, marks))
+                    .thenComparingLong(mark -> fitting(mark, header, rows))
+                    .thenComparingInt(mark -> -SEPARATORS.indexOf(mark)))
+            .orElse(',');
+    if (best == ','
+        && count(';', marks) > count(',', marks)
+        && !rows.isEmpty()
+        && fitting(';', header, rows) == rows.size()) {
+      throw new IllegalArgumentException(
+          "its separator may be a comma or a semicolon; put a line sep=, or sep=; first");
+    }
+    return best;
   }
 
   private static boolean isRefuted(char mark, String header, List<String> rows) {
@@ -73,11 +82,7 @@ record CsvDialect(char separator, char quote, boolean declared) {
   private static int weight(char mark, String marks) {
     int bare = count(mark, marks.replace(mark + " ", ""));
     int spaced = count(mark, marks) - bare;
-    return switch (mark) {
-      case '\t' -> 10 * (bare + spaced);
-      case ';' -> 5 * bare + 3 * spaced;
-      default -> 5 * bare + 2 * spaced;
-    };
+    return mark == '\t' ? 10 * (bare + spaced) : 5 * bare + 2 * spaced;
   }
 
   private static long fitting(char mark, String header, List<String> rows) {
