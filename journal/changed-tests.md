@@ -116,13 +116,17 @@ Each was judged by someone who did not change it.
 
 ## Grouping keys that are spelt twice
 
-- `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, not yet judged: no longer an expected failure. Its statement with a cast must hold, and that with `COLLATE "C"` must be refused, in `refusesWhatItMightAnswerOtherwise`.
+- `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, judged as strict by a tester: no longer an expected failure. Its statement with a cast must hold, and that with `COLLATE "C"` must be refused, in `refusesWhatItMightAnswerOtherwise`.
 
 ## Arrays made from a vector
 
-- `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, not yet judged: its assertion must now hold, beside a new one. The expected failure is `soDoesALongerOne`.
+- `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, judged stricter by a tester: its assertion must now hold, beside two new ones. The expected failure is `soDoesALongerOne`.
 
 ## Removals under a committed label
 
 - `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, judged stricter by someone who did not change it: its last `DROP`, which follows a refused one, must now fail until the label is reset.
 - `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, judged as strict by the same (it still demands 42710, but now of a drop under another label): it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.
+
+## Separators
+
+- `OddFilesTest`: the header `a; b; c,d` had to load, and must now be refused. A tester judged that rightly changed.

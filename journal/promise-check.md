@@ -7,6 +7,50 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 5926286a
+
+No run lost an acknowledged row under a fault or gave a wrong answer there. **P6, P8 and P29 are broken** by known issues, and P6 by one new finding; none needs a fault. Run 59 failed for two other reasons, (a) and (b).
+
+| finding | state |
+|--:|---|
+| 9, 18 | **open** (P6): still 55000 for a retry that queries a table that it drops, or has `RETURNING`. Both are the known issue `some-true-retries-fail` |
+| 15 | gone (66): a loader and the administrator get 42P01 under the stored name. The table's segment went 11 s after its gateway was killed, and started again |
+| 16 | gone (63) |
+| 17 | gone (61): five retries of a committed append had the notice |
+| 19 | not seen (65) in two returns of three empty coordinators. It had shown only once, so that proves little |
+| 20 | **new (P6):** a true retry gets 42710 if its table has since been replaced, without a label, by one with rows, even by a copy that holds the load's own. At 2ac506ec it succeeded. Nothing is lost or doubled. The fix of `label-refill-is-dropped` chose this, and the documents say so; it is no known issue |
+
+The runs went in three lanes of three cores, all with `-XX:TieredStopAtLevel=1`; runs 65 to 69 shared those. None was repeated.
+
+| run | what, seed | episodes | seconds | faults | answers | loads stored | verdict |
+|--:|---|---|--:|--:|--:|--:|---|
+| 59 | first, 8201 | all 12 kinds | 649 | 28 | 853 | 400 | **failed**: (a), (b); its judge noticed all 18 spoilings |
+| 60 | second, 8202 | the workers' faults, as in run 46 | 379 | 16 | 152 | 181 | passed; its judge noticed all 15 spoilings |
+| 61 | second, 8203 | the coordinators' faults, as in run 45 | 313 | 16 | 85 | 134 | passed |
+| 62 | `try-directly`, all but P7 | | | | | | passed |
+| 63 | `third wording races postgis scratch`, 8204 | | | | | | **failed**: 9 and 18 |
+| 64 | `third`, 8205 | a tile gone for good, host labels, killed upgrades from 0.1 and 2ac506ec | | | | | passed |
+| 65 | `faults/check`, 8206 | `catalog_goes_back`, twice | 255 | 6 | 500 | 102 | passed |
+| 66 | finding 15 alone | | | | | | passed. `third` no longer sees the table's name, so its P36 line says nothing |
+| 67 | finding 20 alone, also at 2ac506ec | | | | | | **failed**; passed with no replacement, and with a labelled one |
+| 68 | a gateway killed under an exchange | | | | | | the files went after five minutes: (b) |
+| 69 | what is left of `label-of-release-0.1` and `letters-of-a-name` | | | | | | **failed**, as the known issues say. Their earlier cases pass (63, 64) |
+
+- (a) P33: 49 calls of `drain` and `undrain` got 42704. The check named a new worker in the 10 s before it had first joined, so the error is right, and the check is wrong.
+- (b) P55: 180 s after all tables were dropped, the workers had no segment, but still 31 scratch files of under 1 MB in all. Their times match two statements that were cut off when their gateway stopped, about 230 s before.
+  `operations.md` keeps such files for five minutes, as it did at 2ac506ec, which is longer than the check waits. In run 68 the files, 39 MB, went 302 s after the kill, and without a kill within 15 s. That run's script would have given up at 300 s, so it was paused and the files were watched from outside.
+
+The verdicts:
+
+- **Broken:** P6 (9, 18, 20), P8 (`label-of-release-0.1`: rows are acknowledged and not stored) and P29 (`letters-of-a-name`). Their other checks held.
+- **Held, by the first history** (59): P1, P3 to P5, P7, P10 to P13, P17 to P28, P30, P31, P34 (on small tables), P36, P43 to P46, P51, P53, P56, P58 and P59. P33 and P55 too, as read in (a) and (b).
+- **Held, by the second** (60, 61): P1 to P5, P7, P9 to P11, P13, P14, P17 to P23, P28, P31, P33, P34, P43 to P45, P47 to P51, P56 to P59 and P76. P5 as to atomicity: `ROLLBACK TO` goes back to its savepoint.
+- **Held, by direct trials** (62 to 64, 66): P2, P5, P9, P11, P12, P14 to P17, P22, P26, P30, P32, P36 to P40, P42, P44, P47, P52, P54, P56 and P59 to P76.
+- **Not checked:** P35 and P41. Nor, of P7, the 20,000 labels; of P16, a CSV file cut after a sound row; of P29, all but a sample; of P40, tables larger than memory; of P52, a worker's spool;
+  of P62, the wait for nodes of 0.1; of P71, `test`; of P76, pgJDBC. The README's other known issues were not tried, so "held" does not speak for their cases.
+
+Finding 20 is now part of `some-true-retries-fail`. Three fixes of labels and copies, and two of CSV, came after this check.
+
 ## At 6fa45325
 
 No run lost an acknowledged row under a fault or gave a wrong answer there. But **P36, P40 and P6 are broken** by four new findings, and P6, P8 and P29 by known issues; none of them needs a fault, but for half of 15. **P33 broke** once, in finding 19.

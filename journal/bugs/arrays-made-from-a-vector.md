@@ -10,3 +10,5 @@ It cannot tell the rest: the bounds of `||`, `CASE` or a `UNION` can differ from
 **Test** `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`; and `soDoesALongerOne`, which is expected to fail.
 
 **Attacked** Not yet, by anyone but the author.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. About 25 statements with casts, joins, groups, windows and ordinary arrays showed no regression, and only a cast by way of `text` still counts from 1.

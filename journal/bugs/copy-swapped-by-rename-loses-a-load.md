@@ -14,3 +14,5 @@ A load was also lost to a second `TRUNCATE` or a `DROP` after the first, and to 
 **Attacked.** The tester of the fixes for clients read the renamed table into the client, wrote the rows back, and lost a load in the same way. The tester of definitions found that too. Any read of a table that the transaction has renamed now counts as a copy.
 
 **Attacked** by a tester who did not write the fix, at e8c06345. 30 ways to copy and swap with a load at each step, and 91 swaps beside inserts, COPY and appends, lost no row but in one contrived script (a TRUNCATE, then a copy of the table into itself); a copy that goes through the client still lost one (`swap-through-the-client-loses-a-load`, mended as said above).
+
+**Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. Of 35 transactions at both levels, those that read the renamed table by a query, cursor, view, subquery or `COPY TO` got 40001 and a merge caused none, but a load was still lost if the read was followed by `ROLLBACK TO`, or came after `RENAME COLUMN` or `SET DEFAULT` instead of a renaming of the table.

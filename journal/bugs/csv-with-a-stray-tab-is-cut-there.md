@@ -13,3 +13,9 @@ That is undone: where a comma outweighs more semicolons that fit every row, the 
 **Test.** `OddFilesTest.aTabBesideAnotherMarkOrAtTheEndDoesNotSeparate`, `whereOnlyItsAuthorCanTellTheSeparatorAFileIsRefused` and `aValueOfAnyTypeMayBeCut`.
 
 **Cost.** A last value such as `12x` without a line end now fails the load. A cut that leaves only letters of a number or a time, as `Na`, is still set aside as a bad row.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. Of 11 odd files, three that db26b977 read as meant were cut elsewhere or refused at 5926286a (`csv-with-semicolons-in-a-name-is-cut-there`); eaeeb9e7 answers two of them, by reading only, and a TSV with the header `Area, ha` and a trailing tab is still cut at the comma.
+
+**Attacked** by a tester who did not write the fix, at eaeeb9e7. Loaded some 20 files with commas and semicolons; small ambiguous ones were refused, but one over 64 KiB, one with a short row, and one headed `Name; Area, ha` were cut at the decimal comma with exit 0 (`csv-refusal-misses-large-files-and-ties`).
+
+**Then** the refusal was widened for those: it needs only as many semicolons as commas, and most rows to fit them. Nobody has attacked that.

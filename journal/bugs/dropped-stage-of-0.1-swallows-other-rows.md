@@ -10,3 +10,5 @@ The same with a temporary `z`, and without the `TRUNCATE` if `t` had had deletio
 **Test** `EarlierLabelsTest.rowsThatCameThroughATableThatDoesNotLastMustAllBeStored`. On a real 0.1, the four such loads got 55000 with other rows, and their true retries succeeded.
 
 **Cost** A true retry of such a load gets 55000 once some of its rows are gone, or if it computes others. One more query for each table; not measured.
+
+**Attacked** by a tester who did not write the fix, at eaeeb9e7. Committed ten loads on a real 0.1 (dropped, temporary, truncated, emptied and renamed staging tables, and plain ones) and upgraded; every true retry succeeded, with ordinary work after it, and other rows always got 55000 and changed nothing.

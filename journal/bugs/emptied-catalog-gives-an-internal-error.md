@@ -10,3 +10,5 @@ Before that stopped, a load in flight got XX000, and two statements 28000, as if
 **Test** `QuorumWriterTest` and `UserStoreTest`. The run itself, which showed it only by chance, was not repeated.
 
 **Cost** One more read of the catalog whenever the users change; not measured.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. Older and emptied coordinators under running gateways gave only 58000 or a lost connection, and after a forced recovery loads and changes of users worked, but no run is known to have reached the moment that the fix guards.

@@ -12,3 +12,7 @@ Refused with 0A000 are: a key both with and without `COLLATE "C"`; beside a prim
 **Test** In `TranscriptsTest`: `anotherSpellingOfAKeyIsNullInTheTotal`, `anIdleCastMakesNoOtherKey` and four statements of `refusesWhatItMightAnswerOtherwise`.
 
 **Cost** Those refusals. Time was not measured.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. Of 34 groupings beside PostGIS, one is still wrong, as before (`s COLLATE "C"` with `ROLLUP (s COLLATE "POSIX")`), and one right answer is now refused (`percentile_cont(0.5)` with `ROLLUP (0.5::float8)`).
+
+**Open** That form with two collations; no fix was tried. `aKeyUnderAnotherCollationIsNullInTheTotal` shows it. The refusal would have to tell the two names apart.

@@ -31,3 +31,7 @@ That was tried again on a real 0.1, with 17 true retries of all kinds: those suc
 **Attacked** by a tester who did not write the fix, at f42ae11e. Across a real upgrade from 0.1, other rows for an emptied table were refused in all seven ways tried, but a true retry now gets 55000 if only a staging table of its load is empty (`retry-of-0.1-fails-on-an-empty-staging-table`, since mended).
 
 **Attacked** by a tester who did not write the fix, at 49aeada9. Of 42 retries and other loads through a staging table after a real upgrade, other rows were acknowledged and not stored wherever the load replaces its second table, though the first load's rows were intact (`staged-load-of-0.1-swallows-other-rows`).
+
+**Attacked** by a tester who did not write the fix, at 5926286a. After 13 histories of truncating loads on a real 0.1, every true retry succeeded; other rows are now refused in three, and still acknowledged in the ten whose table had lost rows since, as the README says.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. Of 13 staged loads on a real 0.1, the nine with a lasting, emptied staging table refused other rows (and two of them their true retries), but other rows still passed through a staging table that is temporary or that the load drops.

@@ -9,3 +9,5 @@
 **Test** `DefinitionsTest.nothingNewHidesAListOfPostgis`. `aRestoredTableThatHidesOneCanBeUsedAndRenamed` guards the exception.
 
 **Cost** A script that creates one without `IF NOT EXISTS` fails, as in PostGIS.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. Six ways to take such a name were refused or skipped, and a table, a view and a materialised view of 2ac506ec with these names survived an upgrade and a restore, though `CREATE OR REPLACE` of that old view now gets 42P07.

@@ -10,3 +10,5 @@ So it was when a table was read after `RENAME COLUMN` or `SET DEFAULT`, and then
 **Test** Four more cases of `IsolationLevelsTest.norHoweverItWasCopiedOrIsReplaced`, and two of `aCopyThatHasTheLoadIsNoConflict`.
 
 **Cost** Those transactions fail with 40001 if others write between the read and the removal. A comment counts as an alteration too, though PostgreSQL would let that load be destroyed. Speed was not measured.
+
+**Attacked** by a tester who did not write the fix, at eaeeb9e7. Ran 14 transactions that alter and read a table (savepoints, a failed query, a cursor, alterations that change nothing), with and without another session's load; all 11 that drop or truncate it got 40001 and kept the load, and none was refused without a load or for INSERT, UPDATE or DELETE.

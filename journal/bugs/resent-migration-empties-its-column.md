@@ -11,3 +11,5 @@ So does a retry whose table lacks columns that it adds or names, and a load of t
 **Test** `ResentScriptsTest.oneThatMovesValuesDoesNotRemoveThemWithoutItsLoad` and `norIfItsLoadOnlyFailsForAColumnThatIsGone`.
 
 **Cost** Those refusals, until `RESET geoquilt.load_label`. One more read of the catalog for a definition while a label is set; not measured. A `CREATE TABLE` before the load is still carried out, and may leave an empty table.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. 28 scripts were cut after each statement and sent again; no first run was changed and the migrations that set their label first were safe, but values were still lost if the label was set after the preparation, or if the script truncates its source after copying it to a staging table.

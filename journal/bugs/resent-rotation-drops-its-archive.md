@@ -12,3 +12,5 @@ Found by the tester of [the fix for resent scripts](resent-script-carries-out-it
 **Cost** That refusal, until `RESET geoquilt.load_label`, also in a script that renames a table and uses its old name no more.
 
 A script that begins with its load, and goes on to drop other tables, still drops them again. Those steps have no label, and do what they would do without one.
+
+**Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. Three rotations that begin with the label and a drop were cut after each statement and sent again, by clients that stop at an error and that go on; none lost a row or succeeded with another result.

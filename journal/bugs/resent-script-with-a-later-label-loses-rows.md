@@ -12,3 +12,5 @@ Excepted are the tables that a retry only adds to ([still open](resent-script-pr
 
 **Cost** A session is refused so even if its first run was cut off just after the load, or it has gone on to other work, until `RESET geoquilt.load_label`. More reads of the catalog at a retry; not measured.
 Steps before the `SET` are still carried out again, so a column or table may be left over, or the values may be under the name that such a step gave them. The exception goes by a count, and not by which rows they are.
+
+**Attacked** by a tester who did not write the fix, at eaeeb9e7. Sent some 30 scripts twice and followed 20 true retries with ordinary work on a real cluster; its two scripts kept their values and RESET lifted the refusals, but rows were still lost after a labelled `system.append`, by `ALTER COLUMN ... USING`, and by emptying a table renamed in the same transaction (`resent-script-removes-rows-past-the-guard`).

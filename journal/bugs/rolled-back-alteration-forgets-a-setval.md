@@ -9,3 +9,5 @@
 **Test** `GivenSerialsTest.norWhenAnAlterationIsRolledBack`.
 
 **Cost** Not measured.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. About 15 transactions with alterations, savepoints, given values and a second session doubled no number, but a rolled-back widening to `bigint` with a `setval` beyond 2^31 now leaves the column exhausted (`rolled-back-widening-exhausts-the-serial`).

@@ -7,3 +7,5 @@
 **Tried** The rotation is now refused (0A000) if the renamed table still has the key `log_pkey`, which alone tells of its old name: `DefinitionsTest.theSequenceOfARenamedTableIsNotShared`. That also refuses one whose sequence was renamed and whose key was not. Not yet tried: to store sequences' names, which changes the catalog and the backups.
 
 **Test** `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, which is expected to fail.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. A rotation with `serial` still works, and one that 2ac506ec made with `nextval` upgrades and restores; the open part was not attacked.

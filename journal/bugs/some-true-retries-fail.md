@@ -22,3 +22,6 @@ Three cases stay open, since they need more of the first attempt than 20,000 lab
 **Cost** A row in `system.loads` for each such definition, which counts among the 20,000 labels. Under a label and after a savepoint, a `COPY` reports a bad line only at its end; and a load that sends a bad row which the first attempt did not send is no longer a retry (42710), even if it would have undone it.
 
 **Attacked** by a tester who did not write the fix, at f42ae11e. 248 random labelled loads with savepoints, bad COPY lines and values, and changes of columns and checks were each sent twice: every retry that was sent got the first attempt's answers and changed nothing.
+
+**Also open** `retry-after-an-unlabelled-swap-is-refused`, found by the second tester of promises: a true retry gets 42710 once its table has been replaced, without a label, by one with rows.
+2ac506ec let it succeed; it is a cost of [that fix](label-refill-is-dropped.md). `LabelRetriesTest.aRetryMayFollowASwapWithoutALabel` shows it.

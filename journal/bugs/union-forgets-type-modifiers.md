@@ -10,3 +10,5 @@ Tables and views that were made earlier keep the columns that they have. `CREATE
 **Test** `SharedModifiersTest`.
 
 **Cost** Not measured. No format changes.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. In about 60 statements beside PostGIS no column got a modifier that it lacks there, and old views refresh, are replaced and restore, but the retry of 2ac506ec's labelled `DROP; CREATE TABLE AS ... UNION` now gets 55000 (`retry-of-a-union-copy-fails-after-upgrade`).

@@ -11,3 +11,5 @@
 **Cost** Not measured.
 
 **Left** The same tester saw two statements work that PostgreSQL refuses. `COPY` fills a materialised view that has no rows yet, which the restore of an earlier release needs. `DROP DEFAULT` ends an identity `BY DEFAULT`, for which there is no `DROP IDENTITY` here.
+
+**Attacked** by a tester who did not write the fix, at 5926286a. Nine SRIDs were accepted or refused as by PostGIS, a table with an unknown one restores and can be relabelled, and ten interleavings brought no needless 40001, but under `REPEATABLE READ` the removal of a comment made since the snapshot is still acknowledged and leaves it.

@@ -108,7 +108,12 @@ class OddFilesTest {
 
   @Test
   void whereOnlyItsAuthorCanTellTheSeparatorAFileIsRefused() throws Exception {
-    for (String text : List.of("a; b; c,d\nx; y; 1,5\n", "a,b; c; d\n1,2; 3; 4\n")) {
+    for (String text :
+        List.of(
+            "a; b; c,d\nx; y; 1,5\n",
+            "a,b; c; d\n1,2; 3; 4\n",
+            "a; b; c,d\nx; y; 1,5\nx; y; 2,5\nx; 1,5\n",
+            "a; b, c\nx; 1,5\n")) {
       assertThatThrownBy(() -> loaded(text, "*"), text).hasMessageContaining("sep=");
     }
     assertThat(loaded("a, b; c\nw, x; y\nz, z\n", "a")).containsExactly("w", "z");

@@ -109,4 +109,13 @@ class GivenSerialsTest {
       assertThat(bob.run(DRAW)).as("after the setval").containsExactly("501");
     }
   }
+
+  @Test
+  @KnownBug(name = "rolled-back-widening-exhausts-the-serial", failsWith = "is exhausted")
+  void aWideningThatIsRolledBackLeavesNumbersToDraw() throws SQLException {
+    ann.run("CREATE TABLE narrow (id serial, n int)");
+    ann.run("BEGIN; ALTER TABLE narrow ALTER id TYPE bigint");
+    ann.run("SELECT setval('narrow_id_seq', 3000000000); ROLLBACK");
+    assertThat(ann.run("INSERT INTO narrow (n) VALUES (1) RETURNING id")).containsExactly("1");
+  }
 }

@@ -285,6 +285,14 @@ class LabelRetriesTest {
   }
 
   @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "belongs to another load")
+  void aRetryMayFollowASwapWithoutALabel() throws SQLException {
+    ann.run(labelled(ONE));
+    ann.run("CREATE TABLE swapped AS TABLE t; DROP TABLE t; ALTER TABLE swapped RENAME TO t");
+    ann.run(labelled(ONE));
+  }
+
+  @Test
   void aLabelledDropMakesNoSuccessor() throws SQLException {
     ann.run(labelled(ONE));
     String anew = "DROP TABLE t; CREATE TABLE t (n int)";

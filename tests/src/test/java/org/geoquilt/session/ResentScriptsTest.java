@@ -150,6 +150,24 @@ class ResentScriptsTest {
     assertThat(values()).as("the rows of the load").containsExactly("1");
   }
 
+  @Test
+  @KnownBug(name = "resent-script-removes-rows-past-the-guard", failsWith = "the rows of the load")
+  void norAfterAnAppend() throws SQLException {
+    List<String> steps =
+        List.of(
+            "CREATE TABLE c (n int)",
+            "RESET geoquilt.load_label; TRUNCATE b; INSERT INTO c VALUES (7)",
+            "SET geoquilt.load_label = '%s'",
+            "CALL system.append('c', 'b')",
+            "TRUNCATE a",
+            "INSERT INTO a TABLE b",
+            "TRUNCATE b");
+    runAfresh(steps);
+    assertThat(values()).containsExactly("7");
+    sendDespiteErrors(steps.subList(3, steps.size()));
+    assertThat(values()).as("the rows of the load").containsExactly("7");
+  }
+
   private static List<String> values() throws SQLException {
     try (SqlClient client = new SqlClient(CLUSTER.connect())) {
       return client.run("SELECT n FROM a ORDER BY 1");

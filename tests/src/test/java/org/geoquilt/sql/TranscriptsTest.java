@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -72,6 +73,14 @@ class TranscriptsTest {
   void aRangeOfNumbersIsNoInterval() {
     assertThat(Transcript.answer(connection, "SELECT '5-15 seconds'::interval"))
         .isEqualTo("error 22007");
+  }
+
+  @Test
+  @KnownBug(name = "grouping-keys-that-are-spelt-twice", failsWith = "to contain")
+  void aKeyUnderAnotherCollationIsNullInTheTotal() {
+    String sql =
+        "SELECT s COLLATE \"POSIX\" FROM a WHERE id = 1 GROUP BY s COLLATE \"C\", ROLLUP (s COLLATE \"POSIX\")";
+    assertThat(Transcript.answer(connection, sql)).contains("null]");
   }
 
   @Test

@@ -65,9 +65,8 @@ record CsvDialect(char separator, char quote, boolean declared) {
                     .thenComparingInt(mark -> -SEPARATORS.indexOf(mark)))
             .orElse(',');
     if (best == ','
-        && count(';', marks) > count(',', marks)
-        && !rows.isEmpty()
-        && fitting(';', header, rows) == rows.size()) {
+        && count(';', marks) >= Math.max(1, count(',', marks))
+        && 2 * fitting(';', header, rows) > rows.size()) {
       throw new IllegalArgumentException(
           "its separator may be a comma or a semicolon; put a line sep=, or sep=; first");
     }
