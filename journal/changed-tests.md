@@ -127,6 +127,10 @@ Each was judged by someone who did not change it.
 - `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, judged stricter by someone who did not change it: its last `DROP`, which follows a refused one, must now fail until the label is reset.
 - `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, judged as strict by the same (it still demands 42710, but now of a drop under another label): it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.
 
+## Collations and bounds
+
+- `TranscriptsTest.aKeyUnderAnotherCollationIsNullInTheTotal`, not yet judged: it was expected to fail. Its statement must now be refused, in `refusesWhatItMightAnswerOtherwise`.
+
 ## Separators
 
 - `OddFilesTest`: the header `a; b; c,d` had to load, and must now be refused. A tester judged that rightly changed.

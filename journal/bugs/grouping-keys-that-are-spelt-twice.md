@@ -15,4 +15,5 @@ Refused with 0A000 are: a key both with and without `COLLATE "C"`; beside a prim
 
 **Attacked** by a tester who did not write the fix, at 5926286a. Of 34 groupings beside PostGIS, one is still wrong, as before (`s COLLATE "C"` with `ROLLUP (s COLLATE "POSIX")`), and one right answer is now refused (`percentile_cont(0.5)` with `ROLLUP (0.5::float8)`).
 
-**Open** That form with two collations; no fix was tried. `aKeyUnderAnotherCollationIsNullInTheTotal` shows it. The refusal would have to tell the two names apart.
+**Second fix** `CollatedKeys` compares which collations each key names, and where, casts apart. It refuses two keys that differ only in that, and an output that differs so from a key, as `s || 'x'` does from `s COLLATE "C" || 'x'`.
+A `COLLATE` around a whole key, as in `ROLLUP (s) ORDER BY s COLLATE "C"`, is still answered. Three more statements of `refusesWhatItMightAnswerOtherwise` show it.

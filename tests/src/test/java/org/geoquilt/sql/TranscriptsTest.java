@@ -58,6 +58,9 @@ class TranscriptsTest {
         "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY v) FROM (SELECT 0.5::float8 p, v FROM a) x GROUP BY ROLLUP (p)",
         "SELECT s COLLATE \"C\" FROM a WHERE id = 1 GROUP BY s, ROLLUP (s COLLATE \"C\")",
         "SELECT s COLLATE \"C\" FROM a GROUP BY a.s, ROLLUP (1)",
+        "SELECT s COLLATE \"POSIX\" FROM a WHERE id = 1 GROUP BY s COLLATE \"C\", ROLLUP (s COLLATE \"POSIX\")",
+        "SELECT s || 'x' FROM a GROUP BY s, ROLLUP (s COLLATE \"C\" || 'x')",
+        "SELECT s::text COLLATE \"C\" FROM a GROUP BY s, ROLLUP (1)",
         "SELECT s FROM keyed GROUP BY id, ROLLUP (s COLLATE \"default\", s)",
         "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY v) FROM (SELECT 0.5::float8 p, v FROM a) x GROUP BY ROLLUP (p::float8)",
         "SELECT keyed FROM keyed GROUP BY id, ROLLUP (k)",
@@ -73,14 +76,6 @@ class TranscriptsTest {
   void aRangeOfNumbersIsNoInterval() {
     assertThat(Transcript.answer(connection, "SELECT '5-15 seconds'::interval"))
         .isEqualTo("error 22007");
-  }
-
-  @Test
-  @KnownBug(name = "grouping-keys-that-are-spelt-twice", failsWith = "to contain")
-  void aKeyUnderAnotherCollationIsNullInTheTotal() {
-    String sql =
-        "SELECT s COLLATE \"POSIX\" FROM a WHERE id = 1 GROUP BY s COLLATE \"C\", ROLLUP (s COLLATE \"POSIX\")";
-    assertThat(Transcript.answer(connection, sql)).contains("null]");
   }
 
   @Test

@@ -63,11 +63,10 @@ final class SelectNames {
 
   private final Collations collations;
 
-  /** COLLATE "C" is no part of a value, so these outputs and keys are noted as they are read. */
-  private final Set<Integer> collatedOutputs = new HashSet<>();
+  /** The outputs' values as they were parsed, which is how their collations are known. */
+  private final List<SqlNode> parsed = new ArrayList<>();
 
-  private final List<SqlNode> collatedKeys = new ArrayList<>();
-  private final List<SqlNode> plainKeys = new ArrayList<>();
+  private final List<SqlNode> parsedKeys = new ArrayList<>();
 
   SelectNames(SqlSelect select, VisibleColumns inputs, OuterNames outer, Collations collations) {
     this.collations = collations;
@@ -80,15 +79,15 @@ final class SelectNames {
     for (SqlNode item : select.getSelectList()) {
       if (item instanceof SqlCall aliased) {
         String name = aliased.<SqlIdentifier>operand(1).getSimple();
-        if (collations.isCollated(aliased)) {
-          collatedOutputs.add(outputs.size());
-        }
+        parsed.add(aliased.operand(0));
         outputs.add(new Named(name, expand(aliased.operand(0))));
       } else if (select.getFrom() == null && ((SqlIdentifier) item).names.size() == 1) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
       } else {
-        outputs.addAll(inputs.star((SqlIdentifier) item, outer));
+        List<Named> columns = inputs.star((SqlIdentifier) item, outer);
+        columns.forEach(column -> parsed.add(VisibleColumns.unmerged(column.value())));
+        outputs.addAll(columns);
       }
       if (outputs.size() > MAX_COLUMNS) {
         throw new SqlException(
@@ -100,13 +99,13 @@ final class SelectNames {
       rename(renaming.names());
     }
     if (outputs.isEmpty()) {
-      outputs.add(
-          new Named(ColumnNames.PLACEHOLDER, SqlLiteral.createBoolean(true, NodeFactory.NOWHERE)));
+      parsed.add(SqlLiteral.createBoolean(true, NodeFactory.NOWHERE));
+      outputs.add(new Named(ColumnNames.PLACEHOLDER, parsed.getFirst()));
     }
     outputs.forEach(output -> written.add(output.value()));
     SqlNode group = mapKeys(select.getGroup(), this::groupKey);
-    if (collatedKeys.stream().anyMatch(this::isAlsoPlain) && hasSets()) {
-      throw SqlException.unsupported("a key of grouping sets both with and without COLLATE");
+    if (group != null && hasSets() && collations.isNamed()) {
+      checkCollations();
     }
     if (grouped.stream().anyMatch(this::repeatsButForCasts)) {
       group = mapKeys(group, SelectNames::asOwnKey);
@@ -191,8 +190,8 @@ final class SelectNames {
             && inputs.find(name.getSimple()).isPresent();
     int position = input ? -1 : outputPosition(key, "GROUP BY");
     if (position < 0) {
-      boolean collated = collations.isCollated(key);
-      return noted(VisibleColumns.unmerged(expand(key)), collated);
+      parsedKeys.add(key);
+      return VisibleColumns.unmerged(expand(key));
     }
     // Two outputs are two keys even if they are equal, and a grouping set may have only one.
     if (hasSets()
@@ -200,20 +199,25 @@ final class SelectNames {
         && grouped.stream().anyMatch(other -> other != position && areEqual(other, position))) {
       distinguish(position);
     }
-    return noted(VisibleColumns.unmerged(ownValue(position)), collatedOutputs.contains(position));
+    parsedKeys.add(parsed.get(position));
+    return VisibleColumns.unmerged(ownValue(position));
   }
 
   private boolean hasSets() {
     return select.getGroup().stream().anyMatch(each -> each.isA(SETS));
   }
 
-  private SqlNode noted(SqlNode key, boolean collated) {
-    (collated ? collatedKeys : plainKeys).add(key);
-    return key;
-  }
-
-  private boolean isAlsoPlain(SqlNode key) {
-    return plainKeys.stream().anyMatch(plain -> plain.equalsDeep(key, Litmus.IGNORE));
+  private void checkCollations() {
+    CollatedKeys keys = new CollatedKeys(collations, this::expand);
+    parsedKeys.forEach(keys::addKey);
+    parsed.forEach(keys::checkUse);
+    keys.checkUse(select.getHaving());
+    mapKeys(
+        select.getOrderList(),
+        key -> {
+          keys.checkUse(outputPosition(key, "ORDER BY") < 0 ? key : null);
+          return key;
+        });
   }
 
   /** Such an output is another key than the earlier one, even if the casts change nothing. */
@@ -223,7 +227,7 @@ final class SelectNames {
         .anyMatch(earlier -> uncast(earlier).equalsDeep(value, Litmus.IGNORE));
   }
 
-  private static SqlNode uncast(SqlNode value) {
+  static SqlNode uncast(SqlNode value) {
     return OpaqueOperator.meaningOf(value) instanceof CallMeaning.Cast
         ? uncast(((SqlCall) value).operand(0))
         : value;

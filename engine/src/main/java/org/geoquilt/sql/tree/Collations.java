@@ -1,6 +1,7 @@
 package org.geoquilt.sql.tree;
 
-import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -24,13 +25,13 @@ public final class Collations {
   private static final Pattern SEES_LETTERS =
       Pattern.compile("upper|lower|initcap|regexp_.*|!?(~|~~?\\*)");
 
-  private final Set<SqlNode> collated = Sets.newIdentityHashSet();
+  private final IdentityHashMap<SqlNode, String> collated = new IdentityHashMap<>();
   private boolean inColumn;
   private boolean seesLetters;
 
   public void collate(SqlNode value, String collation) {
     if (ASCII.contains(collation)) {
-      collated.add(value);
+      collated.merge(value, " " + collation, String::concat);
     } else if (!collation.equals("default")) {
       throw SqlException.unsupported("the collation \"" + collation + "\"");
     }
@@ -61,20 +62,37 @@ public final class Collations {
         && literal.value().type().isInteger();
   }
 
+  /** Whether "C" is asked for anywhere in the statement. */
+  public boolean isNamed() {
+    return !collated.isEmpty();
+  }
+
   /** Whether "C" is asked for somewhere in it; of a query, in its select list. */
   public boolean isCollated(SqlNode node) {
-    return !collated.isEmpty() && holds(node);
+    return isNamed() && holds(node);
   }
 
   private boolean holds(SqlNode node) {
-    List<SqlNode> parts =
-        switch (node) {
-          case SqlSelect select -> select.getSelectList();
-          case SqlNodeList list -> list;
-          case SqlCall call -> call.getOperandList();
-          case null, default -> List.of();
-        };
-    return collated.contains(node) || parts.stream().anyMatch(this::holds);
+    return collated.containsKey(node) || parts(node).stream().anyMatch(this::holds);
+  }
+
+  /**
+   * Where an expression names which collations, casts apart. It begins with that of the same
+   * expression without an outermost COLLATE.
+   */
+  public String spelling(SqlNode node) {
+    String inner = parts(node).stream().map(this::spelling).collect(Collectors.joining());
+    return (OpaqueOperator.meaningOf(node) instanceof CallMeaning.Cast ? inner : "(" + inner + ")")
+        + collated.getOrDefault(node, "");
+  }
+
+  private static List<SqlNode> parts(SqlNode node) {
+    return switch (node) {
+      case SqlSelect select -> select.getSelectList();
+      case SqlNodeList list -> list;
+      case SqlCall call -> call.getOperandList();
+      case null, default -> List.of();
+    };
   }
 
   private static void refuseIf(boolean reaches) {
