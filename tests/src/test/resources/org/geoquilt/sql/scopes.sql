@@ -172,3 +172,23 @@ SELECT (SELECT sum(v) FROM generate_series(1, 3) v(x) WHERE x = 1) FROM a
   -- (sum numeric) [110]
 SELECT (SELECT count(v) FROM generate_series(1, 3) v), (SELECT count(v.*) FROM b v) FROM a
   -- (count int8, count int8) [3|5, 3|5, 3|5, 3|5, 3|5, 3|5]
+SELECT (SELECT FROM a LIMIT 1)
+  -- error 42601
+SELECT ARRAY(SELECT FROM a)
+  -- error 42601
+SELECT true IN (SELECT FROM a)
+  -- error 42601
+SELECT true UNION SELECT FROM a
+  -- error 42601
+WITH RECURSIVE r(n) AS (SELECT true UNION SELECT FROM r) TABLE r
+  -- error 42601
+SELECT (SELECT k) AS n FROM a FULL JOIN b USING (k)
+  -- (n int4) [1, 1, 2, 2, 3, 3, 4, null, null]
+SELECT k, g FROM a JOIN b USING (k), generate_series(2, k) g
+  -- (k int4, g int4) [2|2, 2|2]
+SELECT (SELECT id) AS n FROM a RIGHT JOIN b USING (id) GROUP BY ROLLUP (id)
+  -- (n int8) [1, 2, 3, 6, 7, null]
+SELECT (SELECT k) FROM a JOIN b USING (k) JOIN c ON true
+  -- error 42702
+SELECT count(*) FROM c, a FULL JOIN b USING (k) JOIN zones z ON z.id = (SELECT k)
+  -- (count int8) [32]

@@ -36,7 +36,10 @@ final class CollatedKeys {
 
   void addKey(SqlNode written) {
     Spelt key = spelt(written);
-    refuseIf(keys.stream().filter(key::hasValueOf).anyMatch(other -> !key.collations.equals(other.collations)));
+    refuseIf(
+        keys.stream()
+            .filter(key::hasValueOf)
+            .anyMatch(other -> !key.collations.equals(other.collations)));
     keys.add(key);
   }
 

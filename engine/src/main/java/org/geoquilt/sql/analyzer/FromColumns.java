@@ -1,8 +1,10 @@
 package org.geoquilt.sql.analyzer;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,6 +57,21 @@ final class FromColumns {
             .map(name -> new Named(ColumnNames.shown(name), NodeFactory.name(alias, name)))
             .toList();
     return new VisibleColumns(columns, columns, Set.of());
+  }
+
+  /** What a name that all these relations have means in the smallest join of them, if any. */
+  Optional<SqlNode> merging(List<SqlNode> relations, String name) {
+    return joins.keySet().stream()
+        .filter(join -> relationsOf(join).toList().containsAll(relations))
+        .min(Comparator.comparingLong(join -> relationsOf(join).count()))
+        .flatMap(join -> joins.get(join).find(name))
+        .map(Named::value);
+  }
+
+  static Stream<SqlNode> relationsOf(SqlNode from) {
+    return from instanceof SqlJoin join
+        ? Stream.concat(relationsOf(join.getLeft()), relationsOf(join.getRight()))
+        : Stream.ofNullable(from);
   }
 
   /** For a join whose two sides have been validated. */

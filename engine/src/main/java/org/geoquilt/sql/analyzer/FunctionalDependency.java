@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -43,7 +42,7 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
     }
     Set<List<String>> grouped = inEverySet(group);
     Map<String, SourceTable> keyed = new HashMap<>();
-    relations(select.getFrom())
+    FromColumns.relationsOf(select.getFrom())
         .forEach(
             relation ->
                 keyedBy(relation, grouped)
@@ -153,12 +152,6 @@ record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> 
         .filter(column -> column.name().equals(name))
         .anyMatch(
             column -> column.type() == cast.type() && column.modifiers().equals(cast.modifiers()));
-  }
-
-  private static Stream<SqlNode> relations(SqlNode from) {
-    return from instanceof SqlJoin join
-        ? Stream.concat(relations(join.getLeft()), relations(join.getRight()))
-        : Stream.ofNullable(from);
   }
 
   private Optional<SourceTable> keyedBy(SqlNode relation, Set<List<String>> grouped) {

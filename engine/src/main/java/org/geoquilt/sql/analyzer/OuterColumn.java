@@ -28,9 +28,9 @@ final class OuterColumn extends SqlFunction {
    */
   private final SqlValidatorNamespace relation;
 
-  private final SqlIdentifier column;
+  private final SqlNode column;
 
-  private OuterColumn(String name, SqlValidatorNamespace relation, SqlIdentifier column) {
+  private OuterColumn(String name, SqlValidatorNamespace relation, SqlNode column) {
     super(name, SqlKind.OTHER_FUNCTION, null, null, null, SqlFunctionCategory.SYSTEM);
     this.relation = relation;
     this.column = column;
@@ -40,18 +40,28 @@ final class OuterColumn extends SqlFunction {
    * Calcite takes operators to be the same if their names are, in any case. So these have numbers.
    */
   static SqlNode of(OuterNames.Relation relation, String column) {
-    String name =
-        "outer%d.%d.%d".formatted(relation.depth(), relation.position(), relation.indexOf(column));
-    return new OuterColumn(name, relation.namespace(), NodeFactory.name(relation.alias(), column))
+    return of("outer", relation, column, NodeFactory.name(relation.alias(), column));
+  }
+
+  private static SqlNode of(
+      String kind, OuterNames.Relation relation, String column, SqlNode value) {
+    String place =
+        "%d.%d.%d".formatted(relation.depth(), relation.position(), relation.indexOf(column));
+    return new OuterColumn(kind + place, relation.namespace(), value)
         .createCall(NodeFactory.NOWHERE);
+  }
+
+  /** A column of USING, given the first of the relations that have it. */
+  static SqlNode merged(OuterNames.Relation first, String column, SqlNode value) {
+    return of("merged", first, column, value);
   }
 
   static SqlNode unresolved(SqlIdentifier column) {
     return new OuterColumn("outer", null, column).createCall(NodeFactory.NOWHERE, column);
   }
 
-  /** Its name in the query that it belongs to. */
-  SqlIdentifier column() {
+  /** How the query that it belongs to spells it. */
+  SqlNode column() {
     return column;
   }
 

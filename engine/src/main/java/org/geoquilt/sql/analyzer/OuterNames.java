@@ -59,6 +59,13 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
             : nearest(relation -> isCalled(relation, name.names.getFirst()));
     if (found.stream().noneMatch(relation -> relation.offers(column))) {
       return OuterColumn.unresolved(name);
+    } else if (found.size() > 1 && name.isSimple()) {
+      SqlNode merged =
+          ((Validator) scope.getValidator())
+              .columns()
+              .merging(found.stream().map(Relation::item).toList(), column)
+              .orElseThrow(() -> VisibleColumns.ambiguous(column));
+      return OuterColumn.merged(found.getFirst(), column, merged);
     } else if (found.size() > 1 || !found.getFirst().has(column)) {
       throw VisibleColumns.ambiguous(column);
     }

@@ -56,6 +56,10 @@ final class Validator extends SqlValidatorImpl {
     }
   }
 
+  FromColumns columns() {
+    return columns;
+  }
+
   /** A relation with its alias; null until it has been validated, which goes from left to right. */
   SqlNode itemOf(SqlValidatorNamespace relation) {
     return items.get(relation);

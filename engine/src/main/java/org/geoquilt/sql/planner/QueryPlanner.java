@@ -131,7 +131,8 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
 
   Plan converted(
       RelationalAlgebra algebra, List<Column> columns, BiFunction<Expr, Column, Expr> conversion) {
-    if (algebra.names().size() != columns.size()) {
+    if (algebra.names().size() != columns.size()
+        || algebra.names().contains(ColumnNames.PLACEHOLDER)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
     }

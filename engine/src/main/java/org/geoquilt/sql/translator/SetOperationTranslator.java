@@ -7,6 +7,8 @@ import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.sql.SqlKind;
 import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
@@ -24,6 +26,11 @@ final class SetOperationTranslator {
   private SetOperationTranslator() {}
 
   static OrderedPlan translate(RelationTranslator relations, SetOp node, boolean ordered) {
+    if (node.getInputs().stream().map(SubqueryTranslator::shownWidth).distinct().count() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "each " + node.kind.name() + " query must have the same number of columns");
+    }
     boolean appends = node.kind == SqlKind.UNION && node.all;
     OrderedPlan first = relations.translate(node.getInput(0), ordered && appends);
     OrderedPlan second = relations.translate(node.getInput(1), ordered && appends);

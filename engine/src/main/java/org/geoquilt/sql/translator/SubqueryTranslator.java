@@ -22,6 +22,7 @@ import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.decorrelation.SubqueryDecorrelator;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Use;
+import org.geoquilt.sql.tree.ColumnNames;
 
 /**
  * Translates conditions and values that may hold subqueries, which become joins of the row's plan.
@@ -122,8 +123,11 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                 correlation.references().subList(0, read.size()), OpaqueCalls.operands(closure))
             .repeatableIf(runsTwice && read.isEmpty())
             .typed(query, how.use() == Use.ARRAY);
-    if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && rows.width() != 1) {
+    if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && shownWidth(query) != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    if (how.operator() != null && shownWidth(query) == 0) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too few columns");
     }
     Plan inner = keepingEffects(PlanLimits.checked(rows.plan()), how.use(), query);
     SubqueryDecorrelator subquery =
@@ -148,6 +152,12 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
         new CallMeaning.Subquery(how.use(), expressions.variant(how.operator(), call, sought));
     return new Prepared(
         Use.ANY, how.use() == Use.ALL, subquery, comparison(collated, sought, inner), List.of());
+  }
+
+  /** A query of no columns has a hidden one. */
+  static int shownWidth(RelNode query) {
+    List<String> names = query.getRowType().getFieldNames();
+    return names.contains(ColumnNames.PLACEHOLDER) ? 0 : names.size();
   }
 
   /** A subquery is joined to all rows, so no guard could keep it from setting a parameter. */
