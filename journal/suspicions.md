@@ -86,9 +86,8 @@ Each was seen once, or only read. They have no test yet.
 - After a pause of 12 s, a gateway's open transactions can get 58000 though no worker is down.
 - `ST_Covers` and `ST_ContainsProperly` of shapes with 1,025 vertices took 8 to 10 s of CPU, and PostGIS 0.7 s.
 - A script that was cut between two plain `DROP`s gets 42P01 when it is sent again.
-- A coordinator that reads its own tree between the two steps of `Leases.tryOpen` may keep its pin until that write ends. The entry should be made before the counter moves.
 - Once one of two temporary tables whose names are cut alike is gone, an administrator's `DROP TABLE IF EXISTS` of its name takes the other.
 - With 70 faults in each of its files, a table still gave 58000 after 127 s. It is not known whether it could have been salvaged.
-- `DateStyle` `ISO, YMD` is accepted, but `1/2/2020` is read month first. A CSV file with the columns `Lat`, `Long_` and `x` pairs `x` with `Lat`.
+- `DateStyle` `ISO, YMD` is accepted, but `1/2/2020` is read month first. PostgreSQL refuses that date then, and Geoquilt reports `ISO, MDY` to the client.
 
-Two more were followed, and are mended: [a subquery of no columns, and one that reads a column of `USING`](bugs/subquery-of-no-columns-is-true.md).
+Others were followed, and are mended: [a subquery of no columns, and one that reads a column of `USING`](bugs/subquery-of-no-columns-is-true.md), [a torn read](bugs/torn-read-stalls-a-copys-pin.md) and [`x` beside `Lat`](bugs/row-number-is-taken-for-a-longitude.md).

@@ -75,13 +75,15 @@ final class Leases {
     Optional.ofNullable(name).ifPresent(draft::setName);
     CatalogProto.Lease holder = draft.setLoad(load).setToken(UUID.randomUUID().toString()).build();
     Lease lease = new Lease(this, id, holder, paths.apply(id));
-    List<StoreOperation> operations = new ArrayList<>(List.of(advance(counter, 1)));
+    List<StoreOperation> operations = new ArrayList<>();
     lease
         .paths()
         .forEach(
             path ->
                 operations.add(
                     new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
+    // Last, since a server reads its own copy between these steps.
+    operations.add(advance(counter, 1));
     MetadataStore.Outcome outcome = entries.store().apply(operations);
     if (outcome == MetadataStore.Outcome.UNKNOWN) {
       release(lease);

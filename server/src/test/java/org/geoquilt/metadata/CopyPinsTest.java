@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,16 @@ class CopyPinsTest {
 
   private List<Long> retained() {
     return catalog.retention().snapshots().stream().map(Snapshot::version).toList();
+  }
+
+  @Test
+  void aWriteIsListedBeforeItsIdIsTakenSinceACopyIsReadBetweenTheSteps() {
+    MemoryEnsemble.Client store = new MemoryEnsemble().connect();
+    List<String> steps = new ArrayList<>();
+    store.watch(CatalogEntries.TOP, steps::add, () -> {});
+    try (Lease _ = new Catalog(store).openWrite()) {
+      assertThat(steps).map(step -> step.replaceFirst("/.*", "")).containsExactly("writes", "ids");
+    }
   }
 
   @Test

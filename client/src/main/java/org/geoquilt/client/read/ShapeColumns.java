@@ -23,22 +23,25 @@ record ShapeColumns(List<Integer> positions, int srid) {
   private static final List<String> SHAPES =
       List.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
   private static final List<String> LONGITUDES =
-      List.of("decimallongitude", "longitude", "lon", "lng", "long", "x");
-  private static final List<String> LATITUDES = List.of("decimallatitude", "latitude", "lat", "y");
+      List.of("decimallongitude", "longitude", "lon", "lng", "long");
+  private static final List<String> LATITUDES = List.of("decimallatitude", "latitude", "lat");
 
   static ShapeColumns find(List<String> names, InputOptions hints) {
     List<Integer> shape = first(names, SHAPES).stream().toList();
-    List<Integer> pair =
-        Stream.of(first(names, LONGITUDES), first(names, LATITUDES))
-            .flatMap(Optional::stream)
-            .toList();
+    Optional<List<Integer>> pair =
+        pair(names, LONGITUDES, LATITUDES).or(() -> pair(names, List.of("x"), List.of("y")));
     List<Integer> named =
         Stream.of(hints.wkt(), hints.longitude(), hints.latitude())
             .filter(Objects::nonNull)
             .map(name -> position(names, name))
             .toList();
-    List<Integer> guessed = shape.isEmpty() && pair.size() == 2 ? pair : shape;
+    List<Integer> guessed = shape.isEmpty() ? pair.orElse(shape) : shape;
     return new ShapeColumns(named.isEmpty() ? guessed : named, hints.sridOrLonLat());
+  }
+
+  private static Optional<List<Integer>> pair(
+      List<String> names, List<String> across, List<String> up) {
+    return first(names, across).flatMap(x -> first(names, up).map(y -> List.of(x, y)));
   }
 
   private static int position(List<String> names, String name) {

@@ -1,0 +1,13 @@
+# A column `X` was taken for the longitude of a `Lat`
+
+**Shown by** `load` of a CSV file with the columns `X,Lat,Long_`: it made points of `X`, which is what R calls its row numbers, and exited with 0.
+
+**Found by** a tester, as a lead.
+
+**Cause.** Each coordinate was looked for alone, in a list that ended with `x` or `y`.
+
+**Fix.** `x` pairs only with `y`. Such a file has no geometry until `--longitude` and `--latitude` name its columns.
+
+**Test.** `FilesTest.pairsXOnlyWithY`.
+
+**Cost.** A file that does mean `x` and `lat` as a pair needs those options.
