@@ -134,3 +134,7 @@ Each was judged by someone who did not change it.
 ## Separators
 
 - `OddFilesTest`: the header `a; b; c,d` had to load, and must now be refused. A tester judged that rightly changed.
+
+## Counters
+
+- `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw`, not yet judged: no longer an expected failure. It has three more ways past the old type, a savepoint and a commit.

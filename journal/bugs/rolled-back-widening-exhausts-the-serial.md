@@ -1,10 +1,12 @@
-# A widening that is rolled back exhausts a serial column (open)
+# A widening that is rolled back exhausts a serial column
 
-**Shown by** `rolled-back-widening-exhausts-the-serial`: after `BEGIN; ALTER TABLE w ALTER id TYPE bigint; SELECT setval('w_id_seq', 3000000000); ROLLBACK`, every insert that draws a number gets 22003.
+**Shown by** `rolled-back-widening-exhausts-the-serial`: after `BEGIN; ALTER TABLE w ALTER id TYPE bigint; SELECT setval('w_id_seq', 3000000000); ROLLBACK`, every insert that draws a number got 22003.
 Found by the tester of [the fix](rolled-back-alteration-forgets-a-setval.md) that caused it.
 
-**Cause.** Until its commit a transaction counts on the original table's counter, which never goes back, also beyond what the original's column holds.
+**Cause.** Until its commit a transaction counted on the original table's counter, which never goes back, also beyond what the original's column holds.
 
-**Fix.** None was tried. Such a value could stay on the copy's counter. The fix that caused it stays, since the old bug gave a wrong number and this one an error.
+**Fix.** `SerialCounters` keeps such numbers in the transaction. If there are any, its commit gives the copy a counter of its own, which is then past all that the original could hold.
 
-**Test.** `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw`, an expected failure.
+**Test.** `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw` and `aWidenedColumnCountsOnPastTheOldType`.
+
+**Cost.** Numbers that such a transaction took beyond the old type can come again after its rollback, and so can the others of the batch that passed the limit. Speed: not measured.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -13,6 +14,8 @@ import org.geoquilt.geometry.KeyRanges;
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
  * @param keyWrites how many commits have written values of a key that a client chose
  * @param statistics for the optimiser alone, so tasks do not carry them
+ * @param counter the id of the counter of its serial column: its own, or that of the table that it
+ *     is an altered copy of
  */
 public record Table(
     long id,
@@ -23,7 +26,8 @@ public record Table(
     long deletions,
     long keyWrites,
     TableStatistics statistics,
-    Ancestry ancestry) {
+    Ancestry ancestry,
+    long counter) {
   /** How the name of a session's temporary table starts. */
   public static final String TEMPORARY = "pg_temp_";
 
@@ -41,19 +45,31 @@ public record Table(
   /** A table without rules that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
     this(
-        id, name, columns, List.of(), parts, 0, 0, TableStatistics.NONE, new Ancestry(id, true, 0));
+        id,
+        name,
+        columns,
+        List.of(),
+        parts,
+        0,
+        0,
+        TableStatistics.NONE,
+        new Ancestry(id, true, 0),
+        id);
   }
 
   public Table withParts(List<Part> others) {
-    return new Table(id, name, columns, rules, others, deletions, keyWrites, statistics, ancestry);
+    return new Table(
+        id, name, columns, rules, others, deletions, keyWrites, statistics, ancestry, counter);
   }
 
   public Table withStatistics(TableStatistics others) {
-    return new Table(id, name, columns, rules, parts, deletions, keyWrites, others, ancestry);
+    return new Table(
+        id, name, columns, rules, parts, deletions, keyWrites, others, ancestry, counter);
   }
 
   public Table withRules(List<TableRule> others) {
-    return new Table(id, name, columns, others, parts, deletions, keyWrites, statistics, ancestry);
+    return new Table(
+        id, name, columns, others, parts, deletions, keyWrites, statistics, ancestry, counter);
   }
 
   /** These rows, under another's name, columns and rules. */
@@ -67,16 +83,24 @@ public record Table(
         deletions,
         keyWrites,
         statistics,
-        ancestry);
+        ancestry,
+        counter);
   }
 
   public Table named(String other) {
-    return new Table(id, other, columns, rules, parts, deletions, keyWrites, statistics, ancestry);
+    return new Table(
+        id, other, columns, rules, parts, deletions, keyWrites, statistics, ancestry, counter);
   }
 
   /** This table, as the successor of one whose place it takes. */
   public Table succeeding(Ancestry other) {
-    return new Table(id, name, columns, rules, parts, deletions, keyWrites, statistics, other);
+    return new Table(
+        id, name, columns, rules, parts, deletions, keyWrites, statistics, other, counter);
+  }
+
+  public Table countingOn(long other) {
+    return new Table(
+        id, name, columns, rules, parts, deletions, keyWrites, statistics, ancestry, other);
   }
 
   /** Whatever their comments say. */
@@ -132,6 +156,15 @@ public record Table(
     return columns.stream().filter(Column::serial).findAny();
   }
 
+  /** The greatest number that its serial column can hold. Without one, there is no limit. */
+  public long greatestSerial() {
+    return switch (serial().map(Column::type).orElse(Type.BIGINT)) {
+      case SMALLINT -> Short.MAX_VALUE;
+      case INTEGER -> Integer.MAX_VALUE;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
   public Optional<TableRule.View> view() {
     return rules(TableRule.View.class).stream().findAny();
   }
@@ -147,7 +180,8 @@ public record Table(
         deletions + moreDeletions,
         keyWrites + moreKeyWrites,
         statistics,
-        ancestry);
+        ancestry,
+        counter);
   }
 
   public <R extends TableRule> List<R> rules(Class<R> kind) {

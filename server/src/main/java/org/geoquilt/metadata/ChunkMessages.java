@@ -43,6 +43,9 @@ final class ChunkMessages {
     if (table.ancestry().first() != table.id()) {
       index.setFirstId(table.ancestry().first());
     }
+    if (table.counter() != table.id()) {
+      index.setCounterId(table.counter());
+    }
     return index
         .setId(table.id())
         .setName(table.name())
@@ -72,7 +75,8 @@ final class ChunkMessages {
         new Ancestry(
             index.hasFirstId() ? index.getFirstId() : index.getId(),
             index.getAncestryIsComplete(),
-            index.getReplacedAfter()));
+            index.getReplacedAfter()),
+        index.hasCounterId() ? index.getCounterId() : index.getId());
   }
 
   private static boolean mayHaveGeographyPolygons(List<Column> columns, List<Part> parts) {

@@ -2,14 +2,18 @@ package org.geoquilt.metadata;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
- * One counter for each table that has SERIAL columns. Like PostgreSQL's sequences they are outside
- * all transactions, so concurrent loads never conflict over one, and an aborted load leaves a gap.
+ * One counter for each table that has a SERIAL column, by {@link Table#counter}. Like PostgreSQL's
+ * sequences they are outside all transactions, so concurrent loads never conflict over one, and an
+ * aborted load leaves a gap.
  */
 public final class Sequences {
   private final CatalogEntries entries;
@@ -19,18 +23,18 @@ public final class Sequences {
   }
 
   /** The first of so many new numbers, all greater than {@code used} and than any taken before. */
-  public long take(long table, long count, long used) {
-    return take(table, count, last -> Math.max(last, used));
+  public long take(long counter, long count, long used) {
+    return take(counter, count, last -> Math.max(last, used));
   }
 
   /** The same, after the number that {@code skip} gives for the last one. It may throw. */
-  public long take(long table, long count, LongUnaryOperator skip) {
-    String path = CatalogEntries.path(CatalogEntries.SEQUENCES, table);
+  public long take(long counter, long count, LongUnaryOperator skip) {
+    String path = CatalogEntries.path(CatalogEntries.SEQUENCES, counter);
     return CatalogEntries.retry(
         () -> {
           Optional<CatalogEntries.Read<CatalogProto.Scalar>> read =
               entries.read(path, CatalogProto.Scalar.parser());
-          long last = skip.applyAsLong(read.map(counter -> counter.value().getValue()).orElse(0L));
+          long last = skip.applyAsLong(read.map(stored -> stored.value().getValue()).orElse(0L));
           byte[] next = CatalogEntries.encode(CatalogEntries.scalar(Math.addExact(last, count)));
           StoreOperation operation =
               read.isPresent()
@@ -41,18 +45,19 @@ public final class Sequences {
   }
 
   /** The greatest number that has been taken or used; 0 if none. */
-  public long last(long table) {
-    return entries.number(CatalogEntries.path(CatalogEntries.SEQUENCES, table)).orElse(0L);
+  public long last(long counter) {
+    return entries.number(CatalogEntries.path(CatalogEntries.SEQUENCES, counter)).orElse(0L);
   }
 
   /** Deletes the counters of tables that are gone, or whose creation was aborted. */
   void forgetDropped(long firstOpenId, Snapshot latest) {
-    for (long table : entries.numbers(CatalogEntries.SEQUENCES)) {
-      if (table < firstOpenId && latest.table(table).isEmpty()) {
+    Set<Long> used = latest.tables().stream().map(Table::counter).collect(Collectors.toSet());
+    for (long counter : entries.numbers(CatalogEntries.SEQUENCES)) {
+      if (counter < firstOpenId && !used.contains(counter)) {
         entries.apply(
             List.of(
                 new StoreOperation.Delete(
-                    CatalogEntries.path(CatalogEntries.SEQUENCES, table), StoreOperation.ANY)));
+                    CatalogEntries.path(CatalogEntries.SEQUENCES, counter), StoreOperation.ANY)));
       }
     }
   }

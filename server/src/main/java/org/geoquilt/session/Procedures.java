@@ -58,9 +58,9 @@ record Procedures(
                     .ifPresent(notices));
       }
       case "system.advance/2" -> {
-        transaction.load("CALL");
+        Load load = transaction.load("CALL");
         long used = (Long) TextFormat.parse(Type.BIGINT, arguments.getLast());
-        services.catalog().sequences().take(context.table(arguments.getFirst()).id(), 0, used);
+        load.takeSerials(context.table(arguments.getFirst()).id(), 0, last -> Math.max(last, used));
       }
       default ->
           throw new SqlException(

@@ -307,8 +307,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   private StatementResult run(Command command, StatementContext context) {
-    DmlStatements writes =
-        new DmlStatements(context, services.catalog().sequences(), this::checkpoint);
+    DmlStatements writes = new DmlStatements(context, this::checkpoint);
     return new RetriedStatements(context.transaction(), command)
         .run(() -> run(command.statement(), context, writes), writes);
   }
@@ -321,11 +320,9 @@ public final class Session implements Backend.Target, AutoCloseable {
           QueryStatements.explain(explain, context, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition ->
-          new DdlStatements(context, writes, services.catalog().sequences(), client::notice)
-              .run(definition);
+          new DdlStatements(context, writes, client::notice).run(definition);
       case Statement.Restoration step ->
-          new DdlStatements(context, writes, services.catalog().sequences(), client::notice)
-              .restore(step, this::checkpoint);
+          new DdlStatements(context, writes, client::notice).restore(step, this::checkpoint);
       case Statement.Update update -> writes.update(update);
       case Statement.SetVal set -> {
         writes.setVal(set).ifPresent(client::notice);

@@ -3,7 +3,6 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -100,7 +99,6 @@ class GivenSerialsTest {
   }
 
   @Test
-  @KnownBug(name = "setval-beside-an-alteration", failsWith = "after the setval")
   void aSetvalThatHasNotSeenAnAlterationCounts() throws SQLException {
     try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
       ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (2)");
@@ -110,12 +108,42 @@ class GivenSerialsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT setval('t_id_seq', 3000000000)",
+        "SELECT setval('t_id_seq', 3000000000); ALTER TABLE t ADD a int",
+        "CALL system.advance('t', 3000000000)",
+        "INSERT INTO t VALUES (3000000000)"
+      })
+  void aWideningThatIsRolledBackLeavesNumbersToDraw(String beyond) throws SQLException {
+    String widening = "ALTER TABLE t ALTER id TYPE bigint; " + beyond;
+    ann.run("BEGIN; " + widening + "; ROLLBACK");
+    assertThat(ann.run(DRAW)).containsExactly("1");
+    ann.run("BEGIN; SAVEPOINT s; " + widening + "; ROLLBACK TO s");
+    assertThat(ann.run(DRAW)).containsExactly("2");
+    ann.run(widening + "; COMMIT");
+    assertThat(ann.run(DRAW)).containsExactly("3000000001");
+  }
+
   @Test
-  @KnownBug(name = "rolled-back-widening-exhausts-the-serial", failsWith = "is exhausted")
-  void aWideningThatIsRolledBackLeavesNumbersToDraw() throws SQLException {
-    ann.run("CREATE TABLE narrow (id serial, n int)");
-    ann.run("BEGIN; ALTER TABLE narrow ALTER id TYPE bigint");
-    ann.run("SELECT setval('narrow_id_seq', 3000000000); ROLLBACK");
-    assertThat(ann.run("INSERT INTO narrow (n) VALUES (1) RETURNING id")).containsExactly("1");
+  void theCounterOutlivesTheTableThatWasCopied() throws SQLException {
+    ann.run("SELECT setval('t_id_seq', 70)");
+    ann.run("ALTER TABLE t ADD a int");
+    CLUSTER.catalog().trim();
+    assertThat(ann.run("SELECT sql FROM system.definitions WHERE kind = 'counter'"))
+        .containsExactly("CALL system.advance('t', 70)");
+    assertThat(ann.run(DRAW)).containsExactly("71");
+  }
+
+  @Test
+  void aWidenedColumnCountsOnPastTheOldType() throws SQLException {
+    ann.run("SELECT setval('t_id_seq', 2147483646); BEGIN; ALTER TABLE t ALTER id TYPE bigint");
+    assertThat(ann.run(DRAW)).containsExactly("2147483647");
+    assertThat(ann.run(DRAW)).containsExactly("2147483648");
+    ann.run("SAVEPOINT s; " + DRAW + "; ROLLBACK TO s; ALTER TABLE t ADD a int");
+    assertThat(ann.run(DRAW)).containsExactly("2147483650");
+    ann.run("DELETE FROM t; COMMIT");
+    assertThat(ann.run(DRAW)).containsExactly("2147483651");
   }
 }

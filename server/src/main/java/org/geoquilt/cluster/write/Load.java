@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -182,14 +183,14 @@ public final class Load implements AutoCloseable {
     remove(table, TableEdit.Kind.REPLACE);
   }
 
-  /** Lets the commit move a copy's serial counter as far as its original's is by then. */
+  /** Lets a copy, which has no rows yet, go on with the serial counter of its original. */
   public void inheritCounter(long copy, long original) {
-    committer.inheritCounter(copy, original);
+    committer.counters().inherit(copy, original);
   }
 
-  /** Whose serial counter a table counts on: until the commit, a copy uses its original's. */
-  public long counterOf(long table) {
-    return committer.counterOf(table);
+  /** The first of so many serial numbers, after the one that {@code skip} gives for the last. */
+  public long takeSerials(long table, long count, LongUnaryOperator skip) {
+    return committer.counters().take(table, count, skip);
   }
 
   /** The committed tables that it drops. */
@@ -338,7 +339,7 @@ public final class Load implements AutoCloseable {
    * Returns all so far.
    */
   public GivenSerials noteGivenSerials(long table, GivenSerials values) {
-    return committer.noteGivenSerials(table, values);
+    return committer.counters().noteGiven(table, values);
   }
 
   /** Says that its definitions come from a backup. */

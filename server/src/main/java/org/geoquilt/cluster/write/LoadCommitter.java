@@ -1,12 +1,9 @@
 package org.geoquilt.cluster.write;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
@@ -22,7 +19,6 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
@@ -72,13 +68,7 @@ final class LoadCommitter {
   private final LoadPreparation preparation;
   private final QuorumWriter writer;
   private final UniqueKeyCheck keys = new UniqueKeyCheck();
-
-  /** For each table, the values that its serial counter has yet to move past. */
-  private final Map<Long, GivenSerials> givenSerials = new HashMap<>();
-
-  /** For each copy that ALTER TABLE has made, oldest first, the table whose counter it takes. */
-  private final Map<Long, Long> countedFrom = new TreeMap<>();
-
+  private final SerialCounters counters;
   private final long began;
   private boolean mayBeVisible;
   private boolean restores;
@@ -99,32 +89,20 @@ final class LoadCommitter {
     this.preparation = preparation;
     this.began = began;
     writer = new QuorumWriter(catalog, transport);
+    counters = new SerialCounters(catalog.sequences(), writes);
   }
 
-  GivenSerials noteGivenSerials(long table, GivenSerials values) {
-    return values.greatest() > 0
-        ? givenSerials.merge(table, values, GivenSerials::merge)
-        : givenSerials.getOrDefault(table, values);
-  }
-
-  void inheritCounter(long copy, long original) {
-    countedFrom.put(copy, original);
-  }
-
-  long counterOf(long table) {
-    return countedFrom.containsKey(table) ? counterOf(countedFrom.get(table)) : table;
+  SerialCounters counters() {
+    return counters;
   }
 
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
-    Map<Long, GivenSerials> given = Map.copyOf(givenSerials);
-    Set<Long> copies = Set.copyOf(countedFrom.keySet());
+    Runnable ofCounters = counters.savepoint();
     boolean restored = restores;
     Runnable ofKeys = keys.savepoint();
     return () -> {
-      givenSerials.clear();
-      givenSerials.putAll(given);
-      countedFrom.keySet().retainAll(copies);
+      ofCounters.run();
       restores = restored;
       ofKeys.run();
     };
@@ -149,6 +127,7 @@ final class LoadCommitter {
     if (earlier.isPresent()) {
       return outcome(earlier.get(), request);
     }
+    counters.separateOverflows();
     List<StagedPart> staged = seal();
     for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
       earlier = searchKeys(staged, label, search);
@@ -317,12 +296,7 @@ final class LoadCommitter {
             }
             Snapshot next = validate(head);
             // Only now, since a counter never goes back; but before anybody can see the rows.
-            givenSerials.forEach(
-                (table, given) -> catalog.sequences().take(table, 0, given.greatest()));
-            givenSerials.clear();
-            countedFrom.forEach(
-                (copy, original) ->
-                    catalog.sequences().take(copy, 0, catalog.sequences().last(original)));
+            counters.movePastGiven();
             return new CatalogChange(
                 next,
                 writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),

@@ -53,6 +53,10 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     return new TableEdit(table.succeeding(other), defined.succeeding(other), kind, added);
   }
 
+  TableEdit countingOn(long counter) {
+    return new TableEdit(table.countingOn(counter), defined.countingOn(counter), kind, added);
+  }
+
   TableEdit redefined(Table other) {
     return new TableEdit(table, table.definedAs(other), kind, added);
   }

@@ -19,7 +19,6 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.Sequences;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
@@ -47,20 +46,14 @@ import org.geoquilt.sql.statement.Statement;
 public final class DdlStatements {
   private final StatementContext context;
   private final DmlStatements writes;
-  private final Sequences sequences;
   private final Consumer<Notice> notices;
   private final DependentViews dependents;
   private boolean temporary;
   private boolean restoring;
 
-  public DdlStatements(
-      StatementContext context,
-      DmlStatements writes,
-      Sequences sequences,
-      Consumer<Notice> notices) {
+  public DdlStatements(StatementContext context, DmlStatements writes, Consumer<Notice> notices) {
     this.context = context;
     this.writes = writes;
-    this.sequences = sequences;
     this.notices = notices;
     dependents = new DependentViews(context);
   }
@@ -100,7 +93,7 @@ public final class DdlStatements {
       }
       case Statement.RestoreView view -> SessionZone.inUtc(() -> restoreView(view));
       case Statement.RestoreRows rows ->
-          new RestoredRows(context, sequences, checkpoint, this::warn).copy(rows);
+          new RestoredRows(context, checkpoint, this::warn).copy(rows);
     };
   }
 
@@ -309,10 +302,7 @@ public final class DdlStatements {
       String copyName = table.name() + " (altered)";
       holder = create(load, copyName, altered.columns(), List.of());
       if (!builder.restartsSequence()) {
-        sequences.take(holder.id(), 0, sequences.last(load.counterOf(table.id())));
-        if (altered.serial().isPresent()) {
-          load.inheritCounter(holder.id(), table.id());
-        }
+        load.inheritCounter(holder.id(), table.id());
       }
       PlannedQuery copy = context.plan(builder.copy(copyName));
       if (!keepsEachRow(copy.plan())) {

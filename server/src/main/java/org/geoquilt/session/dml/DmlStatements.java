@@ -15,7 +15,6 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.Sequences;
 import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
@@ -31,12 +30,10 @@ import org.geoquilt.sql.statement.Statement;
  */
 public final class DmlStatements {
   private final StatementContext context;
-  private final Sequences sequences;
   private final Runnable checkpoint;
 
-  public DmlStatements(StatementContext context, Sequences sequences, Runnable checkpoint) {
+  public DmlStatements(StatementContext context, Runnable checkpoint) {
     this.context = context;
-    this.sequences = sequences;
     this.checkpoint = checkpoint;
   }
 
@@ -66,7 +63,7 @@ public final class DmlStatements {
             .findAny()
             .orElseThrow(
                 () -> SqlException.unsupported("a sequence that is not a serial column's own"));
-    long next = sequences.take(load.counterOf(table.id()), 0, set.used());
+    long next = load.takeSerials(table.id(), 0, last -> Math.max(last, set.used()));
     return next - 1 == set.used()
         ? Optional.empty()
         : Optional.of(Notice.of("a counter never goes back, so the next number is " + next));
@@ -128,7 +125,7 @@ public final class DmlStatements {
     RowRules rules = new RowRules(table, context, reader.omitted());
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
-    RowSink sink = new RowSink(load, table, rules.checker(), sequences);
+    RowSink sink = new RowSink(load, table, rules.checker());
     return copyIn(
         reader,
         written(copy),
@@ -254,7 +251,7 @@ public final class DmlStatements {
   }
 
   private WriteExecution execution(Load load, RowChanges changes) {
-    return new WriteExecution(context, load, changes, sequences, checkpoint);
+    return new WriteExecution(context, load, changes, checkpoint);
   }
 
   private static List<Integer> positions(Table table) {

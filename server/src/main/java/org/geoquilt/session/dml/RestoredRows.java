@@ -16,7 +16,6 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.Sequences;
 import org.geoquilt.operator.write.ConstraintChecker;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.session.statement.StatementContext;
@@ -32,7 +31,7 @@ import org.geoquilt.sql.statement.Statement;
  * @param warnings told of whatever the restored table will not do as the original did
  */
 public record RestoredRows(
-    StatementContext context, Sequences sequences, Runnable checkpoint, Consumer<String> warnings) {
+    StatementContext context, Runnable checkpoint, Consumer<String> warnings) {
   /** Far more than a table has, and too few to use up the catalog's ids. */
   private static final long MAX_POSITIONS = 1L << 56;
 
@@ -75,7 +74,7 @@ public record RestoredRows(
             ids[row] += first;
           }
           Batch rows = lines.select(PlanBuilder.positions(1, columns.size()));
-          load.append(table.id(), SerialNumbers.fill(load, table, rows, sequences), ids);
+          load.append(table.id(), SerialNumbers.fill(load, table, rows), ids);
         });
   }
 
@@ -96,7 +95,7 @@ public record RestoredRows(
         context,
         checkpoint,
         lines -> {
-          Batch rows = SerialNumbers.fill(load, table, lines, sequences);
+          Batch rows = SerialNumbers.fill(load, table, lines);
           for (UnaryOperator<Batch> formula : formulas) {
             rows = formula.apply(rows);
           }

@@ -6,7 +6,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.metadata.Sequences;
 import org.geoquilt.operator.write.ConstraintChecker;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.RowIds;
@@ -16,13 +15,11 @@ final class RowSink {
   private final Load load;
   private final Table table;
   private final ConstraintChecker checker;
-  private final Sequences sequences;
 
-  RowSink(Load load, Table table, ConstraintChecker checker, Sequences sequences) {
+  RowSink(Load load, Table table, ConstraintChecker checker) {
     this.load = load;
     this.table = table;
     this.checker = checker;
-    this.sequences = sequences;
   }
 
   /** Adds rows, and returns them as they are stored. */
@@ -65,7 +62,7 @@ final class RowSink {
     if (DuplicateKeys.arePossible(table, given)) {
       load.noteChosenKeys(table.id());
     }
-    Batch rows = checker.finish(SerialNumbers.fill(load, table, given, sequences));
+    Batch rows = checker.finish(SerialNumbers.fill(load, table, given));
     uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));
     return rows;
   }

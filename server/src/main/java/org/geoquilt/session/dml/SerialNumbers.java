@@ -5,13 +5,11 @@ import java.util.List;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.Sequences;
 import org.geoquilt.operator.write.GivenSerials;
 
 /**
@@ -25,28 +23,25 @@ final class SerialNumbers {
 
   private SerialNumbers() {}
 
-  static Batch fill(Load load, Table table, Batch rows, Sequences sequences) {
+  static Batch fill(Load load, Table table, Batch rows) {
     List<Vector> columns = new ArrayList<>(rows.columns());
     for (int index = 0; index < columns.size(); index++) {
       Column column = table.columns().get(index);
       if (column.serial() && rows.size() > 0) {
-        columns.set(
-            index,
-            fill(load, table.id(), column, (LongVector) columns.get(index).flat(), sequences));
+        columns.set(index, fill(load, table, column, (LongVector) columns.get(index).flat()));
       }
     }
     return new Batch(rows.size(), columns);
   }
 
-  private static Vector fill(
-      Load load, long table, Column column, LongVector given, Sequences sequences) {
+  private static Vector fill(Load load, Table table, Column column, LongVector given) {
     long[] values = given.values().clone();
     int missing = 0;
     for (int row = 0; row < values.length; row++) {
       missing += given.isNull(row) ? 1 : 0;
       values[row] = given.isNull(row) ? 0 : values[row];
     }
-    long next = take(load, table, column, missing, GivenSerials.of(values), sequences);
+    long next = take(load, table, column, missing, GivenSerials.of(values));
     for (int row = 0; row < values.length; row++) {
       values[row] = given.isNull(row) ? next++ : values[row];
     }
@@ -54,30 +49,21 @@ final class SerialNumbers {
   }
 
   /** The first of so many numbers, none of which the load was given; 0 if none is wanted. */
-  static long take(
-      Load load, long table, Column column, long count, GivenSerials given, Sequences sequences) {
-    GivenSerials all = load.noteGivenSerials(table, given);
+  static long take(Load load, Table table, Column column, long count, GivenSerials given) {
+    GivenSerials all = load.noteGivenSerials(table.id(), given);
     if (count == 0) {
       return 0;
     }
-    long gap = count + Math.min(NEAR, limit(column.type()) / 100);
-    return sequences.take(
-        load.counterOf(table), count, last -> requireRoom(column, all.beforeGap(last, gap), count));
+    long gap = count + Math.min(NEAR, table.greatestSerial() / 100);
+    return load.takeSerials(
+        table.id(), count, last -> requireRoom(table, column, all.beforeGap(last, gap), count));
   }
 
-  private static long requireRoom(Column column, long used, long count) {
-    if (used > limit(column.type()) - count) {
+  private static long requireRoom(Table table, Column column, long used, long count) {
+    if (used > table.greatestSerial() - count) {
       throw new SqlException(
           SqlState.NUMERIC_OUT_OF_RANGE, "serial column \"" + column.name() + "\" is exhausted");
     }
     return used;
-  }
-
-  private static long limit(Type type) {
-    return switch (type) {
-      case SMALLINT -> Short.MAX_VALUE;
-      case INTEGER -> Integer.MAX_VALUE;
-      default -> Long.MAX_VALUE;
-    };
   }
 }

@@ -14,7 +14,6 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.metadata.Sequences;
 import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.optimizer.Optimizer;
@@ -52,7 +51,6 @@ final class WriteExecution {
   private final StatementContext context;
   private final Load load;
   private final RowChanges changes;
-  private final Sequences sequences;
   private final Runnable checkpoint;
   private final RowRules rules;
   private final RowSink sink;
@@ -63,19 +61,13 @@ final class WriteExecution {
 
   private Optional<String> shunned = Optional.empty();
 
-  WriteExecution(
-      StatementContext context,
-      Load load,
-      RowChanges changes,
-      Sequences sequences,
-      Runnable checkpoint) {
+  WriteExecution(StatementContext context, Load load, RowChanges changes, Runnable checkpoint) {
     this.context = context;
     this.load = load;
     this.changes = changes;
-    this.sequences = sequences;
     this.checkpoint = checkpoint;
     rules = changes.adds() ? new RowRules(changes.table(), context) : null;
-    sink = new RowSink(load, changes.table(), rules == null ? null : rules.checker(), sequences);
+    sink = new RowSink(load, changes.table(), rules == null ? null : rules.checker());
     request = context.request(changes.plan());
     distributed = QueryDriver.plan(request);
   }
@@ -241,7 +233,7 @@ final class WriteExecution {
     long wanted = changes.numbered() ? rows : 0;
     return table
         .serial()
-        .map(column -> SerialNumbers.take(load, table.id(), column, wanted, given, sequences))
+        .map(column -> SerialNumbers.take(load, table, column, wanted, given))
         .orElse(0L);
   }
 

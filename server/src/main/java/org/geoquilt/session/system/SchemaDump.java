@@ -214,7 +214,7 @@ public record SchemaDump(
   /** A counter is outside the snapshot, and can only be ahead of it. */
   private String advance(Table table) {
     return "CALL system.advance(%s, %d)"
-        .formatted(literal(table.name()), sequences.last(table.id()));
+        .formatted(literal(table.name()), sequences.last(table.counter()));
   }
 
   private static String create(User user) {
