@@ -130,6 +130,7 @@ Each was judged by someone who did not change it.
 ## Collations and bounds
 
 - `TranscriptsTest.aKeyUnderAnotherCollationIsNullInTheTotal`, not yet judged: it was expected to fail. Its statement must now be refused, in `refusesWhatItMightAnswerOtherwise`.
+- `SmallAnswersTest.soDoesALongerOne`, not yet judged: it was expected to fail. Its statement must now be refused, in `whatNeedsTheBoundsInAValueIsRefused`.
 
 ## Separators
 

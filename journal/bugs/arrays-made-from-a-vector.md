@@ -1,14 +1,16 @@
-# An array that is made from `indkey` can start at 1 (open)
+# An array that was made from `indkey` could start at 1
 
-**Shown by** No case; found by the tester of the fixes, as `arrays-made-from-a-vector`. `indkey::int2[]` counts from 0 in PostgreSQL. Here it counted from 1 once it was a subquery's column, as still do `indkey || x` and the binary form of `indkey`.
+**Shown by** No case; found by the tester of the fixes, as `arrays-made-from-a-vector`. `indkey::int2[]` counts from 0 in PostgreSQL. Here it counted from 1 once it was a subquery's column,
+as did `indkey || x`, a table's copy and the binary form of `indkey`. A cast was printed without its bounds, and equalled an array that starts at 1.
 
-**Cause** No array has a lower bound. `ZeroBasedArrays` tells one that starts at 0 by its type, or by the cast in the same expression.
+**Cause** No array's value has a lower bound. `ZeroBasedArrays` tells one that starts at 0 by its type, or by the cast in the same expression.
 
-**Tried** `VectorCasts` follows a column back to the cast, which mends subscripts and bounds for a subquery in `FROM`, a `WITH` query and a view. It does not follow the result of `LATERAL` or of a subquery in an expression.
-It cannot tell the rest: the bounds of `||`, `CASE` or a `UNION` can differ from row to row, and a table stores none. Nor are they printed. A whole fix needs bounds in the values of arrays, and was not tried.
+**Fix** A first mend followed a column back to the cast, through `FROM`, `WITH` and views. Now `ArrayBounds` derives where every array starts, as it is typed, also through `LATERAL`, scalar subqueries, aggregates and set operations.
+What would need the bound in the value is refused (0A000): `||`, `CASE` and their like, rows that start differently, a comparison with an ordinary array, printing a cast, and storing. The binary form of `indkey` says 0.
 
-**Test** `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`; and `soDoesALongerOne`, which is expected to fail.
+**Test** In `SmallAnswersTest`: `anArrayKeepsTheBoundsOfAVector`, `soDoesOneThatIsPassedOn`, `whatNeedsTheBoundsInAValueIsRefused` and `aVectorIsStoredOnlyAsASlice`.
 
-**Attacked** Not yet, by anyone but the author.
+**Cost** Of 1,350 statements that cross 25 arrays with 6 sources and 9 uses, 736 are refused, and 83 of those had been answered as in PostgreSQL. None that both answer differs. `CREATE TABLE AS TABLE pg_index` is refused too,
+and so is the refresh of such a materialised view. The catalog queries in JDBC, GDAL, SQLAlchemy and QGIS only subscript, search, unnest or print `indkey` itself. Planning time was not measured.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. About 25 statements with casts, joins, groups, windows and ordinary arrays showed no regression, and only a cast by way of `text` still counts from 1.
+**Attacked** by a tester who did not write the first mend, at 5926286a. About 25 statements with casts, joins, groups, windows and ordinary arrays showed no regression. A cast by way of `text` still counted from 1, and is now refused.

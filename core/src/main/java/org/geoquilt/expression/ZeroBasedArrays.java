@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
 
 /**
@@ -31,6 +32,13 @@ public final class ZeroBasedArrays {
   /** Whether it takes or returns a position in its first argument. */
   public static boolean usesPositions(String name) {
     return TAKE_POSITIONS.contains(name) || RETURN_POSITIONS.contains(name);
+  }
+
+  /** For a use that would need the lower bound in the array's value. */
+  public static SqlException refusal() {
+    return SqlException.unsupported(
+        "this use of an array that starts at 0",
+        "Take a slice, such as indkey[0:], which starts at 1.");
   }
 
   /** Such a call on an array that starts at 0, whether or not its expression shows that. */

@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Rare questions about a session, its catalogs and its views, answered as by PostgreSQL. */
 class SmallAnswersTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
+  private static final String WITH_INDEX =
+      "WITH i AS (SELECT indkey FROM pg_index WHERE indrelid = 't'::regclass) ";
+
   private static SqlClient client;
 
   @BeforeAll
@@ -86,11 +90,39 @@ class SmallAnswersTest {
         .containsExactly("0|1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT array_lower((SELECT indkey::int[]), 1) FROM i",
+        "SELECT array_lower(k, 1) FROM i, LATERAL (SELECT indkey::int[]) l(k)",
+        "SELECT array_lower(max(indkey::int[]), 1) FROM i",
+        "SELECT array_lower(k::int[], 1) FROM (TABLE i UNION TABLE i) u(k)",
+        "SELECT array_lower(indkey[0:] || 5::int2, 1) - 1 FROM i"
+      })
+  void soDoesOneThatIsPassedOn(String query) throws SQLException {
+    assertThat(client.run(WITH_INDEX + query)).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT array_lower(indkey || 5::int2, 1) FROM i",
+        "SELECT indkey::int2[] FROM i",
+        "SELECT indkey::int2[]::text FROM i",
+        "SELECT indkey = ARRAY[1::int2] FROM i",
+        "SELECT count(*) FROM (SELECT indkey::int[] FROM i UNION SELECT ARRAY[1]) u"
+      })
+  void whatNeedsTheBoundsInAValueIsRefused(String query) {
+    assertThat(client.failure(WITH_INDEX + query)).isEqualTo("0A000");
+  }
+
   @Test
-  @KnownBug(name = "arrays-made-from-a-vector", failsWith = "[\"1\"]")
-  void soDoesALongerOne() throws SQLException {
-    String index = " FROM pg_index WHERE indrelid = 't'::regclass";
-    assertThat(client.run("SELECT array_lower(indkey || 5::int2, 1)" + index)).containsExactly("0");
+  void aVectorIsStoredOnlyAsASlice() throws SQLException {
+    client.run("CREATE TABLE slices AS " + WITH_INDEX + "SELECT indkey[0:] AS k FROM i");
+    assertThat(client.run("SELECT k[1] FROM slices")).containsExactly("1");
+    for (String write : List.of("CREATE TABLE vectors AS ", "INSERT INTO slices ")) {
+      assertThat(client.failure(write + WITH_INDEX + "TABLE i")).isEqualTo("0A000");
+    }
   }
 
   @Test

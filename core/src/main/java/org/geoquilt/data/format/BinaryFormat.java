@@ -104,7 +104,7 @@ public final class BinaryFormat {
       case BOX2D -> TextFormat.printExactly((Box) value).getBytes(UTF_8);
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN ->
           TextFormat.print(type, value).getBytes(UTF_8);
-      default -> writeArray(type.element(), (List<?>) value);
+      default -> writeArray(type.element(), (List<?>) value, lowerBound(type));
     };
   }
 
@@ -192,7 +192,7 @@ public final class BinaryFormat {
       return values;
     }
     int length = in.getInt();
-    if (dimensions != 1 || in.getInt() != 1) {
+    if (dimensions != 1 || in.getInt() != lowerBound(type)) {
       throw SqlException.unsupported(
           "an array of several dimensions, or that does not start at 1,");
     }
@@ -203,7 +203,11 @@ public final class BinaryFormat {
     return values;
   }
 
-  private static byte[] writeArray(Type element, List<?> values) {
+  private static int lowerBound(Type array) {
+    return array == Type.INT2VECTOR ? 0 : 1;
+  }
+
+  private static byte[] writeArray(Type element, List<?> values, int lowerBound) {
     List<byte[]> items = new ArrayList<>();
     int size = (values.isEmpty() ? 3 : 5 + values.size()) * Integer.BYTES;
     for (Object value : values) {
@@ -213,7 +217,7 @@ public final class BinaryFormat {
     ByteBuffer out = ByteBuffer.allocate(size);
     out.putInt(values.isEmpty() ? 0 : 1).putInt(items.contains(null) ? 1 : 0).putInt(element.oid());
     if (!values.isEmpty()) {
-      out.putInt(values.size()).putInt(1);
+      out.putInt(values.size()).putInt(lowerBound);
     }
     for (byte[] item : items) {
       out.putInt(item == null ? -1 : item.length).put(item == null ? new byte[0] : item);

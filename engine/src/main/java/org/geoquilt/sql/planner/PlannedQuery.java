@@ -4,6 +4,7 @@ import java.util.List;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ZeroBasedArrays;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -16,6 +17,9 @@ public record PlannedQuery(Plan plan, List<Column> columns, List<ColumnOrigin> o
 
   /** With each value in the {@linkplain Type#lasting type} in which a table keeps it. */
   public PlannedQuery lasting() {
+    if (plan.types().contains(Type.INT2VECTOR)) {
+      throw ZeroBasedArrays.refusal();
+    }
     List<Expr> values =
         PlanBuilder.columns(plan).stream()
             .map(value -> Expressions.cast(value, value.type().lasting()))

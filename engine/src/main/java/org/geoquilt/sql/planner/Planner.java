@@ -94,7 +94,8 @@ public final class Planner {
   }
 
   private static PlannedQuery planView(Table view, StatementBindings bindings) {
-    return bindings.plan(names -> new PlannedQuery(names.queryOf(view).result(), view.columns()));
+    return bindings.plan(
+        names -> new PlannedQuery(names.queryOf(view).result(names.withRows()), view.columns()));
   }
 
   /** A table's rows as they are stored: the id, and then every column. */

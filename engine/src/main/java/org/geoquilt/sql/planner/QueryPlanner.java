@@ -105,11 +105,15 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   private PlannedQuery select(RelationalAlgebra algebra) {
-    Plan plan = new RelationTranslator(bindings).result(algebra.root());
+    RelationTranslator relations = new RelationTranslator(bindings);
+    Plan plan = relations.result(algebra.root());
     List<Column> columns = new ArrayList<>();
     List<ColumnOrigin> origins = new ArrayList<>();
     ColumnModifiers kept = new ColumnModifiers(bindings);
     for (Expr column : PlanBuilder.columns(plan)) {
+      if (bindings.withRows()) {
+        relations.requirePrintable(algebra.root(), columns.size());
+      }
       origins.add(bindings.originOf(ColumnLineage.of(algebra.root(), columns.size())));
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
       List<String> modifiers = kept.of(algebra.root(), columns.size(), column.type());

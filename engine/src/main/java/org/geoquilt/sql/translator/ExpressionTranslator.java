@@ -77,6 +77,7 @@ record ExpressionTranslator(
     Expr value = valueOf(node);
     bindings().note(value);
     relations.collation().derive(node, value.type());
+    relations.bounds().derive(relations.collation().operator(), node, value.type());
     return value;
   }
 
@@ -282,11 +283,10 @@ record ExpressionTranslator(
   Expr call(String name, RexNode node, List<Expr> arguments) {
     return ZeroBasedArrays.usesPositions(name)
             && !arguments.isEmpty()
-            && arguments.getFirst().type().element() != null
             && relations
-                .vectors()
-                .startsAtZero(
-                    relations.collation().operator(), OpaqueCalls.operands(node).getFirst())
+                .bounds()
+                .of(relations.collation().operator(), OpaqueCalls.operands(node).getFirst())
+                .startsAtZero()
         ? ZeroBasedArrays.call(name, arguments)
         : call(name, arguments);
   }

@@ -14,6 +14,7 @@ import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
@@ -43,10 +44,10 @@ public record RelationTranslator(
     List<Expr> captured,
     boolean repeatable,
     NameCollation collation,
-    VectorCasts vectors) {
+    ArrayBounds bounds) {
   /** For a whole statement. */
   public RelationTranslator(Bindings bindings) {
-    this(bindings, List.of(), false, new NameCollation(bindings), new VectorCasts(bindings));
+    this(bindings, List.of(), false, new NameCollation(bindings), new ArrayBounds(bindings));
   }
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
@@ -72,9 +73,20 @@ public record RelationTranslator(
 
   /** A plan with each value converted, given the position of its column. INSERT needs this. */
   public Plan converted(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
-    return ValuesTranslator.isOne(node)
-        ? values((LogicalProject) node).converted(conversion)
-        : convert(untyped(node), conversion);
+    Plan rows =
+        ValuesTranslator.isOne(node)
+            ? values((LogicalProject) node).converted(conversion)
+            : convert(untyped(node), conversion);
+    List<Type> types = rows.types();
+    for (int column = 0; column < node.getRowType().getFieldCount(); column++) {
+      bounds.checkStored(node, column, types.get(column));
+    }
+    return rows;
+  }
+
+  /** Refuses a column of a {@link #result} that a client would be shown wrongly. */
+  public void requirePrintable(RelNode node, int column) {
+    bounds.checkPrinted(node, column);
   }
 
   /** Whether its select list has a function that repeats or drops rows, such as unnest. */
@@ -103,7 +115,7 @@ public record RelationTranslator(
 
   /** For a subquery, which refers in this way to the values that it reads. */
   RelationTranslator capturing(List<Expr> references) {
-    return new RelationTranslator(bindings, references, repeatable, collation, vectors);
+    return new RelationTranslator(bindings, references, repeatable, collation, bounds);
   }
 
   /** The same, given those values as this operator has them. */
@@ -113,18 +125,18 @@ public record RelationTranslator(
         references,
         repeatable,
         collation.capturing(values),
-        vectors.capturing(collation.operator(), values));
+        bounds.capturing(collation.operator(), values));
   }
 
   /** For the expressions of this operator. */
   RelationTranslator at(RelNode node) {
-    return new RelationTranslator(bindings, captured, repeatable, collation.at(node), vectors);
+    return new RelationTranslator(bindings, captured, repeatable, collation.at(node), bounds);
   }
 
   /** For a view's query, which has no name of this statement in scope. */
   RelationTranslator inView(Bindings view) {
     return new RelationTranslator(
-        view, List.of(), repeatable, collation.inView(view), new VectorCasts(view));
+        view, List.of(), repeatable, collation.inView(view), bounds.inView(view));
   }
 
   /** Values of this query's row, for a subquery to read. */
@@ -133,7 +145,7 @@ public record RelationTranslator(
   }
 
   RelationTranslator repeatableIf(boolean runsTwice) {
-    return new RelationTranslator(bindings, captured, repeatable || runsTwice, collation, vectors);
+    return new RelationTranslator(bindings, captured, repeatable || runsTwice, collation, bounds);
   }
 
   OrderedPlan typed(RelNode node, boolean ordered) {
@@ -142,11 +154,14 @@ public record RelationTranslator(
 
   /** The relation; and its logical order, if {@code ordered} asks for it. */
   OrderedPlan translate(RelNode node, boolean ordered) {
+    OrderedPlan rows;
     try {
-      return at(node).operator(node, ordered);
+      rows = at(node).operator(node, ordered);
     } catch (UnrepeatableOuterException _) {
-      return at(node).repeatableIf(true).operator(node, ordered);
+      rows = at(node).repeatableIf(true).operator(node, ordered);
     }
+    bounds.checkRows(node, rows);
+    return rows;
   }
 
   private OrderedPlan operator(RelNode node, boolean ordered) {

@@ -27,9 +27,15 @@ import org.geoquilt.plan.PlanLimits;
 public record ViewQuery(
     String name, RelNode root, List<String> names, Bindings bindings, List<Column> columns) {
   /** Its rows, in the order that it promises. */
-  public Plan result() {
-    Plan rows = translated(() -> new RelationTranslator(bindings).result(root));
-    return checked(OrderedPlan.unordered(rows), List.of()).plan();
+  public Plan result(boolean stored) {
+    RelationTranslator relations = new RelationTranslator(bindings);
+    Plan rows = translated(() -> relations.result(root));
+    Plan own = checked(OrderedPlan.unordered(rows), List.of()).plan();
+    List<Integer> positions = positions();
+    for (int i = 0; stored && i < columns.size(); i++) {
+      relations.bounds().checkStored(root, positions.get(i), columns.get(i).type());
+    }
+    return own;
   }
 
   /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
