@@ -56,6 +56,7 @@ final class BlockFailure {
               + "|grant|revoke|call|do|execute|setval)(?!\\w)");
 
   private boolean writes;
+  private boolean holdsCursors;
   private String text = "";
 
   /** Only its message, since its cause may quote any amount. */
@@ -65,6 +66,11 @@ final class BlockFailure {
   void noteStatement(String sql, Optional<Role> needed) {
     text = sql;
     writes |= needed.filter(role -> role != Role.READER).isPresent();
+  }
+
+  /** It has sent a DECLARE WITH HOLD. */
+  void noteHeldCursor() {
+    holdsCursors = true;
   }
 
   /** Of text that could not be parsed, only the words tell. */
@@ -103,6 +109,23 @@ final class BlockFailure {
                     SqlState.TRANSACTION_ROLLBACK,
                     "the transaction was rolled back, because of an earlier error: " + error,
                     "Nothing was changed.",
+                    null));
+  }
+
+  /**
+   * For a COMMIT that follows this block's ROLLBACK, with no BEGIN between. QGIS, whose blocks read
+   * by held cursors, rolls back when a read fails, tells its user nothing, goes on to write, and
+   * commits.
+   */
+  Optional<SqlException> ofCommitAfterRollback() {
+    return ofCommit()
+        .filter(_ -> holdsCursors)
+        .map(
+            error ->
+                new SqlException(
+                    error.state(),
+                    error.getMessage(),
+                    "Its changes are lost. Begin another.",
                     null));
   }
 }

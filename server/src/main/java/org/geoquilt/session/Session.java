@@ -242,6 +242,9 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Says that the client means to run the command, which an error may yet prevent. */
   public void expect(Command command) {
+    if (command.statement() instanceof Statement.Declare declare && declare.withHold()) {
+      control.failure().noteHeldCursor();
+    }
     control
         .failure()
         .noteStatement(command.text(), RequiredRoles.neededFor(command.statement(), access.name()));

@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.state.Cancellation;
@@ -40,6 +42,12 @@ final class TransactionControl {
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
   private BlockFailure failure = new BlockFailure();
+
+  /** Until the next block begins: see {@link BlockFailure#ofCommitAfterRollback}. */
+  private Optional<SqlException> lateFailure = Optional.empty();
+
+  /** Whether a SAVEPOINT has shown since then that the client takes the block for open. */
+  private boolean seemsOpen;
 
   TransactionControl(
       GatewayServices services,
@@ -84,6 +92,9 @@ final class TransactionControl {
 
   /** Throws if the block has failed, unless the statement ends it or goes back. */
   void admit(Statement statement) {
+    if (seemsOpen && RequiredRoles.neededFor(statement, "").equals(Optional.of(Role.LOADER))) {
+      throw lateFailure.orElseThrow();
+    }
     if (status == TransactionStatus.FAILED
         && statement != null
         && !(statement instanceof Statement.RollbackTo)
@@ -107,9 +118,12 @@ final class TransactionControl {
       warn(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
     }
     status = TransactionStatus.IN_BLOCK;
+    lateFailure = Optional.empty();
+    seemsOpen = false;
   }
 
   void savepoint(String name) {
+    seemsOpen = lateFailure.isPresent();
     requireBlock("SAVEPOINT");
     long bytes = settings.bytesOfSavepoint();
     List<Runnable> steps =
@@ -158,10 +172,16 @@ final class TransactionControl {
   }
 
   StatementResult commitBlock() {
+    if (lateFailure.isPresent() && !hasImplicitChanges()) {
+      throw lateFailure.get();
+    }
     return status == TransactionStatus.FAILED ? endFailedBlock() : endBlock(true);
   }
 
   StatementResult rollBackBlock() {
+    if (status == TransactionStatus.FAILED) {
+      lateFailure = failure.ofCommitAfterRollback();
+    }
     return endBlock(false);
   }
 
@@ -220,6 +240,7 @@ final class TransactionControl {
         if (ending.changesRows()) {
           cancellation.check();
         }
+        cursors.materialise(cancellation::check);
         CommitQueries own = queries.get();
         ending
             .commit(label, own.keySearch(), own)

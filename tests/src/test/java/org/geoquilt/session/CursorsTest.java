@@ -47,6 +47,63 @@ class CursorsTest {
   }
 
   @Test
+  void aHeldCursorSeesTheWritesOfItsTransactionAndOutlivesThem() throws SQLException {
+    try (SqlClient ann = new SqlClient(CLUSTER.connect())) {
+      ann.run("CREATE TABLE own AS SELECT n FROM numbers; COMMIT");
+      ann.run("BEGIN; UPDATE own SET n = -n; SAVEPOINT s");
+      ann.run("DECLARE undone CURSOR WITH HOLD FOR TABLE own; ROLLBACK TO s");
+      ann.run("DECLARE begun CURSOR WITH HOLD FOR SELECT n FROM own ORDER BY n");
+      ann.run("DECLARE unread CURSOR WITH HOLD FOR SELECT min(n) FROM own");
+      assertThat(ann.run("FETCH 1 begun")).containsExactly("-19999");
+      ann.run("DROP TABLE own; COMMIT");
+      assertThat(
+              ann.run(
+                  "SELECT id FROM system.queries WHERE state = 'running' AND sql ~ '^DECLARE.*own'"))
+          .isEmpty();
+      assertThat(ann.run("FETCH 0 begun")).containsExactly("-19999");
+      assertThat(ann.run("FETCH ALL begun")).hasSize(19_999).startsWith("-19998").endsWith("0");
+      assertThat(ann.run("FETCH ALL unread")).containsExactly("-19999");
+      assertThat(ann.failure("FETCH undone")).isEqualTo("34000");
+
+      ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      ann.run("DECLARE repeatable CURSOR WITH HOLD FOR SELECT n FROM numbers; COMMIT");
+      assertThat(ann.run("FETCH ALL repeatable")).hasSize(20_000);
+    }
+  }
+
+  @Test
+  void aHeldCursorFailsTheCommitByItsValuesButNotByItsSize() throws SQLException {
+    try (SqlClient ann = new SqlClient(CLUSTER.connect())) {
+      String begin = "BEGIN; CREATE TABLE made AS TABLE numbers; DECLARE c CURSOR WITH HOLD FOR ";
+      ann.run(begin + "SELECT 1 / n FROM made");
+      assertThat(ann.failure("COMMIT")).isEqualTo("22012");
+      ann.run(begin + "SELECT repeat(n::text, 20) FROM made, generate_series(1, 50); COMMIT");
+      assertThat(ann.run("FETCH 5 c")).hasSize(5);
+      assertThat(ann.failure("MOVE ALL c")).isEqualTo("53200");
+      ann.run("DROP TABLE made");
+    }
+  }
+
+  @Test
+  void aCommitAfterTheRollbackOfAFailedReadFails() throws SQLException {
+    try (SqlClient qgis = new SqlClient(CLUSTER.connect());
+        SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      bob.run("CREATE TABLE edited AS SELECT 1 AS n");
+      qgis.run("BEGIN; SAVEPOINT s; UPDATE edited SET n = 2");
+      bob.run("UPDATE edited SET n = 3");
+      assertThat(qgis.failure("DECLARE c CURSOR WITH HOLD FOR TABLE edited")).isEqualTo("40001");
+      qgis.run("ROLLBACK");
+      qgis.run("UPDATE edited SET n = 4");
+      assertThat(qgis.failure("SAVEPOINT s")).isEqualTo("25P01");
+      qgis.run("ROLLBACK");
+      assertThat(qgis.failure("UPDATE edited SET n = 5")).isEqualTo("40000");
+      assertThat(qgis.run("TABLE edited")).containsExactly("4");
+      assertThat(qgis.failure("COMMIT")).isEqualTo("40000");
+      qgis.run("BEGIN; COMMIT; DROP TABLE edited; COMMIT");
+    }
+  }
+
+  @Test
   void fetchingZeroGivesTheCurrentRowAgain() throws SQLException {
     try (SqlClient ann = new SqlClient(CLUSTER.connect())) {
       ann.run("BEGIN; DECLARE few SCROLL CURSOR FOR SELECT n FROM numbers WHERE n < 3 ORDER BY n");

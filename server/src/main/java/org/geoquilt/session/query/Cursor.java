@@ -50,6 +50,15 @@ public final class Cursor implements AutoCloseable {
     }
   }
 
+  /** Runs its query to the end, and goes on from the rows that it keeps. */
+  void materialise(SessionMemory memory, Runnable checkpoint) {
+    HeldRows rest = new HeldRows(memory);
+    try (BatchSource query = source) {
+      source = rest;
+      rest.fill(query, checkpoint);
+    }
+  }
+
   /** The row that was read last, unless the cursor has gone past the end. */
   BatchSource current() {
     return BatchSource.of(

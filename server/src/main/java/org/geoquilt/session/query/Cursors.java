@@ -25,6 +25,8 @@ public final class Cursors {
     TRANSACTION,
     /** Declared WITH HOLD in a transaction that has yet to commit. */
     HELD_IF_COMMITTED,
+    /** The same after a write, whose rows no pin keeps once the transaction has ended. */
+    HELD_IF_MATERIALISED,
     HELD
   }
 
@@ -50,11 +52,10 @@ public final class Cursors {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_CURSORS + " cursors are open");
     }
-    if (declare.withHold() && context.transaction().hasOwnSnapshot()) {
-      throw SqlException.unsupported("WITH HOLD after a write, or under REPEATABLE READ,");
-    }
     PlannedQuery query = context.plan(declare);
-    Life life = declare.withHold() ? Life.HELD_IF_COMMITTED : Life.TRANSACTION;
+    Life held =
+        context.transaction().hasWritten() ? Life.HELD_IF_MATERIALISED : Life.HELD_IF_COMMITTED;
+    Life life = declare.withHold() ? held : Life.TRANSACTION;
     Cursor cursor =
         new Cursor(
             declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()));
@@ -137,6 +138,13 @@ public final class Cursors {
     };
   }
 
+  /** Before a commit, which must fail if this does. */
+  public void materialise(Runnable checkpoint) {
+    open.values().stream()
+        .filter(each -> each.life() == Life.HELD_IF_MATERIALISED)
+        .forEach(each -> each.cursor().materialise(memory, checkpoint));
+  }
+
   /** A FETCH that has failed may have taken rows that it never sent, so its cursor ends too. */
   public void endTransaction(boolean committed) {
     if (!committed) {
@@ -146,7 +154,7 @@ public final class Cursors {
     Map.copyOf(open)
         .forEach(
             (name, each) -> {
-              if (each.life() == Life.HELD_IF_COMMITTED && committed) {
+              if (each.life() != Life.TRANSACTION && committed) {
                 open.put(name, new Declared(each.cursor(), each.rows(), each.binary(), Life.HELD));
               } else if (each.life() != Life.HELD) {
                 close(name);
