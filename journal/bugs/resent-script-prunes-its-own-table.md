@@ -1,10 +1,17 @@
-# A script that is sent again can remove the rows of its own load (open)
+# A script that was sent again removed the rows of its own load
 
-**Shown by** `SET label; INSERT INTO a VALUES (-1); DELETE FROM a WHERE n > 0; UPDATE a SET n = -n`, sent twice as separate transactions: the load is passed over, and the `DELETE` takes its row. Found by the author of [the fix for later labels](resent-script-with-a-later-label-loses-rows.md), by reading.
+**Shown by** `SET label; INSERT INTO a VALUES (-1); DELETE FROM a WHERE n > 0; UPDATE a SET n = -n`, sent twice as separate transactions: the load was passed over, and the `DELETE` took its row. Found by the author of [the fix for later labels](resent-script-with-a-later-label-loses-rows.md), by reading.
 
-**Cause** Steps after the load have no label. Nothing tells them from the new work of a session that has retried a load.
+**Cause** Steps after the load have no label. The guard let them remove rows if the load's tables had as many as it had stored, and always from a table that it only added to. Neither shows that its rows are there.
 
-**Tried** Sparing a retry's own tables too, if it copies rows. That refused an ordinary `DROP` of the table after a true retry (`ParallelWritesTest`), and does not reach this script. Refusing every removal after every retry would, but it refuses more such work, and was not tried.
-A whole fix must record the later steps under keys, as those before the load are, and know where a script ends.
+**Fix** A label records a fingerprint of its tables: their ids, and how often each has lost rows. After a retry, rows may be removed without a label only if that is unchanged, so that the load's rows are all there, as it stored them.
+Labels of earlier releases, which were not guarded, have none; their tables must never have lost a row.
+Even then a `DELETE` may not take the load's rows, which are known by their ids: a script that deletes what is older than its own start would take them in its second run.
 
-**Test** `ResentScriptsTest.norFromTheTableThatItOnlyAddsTo`, an expected failure.
+To refuse every removal after every retry would be simpler. But a client that has lost an acknowledgement could then never finish its script, nor note in another table that it has.
+
+**Test** In `ResentScriptsTest`: `norFromTheTableThatItOnlyAddsTo`, `nothingIsRemovedAfterALoadWhoseEffectsMayBeMissing`, `norFromTheSourceOfATemporaryTableThatItCopies` and `oneThatWasCutOffAfterItsLoadMayDeleteOnlyOlderRows`.
+`aSessionGoesOnAfterALoadWhoseTablesHaveOnlyGainedRows` shows what stays allowed.
+
+**Cost** A new optional field of nine bytes in a label's entry. After a late retry, whose table anybody has altered or removed rows from meanwhile, the session must `RESET geoquilt.load_label` before it removes any, or it gets 55000.
+A `DELETE` from a retry's table counts its rows twice; not measured. What a client computes from answers, and then sends, is still its own affair.

@@ -1,7 +1,9 @@
 package org.geoquilt.metadata;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -14,6 +16,7 @@ import org.geoquilt.error.SqlState;
  * @param signature absent while it runs, without a label, and if release 0.1 committed it
  * @param tableIds as in {@link LoadRequest}; none without a signature. If that has no script, the
  *     ids of the tables that it added rows to, or took them from
+ * @param tablesState as in {@link LoadRequest}
  */
 public record LoadRecord(
     long id,
@@ -22,7 +25,8 @@ public record LoadRecord(
     long version,
     long rows,
     Optional<LoadSignature> signature,
-    Set<Long> tableIds) {
+    Set<Long> tableIds,
+    long tablesState) {
   public enum State {
     RUNNING,
     COMMITTED
@@ -37,7 +41,19 @@ public record LoadRecord(
         version,
         request.rows(),
         Optional.of(request.signature().abridged()).filter(_ -> labelled),
-        labelled ? request.tableIds() : Set.of());
+        labelled ? request.tableIds() : Set.of(),
+        labelled ? request.tablesState() : 0);
+  }
+
+  /**
+   * A fingerprint of the tables that have these first ids. It stays while rows are added or merged,
+   * and changes when any are removed, changed or copied. It is stored, and must never change.
+   */
+  public static long stateOf(Set<Long> firstIds, Snapshot snapshot) {
+    return snapshot.tables().stream()
+        .filter(table -> firstIds.contains(table.ancestry().first()))
+        .mapToLong(table -> LoadSignature.hashOf(List.of(table.id() + " " + table.deletions())))
+        .sum();
   }
 
   /** Whether it says what all its statements were, and which tables they wrote to. */

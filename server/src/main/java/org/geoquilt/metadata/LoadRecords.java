@@ -65,6 +65,7 @@ final class LoadRecords {
         .setVersion(load.version())
         .setRows(load.rows())
         .addAllTableIds(load.tableIds())
+        .setTablesState(load.tablesState())
         .build();
   }
 
@@ -115,12 +116,13 @@ final class LoadRecords {
         load.getVersion(),
         load.getRows(),
         signature,
-        Set.copyOf(load.getTableIdsList()));
+        Set.copyOf(load.getTableIdsList()),
+        load.getTablesState());
   }
 
   private static LoadRecord running(long id, CatalogProto.Lease lease) {
     String label = lease.hasName() ? lease.getName() : null;
-    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of());
+    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of(), 0);
   }
 
   /**

@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import java.util.Optional;
 import java.util.Set;
+import org.geoquilt.catalog.Snapshot;
 
 /**
  * What a load asks the catalog to remember it by.
@@ -9,8 +10,19 @@ import java.util.Set;
  * @param label null if it was given none
  * @param tableIds the first ids of the tables that it writes to and leaves, and the ids of those
  *     that {@code system.append} takes rows from
+ * @param tablesState {@link LoadRecord#stateOf} those tables, as it leaves them; 0 if not known
  */
-public record LoadRequest(String label, LoadSignature signature, Set<Long> tableIds, long rows) {
+public record LoadRequest(
+    String label, LoadSignature signature, Set<Long> tableIds, long rows, long tablesState) {
+  public LoadRequest(String label, LoadSignature signature, Set<Long> tableIds, long rows) {
+    this(label, signature, tableIds, rows, 0);
+  }
+
+  /** The same, for a load that leaves its tables as they are in this snapshot. */
+  public LoadRequest leaving(Snapshot left) {
+    return new LoadRequest(label, signature, tableIds, rows, LoadRecord.stateOf(tableIds, left));
+  }
+
   /**
    * Fails with 42710 unless this can be a retry of the load that has committed its label. Of
    * release 0.1's loads, only the number of rows is known.

@@ -11,6 +11,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.LabelledAppend;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
@@ -45,15 +46,11 @@ record Procedures(
         control.awaitMerged(
             Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
         String label = settings.takeLoadLabel();
-        if (label == null) {
-          transaction.label().requireNoneSpared(arguments);
-        }
         transaction.commitBy(
             "system.append",
             () ->
-                services
-                    .loader()
-                    .append(arguments, label, transaction.access().name(), checkpoint)
+                new LabelledAppend(services, settings, arguments, label)
+                    .commit(transaction.access().name(), checkpoint)
                     .map(earlier -> Notice.ofRepeatedLoad(label, earlier.signature().isPresent()))
                     .ifPresent(notices));
       }

@@ -17,7 +17,9 @@ public final class EarlierRecords {
     String path = CatalogEntries.escapedPath(CatalogEntries.LABELS, label);
     CatalogEntries.retryUntil(entries::catchUp);
     CatalogProto.Load load = entries.value(path, CatalogProto.Load.parser()).orElseThrow();
-    byte[] data = CatalogEntries.encode(load.toBuilder().clearSignature().clearTableIds().build());
+    byte[] data =
+        CatalogEntries.encode(
+            load.toBuilder().clearSignature().clearTableIds().clearTablesState().build());
     assertThat(entries.apply(List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY))))
         .isTrue();
   }

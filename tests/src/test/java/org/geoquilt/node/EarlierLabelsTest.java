@@ -70,13 +70,13 @@ class EarlierLabelsTest {
         // With nothing to compare, one that would leave the table empty is not taken on trust.
         assertThat(loader.failure(LABEL + NOTES.replace("two", "TWO"))).isEqualTo("55000");
         assertThat(loader.failure(LABEL + NOTES)).isEqualTo("55000");
-        loader.run(LABEL + NOTES + "; DELETE FROM notes"); // As for a staging table.
+        resend(loader, LABEL + NOTES + "; DELETE FROM notes"); // As for a staging table.
       } else {
-        loader.run(LABEL + NOTES);
+        resend(loader, LABEL + NOTES);
       }
       assertThat(loader.run("TABLE notes")).isEmpty();
       loader.run("INSERT INTO notes VALUES (4, 'four')");
-      loader.run(LABEL + NOTES);
+      resend(loader, LABEL + NOTES);
       assertThat(loader.run("SELECT n FROM notes")).containsExactly("4");
       if (release.equals("release-0.1")) {
         loader.run("CREATE TABLE staged (n int)");
@@ -108,12 +108,12 @@ class EarlierLabelsTest {
 
       if (release.equals("release-0.1")) {
         // With serial numbers, into a table of which some rows were deleted and updated since.
-        loader.run(WEST);
+        resend(loader, WEST);
         assertThat(loader.failure(WEST.replace("'west'", "'wild'"))).isEqualTo(refusal);
       }
 
       loader.run("INSERT INTO notes VALUES (4, 'four'); DELETE FROM notes WHERE n = 1");
-      loader.run(LABEL + NOTES);
+      resend(loader, LABEL + NOTES);
       assertThat(loader.run("SELECT n FROM notes ORDER BY n")).containsExactly("2", "3", "4");
 
       // None of these rows has the label's id, as after an UPDATE whose tombstones took that.
@@ -139,7 +139,7 @@ class EarlierLabelsTest {
       // As after such a load, none of them has the label's id.
       loader.run("TRUNCATE notes; INSERT INTO notes (n) VALUES (4), (5), (6)");
       assertThat(loader.failure(LABEL + load.formatted(7))).isEqualTo("55000");
-      loader.run(LABEL + load.formatted(4));
+      resend(loader, LABEL + load.formatted(4));
       assertThat(loader.run("SELECT n FROM notes ORDER BY n")).containsExactly("4", "5", "6");
     }
   }
@@ -155,7 +155,7 @@ class EarlierLabelsTest {
       loader.run("INSERT INTO notes VALUES (4, 'four')");
       loader.run("DELETE FROM notes WHERE n < 4");
       assertThat(loader.failure(LABEL + NOTES.replace("two", "TWO"))).isEqualTo("55000");
-      loader.run(LABEL + NOTES);
+      resend(loader, LABEL + NOTES);
       assertThat(loader.run("SELECT n FROM notes")).containsExactly("4");
     }
   }
@@ -183,7 +183,7 @@ class EarlierLabelsTest {
         SqlClient loader = logIn(cluster, "geoquilt")) {
       commitAsTheFirstRelease(cluster, loader);
       assertThat(loader.failure(TWO_TABLES.replace("(7)", "(8)"))).isEqualTo("55000");
-      loader.run(TWO_TABLES);
+      resend(loader, TWO_TABLES);
       loader.run("TRUNCATE areas; INSERT INTO areas (id) VALUES (9)");
       loader.run(TWO_TABLES);
       assertThat(loader.run("SELECT id FROM areas")).containsExactly("9");
@@ -203,6 +203,12 @@ class EarlierLabelsTest {
               () -> loader.run(TWO_TABLES.replace("(7)", "(8)")), "other rows for the second table")
           .hasFieldOrPropertyWithValue("SQLState", "55000");
     }
+  }
+
+  /** The session then goes on to other work. */
+  private static void resend(SqlClient loader, String load) throws Exception {
+    loader.run(load);
+    loader.run("RESET geoquilt.load_label");
   }
 
   private static void commitAsTheFirstRelease(TestCluster cluster, SqlClient loader)

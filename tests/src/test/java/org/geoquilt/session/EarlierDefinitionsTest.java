@@ -30,7 +30,7 @@ class EarlierDefinitionsTest {
       assertThat(ann.failure(label + RETYPE + " USING n * 2")).isEqualTo("55000");
       assertThat(ann.failure(label + RETYPE + ", ADD CHECK (n > 0)")).isEqualTo("55000");
 
-      ann.run("DELETE FROM t WHERE n = 1");
+      ann.run("RESET geoquilt.load_label; DELETE FROM t WHERE n = 1");
       commitAsEarlierBuild(cluster.catalog(), ann, "other", "COMMENT ON TABLE t IS 'kept'");
       assertThat(ann.failure("SET geoquilt.load_label = 'other'; TRUNCATE t")).isEqualTo("55000");
       assertThat(ann.run("SELECT n FROM t ORDER BY n")).containsExactly("2", "3");

@@ -232,7 +232,7 @@ class LoadLabelsTest {
     ann.run(labelled(THREE));
     assertThat(contents()).hasSize(3);
 
-    ann.run("DROP TABLE t; CREATE TABLE t (n int)");
+    ann.run("RESET geoquilt.load_label; DROP TABLE t; CREATE TABLE t (n int)");
     assertThat(ann.failure(labelled(THREE))).isEqualTo(TAKEN);
   }
 

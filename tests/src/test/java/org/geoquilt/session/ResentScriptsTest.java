@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -130,7 +129,21 @@ class ResentScriptsTest {
         "INSERT INTO b TABLE a|TRUNCATE a|INSERT INTO a TABLE b|TRUNCATE b",
         "INSERT INTO b VALUES (1)|DELETE FROM a|INSERT INTO a TABLE b|DELETE FROM b",
         "CREATE TABLE c AS TABLE a|TRUNCATE a|INSERT INTO a TABLE c|DROP TABLE c",
-        "CREATE TEMP TABLE own AS TABLE a|TRUNCATE a|INSERT INTO a TABLE own"
+        "CREATE TEMP TABLE own AS TABLE a|TRUNCATE a|INSERT INTO a TABLE own",
+        "INSERT INTO a VALUES (-1)|DELETE FROM a WHERE n > 0|UPDATE a SET n = -n",
+        "INSERT INTO a SELECT -n FROM b|DELETE FROM a WHERE n > 0|UPDATE a SET n = -n",
+        "INSERT INTO b VALUES (-1)|TRUNCATE a|INSERT INTO a SELECT n FROM b WHERE n < 0"
+            + "|UPDATE b SET n = abs(n)",
+        "INSERT INTO b VALUES (-1)|TRUNCATE a|INSERT INTO a SELECT n FROM b WHERE n < 0"
+            + "|ALTER TABLE b ALTER n TYPE int USING abs(n)",
+        "RESET geoquilt.load_label|ALTER TABLE a ADD m int|SET geoquilt.load_label = '%s'"
+            + "|UPDATE a SET m = n|ALTER TABLE a ALTER n TYPE bigint USING m|ALTER TABLE a DROP m",
+        "INSERT INTO b TABLE a|ALTER TABLE a RENAME TO c; TRUNCATE c; ALTER TABLE c RENAME TO a"
+            + "|INSERT INTO a TABLE b|TRUNCATE b",
+        "INSERT INTO b TABLE a|ALTER TABLE a RENAME TO c; DELETE FROM c; ALTER TABLE c RENAME TO a"
+            + "|INSERT INTO a TABLE b|TRUNCATE b",
+        "RESET geoquilt.load_label|CREATE TABLE c AS SELECT 7 n|SET geoquilt.load_label = '%s'"
+            + "|CALL system.append('c', 'b')|TRUNCATE a|INSERT INTO a TABLE b|TRUNCATE b"
       })
   void nothingIsRemovedAfterALoadWhoseEffectsMayBeMissing(String script) throws SQLException {
     List<String> steps = Splitter.on('|').splitToList(script);
@@ -141,7 +154,6 @@ class ResentScriptsTest {
   }
 
   @Test
-  @KnownBug(name = "resent-script-prunes-its-own-table", failsWith = "the rows of the load")
   void norFromTheTableThatItOnlyAddsTo() throws SQLException {
     List<String> steps =
         List.of("INSERT INTO a VALUES (-1)", "DELETE FROM a WHERE n > 0", "UPDATE a SET n = -n");
@@ -151,7 +163,44 @@ class ResentScriptsTest {
   }
 
   @Test
-  @KnownBug(name = "resent-script-removes-rows-past-the-guard", failsWith = "the rows of the load")
+  void norFromTheSourceOfATemporaryTableThatItCopies() throws SQLException {
+    String script =
+        "RESET geoquilt.load_label|CREATE TEMP TABLE own AS TABLE a|SET geoquilt.load_label = '%s'"
+            + "|INSERT INTO b TABLE own|TRUNCATE a|INSERT INTO a VALUES (3)";
+    List<String> steps = Splitter.on('|').splitToList(script);
+    runAfresh(steps);
+    assertThat(send(steps)).isEqualTo("55000");
+  }
+
+  /** The script's bound for old rows is a later one when it is run again. */
+  @Test
+  void oneThatWasCutOffAfterItsLoadMayDeleteOnlyOlderRows() throws SQLException {
+    runAfresh(List.of("INSERT INTO a VALUES (101)"));
+    for (String more : List.of("", "; INSERT INTO a VALUES (7), (8), (9)")) {
+      assertThat(send(List.of("INSERT INTO a VALUES (101)", "DELETE FROM a WHERE n <= 101" + more)))
+          .isEqualTo("55000");
+    }
+    assertThat(send(List.of("INSERT INTO a VALUES (101)", "DELETE FROM a WHERE n <= 100")))
+        .isEmpty();
+    assertThat(values()).containsExactly("101");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        LOAD,
+        "DROP TABLE a; CREATE TABLE a (n int); " + LOAD,
+        "CREATE TABLE c (n int); ALTER TABLE c ADD m int; INSERT INTO c VALUES (1)",
+        "CALL system.append('a', 'b')"
+      })
+  void aSessionGoesOnAfterALoadWhoseTablesHaveOnlyGainedRows(String load) throws SQLException {
+    String set = "SET geoquilt.load_label = '%s'";
+    runAfresh(List.of("RESET geoquilt.load_label", "UPDATE a SET n = 1", set, load));
+    send(List.of("RESET geoquilt.load_label", "INSERT INTO b VALUES (3)"));
+    assertThat(send(List.of(load, "UPDATE b SET n = 0", "DROP TABLE IF EXISTS a, b, c"))).isEmpty();
+  }
+
+  @Test
   void norAfterAnAppend() throws SQLException {
     List<String> steps =
         List.of(

@@ -193,6 +193,12 @@ public final class Load implements AutoCloseable {
     return committer.counters().take(table, count, skip);
   }
 
+  /** What it takes away from the committed tables. */
+  public Removals removals() {
+    completeEdits();
+    return new Removals(this, writes);
+  }
+
   /** The committed tables that it drops. */
   public List<Table> dropped() {
     return writes.edits().stream().filter(TableEdit::removes).map(TableEdit::table).toList();

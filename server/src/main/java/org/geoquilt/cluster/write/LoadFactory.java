@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -53,25 +54,25 @@ public final class LoadFactory {
   public Optional<LoadRecord> append(
       List<String> tables, String label, String user, Runnable checkpoint) {
     List<TableAppend> appends = TableAppend.pairs(tables);
-    LoadSignature signature =
-        LoadSignature.of(user)
-            .plusTables(tables)
-            .plusStatement(tables)
-            .scripted(script -> script.then(tables));
+    LoadSignature signature = signatureOfAppend(tables, user);
     try (SnapshotPin pin = catalog.pin();
         Lease lease = catalog.openLoad(label)) {
       Snapshot seen = pin.snapshot();
       List<Table> sources =
           appends.stream().flatMap(append -> seen.table(append.source()).stream()).toList();
       List<String> targets = appends.stream().map(TableAppend::target).toList();
-      Stream<Long> filled =
-          targets.stream().flatMap(name -> seen.table(name).stream()).map(RetryCheck::first);
+      Set<Long> firstIds =
+          targets.stream()
+              .flatMap(name -> seen.table(name).stream())
+              .map(RetryCheck::first)
+              .collect(toSet());
       LoadRequest request =
           new LoadRequest(
               label,
               signature,
-              Stream.concat(sources.stream().map(Table::id), filled).collect(toSet()),
-              sources.stream().mapToLong(Table::rows).sum());
+              Stream.concat(sources.stream().map(Table::id), firstIds.stream()).collect(toSet()),
+              sources.stream().mapToLong(Table::rows).sum(),
+              LoadRecord.stateOf(firstIds, seen));
       if (catalog.load(label).isEmpty()) {
         requireStored(sources, checkpoint);
       }
@@ -84,6 +85,14 @@ public final class LoadFactory {
       }
       return Optional.empty();
     }
+  }
+
+  /** What a retry of {@link #append} must send too. */
+  public static LoadSignature signatureOfAppend(List<String> tables, String user) {
+    return LoadSignature.of(user)
+        .plusTables(tables)
+        .plusStatement(tables)
+        .scripted(script -> script.then(tables));
   }
 
   private void requireStored(List<Table> sources, Runnable checkpoint) {

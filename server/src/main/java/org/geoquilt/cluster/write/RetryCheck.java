@@ -48,14 +48,16 @@ record RetryCheck(LoadRecord earlier, Snapshot latest, Accounts accounts) {
     boolean onlyTemporary =
         Stream.concat(tables.stream(), writes.edits().stream().map(TableEdit::table))
             .noneMatch(RetryCheck::lasts);
-    return new LoadRequest(
-        label,
-        signature,
-        tables.stream()
-            .filter(table -> onlyTemporary || lasts(table))
-            .map(RetryCheck::first)
-            .collect(toSet()),
-        writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
+    LoadRequest request =
+        new LoadRequest(
+            label,
+            signature,
+            tables.stream()
+                .filter(table -> onlyTemporary || lasts(table))
+                .map(RetryCheck::first)
+                .collect(toSet()),
+            writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
+    return label == null ? request : request.leaving(writes.applyToBase());
   }
 
   /** For a load whose statements have all been run. */

@@ -150,7 +150,7 @@ record StoredEffects(
         + firstId(earlier.id() + count);
   }
 
-  private static long firstId(long part) {
+  static long firstId(long part) {
     return part << PartSorter.ORDINAL_BITS;
   }
 
@@ -178,7 +178,7 @@ record StoredEffects(
   }
 
   /** Named by their positions, so that none hides the row's id. */
-  private static List<Column> numbered(Table table) {
+  static List<Column> numbered(Table table) {
     List<Column> columns = table.columns();
     return IntStream.range(0, columns.size())
         .mapToObj(

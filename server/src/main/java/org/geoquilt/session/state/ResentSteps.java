@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.Removals;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -29,10 +31,29 @@ import org.geoquilt.metadata.LoadSignature;
  * the copy. Any sign of that spares the tables, as a {@link LabelledDrop} does that is passed over.
  */
 record ResentSteps(Catalog catalog, Settings settings) {
-  /** A load that was not repeated. The tables that it only adds to are not its sources. */
-  record Missed(String label, Set<String> targets) {
+  /**
+   * The loads that were not repeated.
+   *
+   * @param free the ids of the only tables that may still lose rows or values; absent if all may
+   * @param filled the ids of their own tables, from which no DELETE may take their rows
+   * @param since no row of theirs is older than the load of this id
+   */
+  record Missed(String label, Optional<Set<Long>> free, Set<Long> filled, long since) {
+    static Missed sparingAll(String label) {
+      return new Missed(label, Optional.of(Set.of()), Set.of(), 0);
+    }
+
     Missed and(Missed later) {
-      return new Missed(later.label, Sets.intersection(targets, later.targets).immutableCopy());
+      return new Missed(
+          later.label,
+          Stream.concat(free.stream(), later.free.stream())
+              .reduce((one, other) -> Sets.intersection(one, other).immutableCopy()),
+          Sets.union(filled, later.filled).immutableCopy(),
+          Math.min(since, later.since));
+    }
+
+    private boolean spares(Table table) {
+      return free.filter(ids -> !ids.contains(table.ancestry().first())).isPresent();
     }
   }
 
@@ -66,28 +87,83 @@ record ResentSteps(Catalog catalog, Settings settings) {
   }
 
   /**
-   * For a load that was passed over, and may have read these tables. What follows may count on its
-   * effects. Those are there only if it took nothing from stored rows, and its own have not gone.
+   * For a load that was passed over. What follows counts on its effects, which are there only if
+   * its tables are as it left them. Even then it has not copied what other tables hold by now.
+   *
+   * @param read the names by which it may have read or rewritten tables
+   * @param copies whether it is known to store rows of a table, which may be temporary
+   * @param movesRows whether its rows are older than itself, as those of an append are
    */
-  void noteRetry(String label, Set<String> written, Set<String> read) {
+  void noteRetry(
+      String label, Set<String> written, Set<String> read, boolean copies, boolean movesRows) {
     Snapshot latest = catalog.latest();
-    Optional<LoadRecord> load = catalog.load(label).filter(LoadRecord::isTraced);
-    if (load.isPresent()
-        && (read.stream().anyMatch(name -> latest.table(name).isPresent())
-            || tablesOf(load.get(), latest).stream().mapToLong(Table::rows).sum()
-                < load.get().rows())) {
-      settings.noteMissed(new Missed(label, Sets.difference(written, read).immutableCopy()));
+    Optional<LoadRecord> load = catalog.load(label);
+    List<Table> own =
+        load.filter(LoadRecord::isTraced)
+            .map(traced -> tablesOf(traced, latest))
+            .orElseGet(() -> lasting(written, latest));
+    if (load.filter(found -> isIntact(found, own, latest)).isEmpty()) {
+      settings.noteMissed(Missed.sparingAll(label));
+      return;
+    }
+    boolean reads = copies || read.stream().anyMatch(name -> latest.table(name).isPresent());
+    Set<Long> targets = idsOf(own.stream().filter(table -> !read.contains(table.name())));
+    settings.noteMissed(
+        new Missed(
+            label,
+            Optional.of(targets).filter(_ -> reads),
+            idsOf(own.stream()),
+            movesRows ? 0 : load.get().id()));
+  }
+
+  /** Where an earlier release has not recorded their state, they must never have lost a row. */
+  private static boolean isIntact(LoadRecord load, List<Table> own, Snapshot latest) {
+    if (own.stream().mapToLong(Table::rows).sum() < load.rows()) {
+      return false;
+    } else if (load.tablesState() != 0) {
+      return load.tablesState() == LoadRecord.stateOf(load.tableIds(), latest);
+    }
+    return own.stream()
+        .allMatch(
+            table ->
+                table.deletions() == 0
+                    && (table.id() < load.id() || load.tableIds().contains(table.id())));
+  }
+
+  private static Set<Long> idsOf(Stream<Table> tables) {
+    return tables.map(table -> table.ancestry().first()).collect(toSet());
+  }
+
+  /** Before a transaction without a label removes rows or values of these tables. */
+  void beforeRemoval(Iterable<Table> tables) {
+    Optional<Missed> missed = settings.missedLoad();
+    for (Table table : tables) {
+      if (isLasting(table)
+          && table.rows() > 0
+          && missed.filter(it -> it.spares(table)).isPresent()) {
+        throw spare(missed.get().label, table);
+      }
     }
   }
 
-  /** Before a transaction without a label drops some tables or columns, and rewrites others. */
-  void beforeRemoval(List<Table> dropped, Collection<String> rewritten) {
+  /**
+   * Before a load without a label. A DELETE that makes room for new rows may tell them by a time or
+   * a number that the script has taken in this run, so it may take none of a load that it missed.
+   *
+   * @param rewritten the names of the tables that its statements may rewrite, whatever came of them
+   */
+  void beforeLoad(Load load, Collection<String> rewritten, boolean deletes, Load.Counter counter) {
     Optional<Missed> missed = settings.missedLoad();
-    if (missed.isPresent()) {
-      for (Table table : Iterables.concat(dropped, lasting(rewritten, catalog.latest()))) {
-        if (isLasting(table) && table.rows() > 0 && !missed.get().targets.contains(table.name())) {
-          throw spare(missed.get().label, table);
-        }
+    if (missed.isEmpty()) {
+      return;
+    }
+    Removals removals = load.removals();
+    beforeRemoval(Iterables.concat(removals.tables(), lasting(rewritten, catalog.latest())));
+    for (Table table : deletes ? removals.tables() : List.<Table>of()) {
+      if (isLasting(table)
+          && missed.get().filled.contains(table.ancestry().first())
+          && removals.picksRowsSince(missed.get().since, table, counter)) {
+        throw spare(missed.get().label, table);
       }
     }
   }
@@ -129,7 +205,7 @@ record ResentSteps(Catalog catalog, Settings settings) {
     if (catalog.load(label).flatMap(LoadRecord::signature).filter(signature::repeats).isEmpty()) {
       return;
     }
-    settings.noteMissed(new Missed(label, Set.of()));
+    settings.noteMissed(Missed.sparingAll(label));
     if (settings.hasPrepared(label)) {
       signature.script().orElseThrow().tables().stream()
           .findFirst()

@@ -403,9 +403,13 @@ public final class Transaction implements AutoCloseable {
     if (!hasWritten()) {
       return Optional.empty();
     }
+    if (changesRows() && label == null && load != null) {
+      ownLabel.guard(load, counter);
+    }
     Load.Outcome outcome =
         changesRows()
-            ? ownLabel.endLoad(load, label, sources, key -> commitLoad(key, keys, counter))
+            ? ownLabel.endLoad(
+                load, label, sources, !copied.isEmpty(), key -> commitLoad(key, keys, counter))
             : ownLabel.endDefinitions(load, key -> commitLoad(key, keys, counter));
     if (outcome.repeated()) {
       ownLabel.requireNoRowsPromised();

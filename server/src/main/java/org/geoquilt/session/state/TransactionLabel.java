@@ -45,6 +45,7 @@ public final class TransactionLabel {
   private LoadSignature signature;
   private String name;
   private boolean changesRows;
+  private boolean deletes;
   private SqlException excused;
 
   /** The load for whose sake a failure was excused; null if it was for that of a drop. */
@@ -85,7 +86,10 @@ public final class TransactionLabel {
   public void noteRewrites(Statement statement) {
     switch (statement) {
       case Statement.Truncate truncate -> rewritten.addAll(truncate.tables());
-      case Statement.Delete delete -> rewritten.add(delete.table());
+      case Statement.Delete delete -> {
+        rewritten.add(delete.table());
+        deletes = true;
+      }
       case Statement.Update update -> rewritten.add(update.table());
       case null, default -> {}
     }
@@ -355,7 +359,7 @@ public final class TransactionLabel {
     boolean lasts = load != null && load.changesLastingTables();
     if (settings.loadLabel() == null) {
       drop.requireNoneSpared(tables(), dropped, false);
-      steps.beforeRemoval(dropped, Set.of());
+      steps.beforeRemoval(dropped);
     } else if (drops.isEmpty()) {
       steps.noteDefinition();
     }
@@ -367,13 +371,19 @@ public final class TransactionLabel {
         });
   }
 
+  /** Before a load without a label ends. */
+  void guard(Load load, Load.Counter counter) {
+    drop.requireNoneSpared(tables(), load.dropped(), true);
+    steps.beforeLoad(load, rewritten, deletes, counter);
+  }
+
   /** Ends a load, whose label may be null: as a retry, or by committing it. */
   Load.Outcome endLoad(
-      Load load, String label, Set<String> sources, Function<String, Load.Outcome> commit) {
-    if (label == null && load != null) {
-      drop.requireNoneSpared(tables(), load.dropped(), true);
-      steps.beforeRemoval(drops.isEmpty() ? List.of() : load.dropped(), rewritten);
-    }
+      Load load,
+      String label,
+      Set<String> sources,
+      boolean copies,
+      Function<String, Load.Outcome> commit) {
     Optional<String> overtaken =
         label == null
             ? Optional.empty()
@@ -382,7 +392,7 @@ public final class TransactionLabel {
       Load.Outcome outcome = hasExcused() ? repeat() : commit.apply(label);
       if (outcome.repeated()) {
         drop.noteRetry(label, tables());
-        steps.noteRetry(label, tables(), Sets.union(sources, rewritten));
+        steps.noteRetry(label, tables(), Sets.union(sources, rewritten), copies, false);
         overtaken.ifPresent(settings::noteSpared);
       }
       return outcome;
@@ -392,11 +402,6 @@ public final class TransactionLabel {
       }
       throw failure;
     }
-  }
-
-  /** For {@code system.append} to and from these tables, without a label. */
-  public void requireNoneSpared(List<String> tables) {
-    drop.requireNoneSpared(tables, List.of(), true);
   }
 
   private Set<String> tables() {

@@ -26,7 +26,8 @@ class RetryCheckTest {
           5,
           3,
           Optional.of(new LoadSignature("ann", Set.of("t"), 0, Optional.empty())),
-          Set.of(RETYPED.id()));
+          Set.of(RETYPED.id()),
+          0);
 
   @Test
   void aRetypingToAnotherTypeIsNoRetry() {
