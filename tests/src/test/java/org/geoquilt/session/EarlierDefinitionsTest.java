@@ -8,6 +8,7 @@ import java.util.Set;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
@@ -37,13 +38,44 @@ class EarlierDefinitionsTest {
     }
   }
 
+  @Test
+  void theColumnsOfAQueryMayHaveModifiersThatTheyLacked() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient ann = new SqlClient(cluster.connect())) {
+      ann.run("CREATE TABLE a AS SELECT 1.25::numeric(6, 2) AS n");
+      String copy = "DROP TABLE IF EXISTS t; CREATE TABLE t AS TABLE a UNION ALL TABLE a";
+      String fill = "DROP TABLE t; CREATE TABLE t (n numeric(6, 2)); INSERT INTO t TABLE a";
+      ann.run("SET geoquilt.load_label = 'copy now'; " + copy);
+      ann.run("SET geoquilt.load_label = 'fill now'; " + fill);
+      String plain = "DROP TABLE t; CREATE TABLE t AS SELECT n::numeric FROM a";
+      Catalog catalog = cluster.catalog();
+
+      commitAsEarlierBuild(catalog, ann, "fill", plain, digestOf(catalog, "fill now"));
+      assertThat(ann.failure("SET geoquilt.load_label = 'fill'; " + fill)).isEqualTo("55000");
+
+      commitAsEarlierBuild(catalog, ann, "copy", plain, digestOf(catalog, "copy now"));
+      ann.run("SET geoquilt.load_label = 'copy'; " + copy);
+      assertThat(ann.run("TABLE t")).containsExactly("1.25");
+    }
+  }
+
+  private static long digestOf(Catalog catalog, String label) {
+    return catalog.load(label).flatMap(LoadRecord::signature).orElseThrow().digest();
+  }
+
   private static void commitAsEarlierBuild(
       Catalog catalog, SqlClient client, String label, String sql) throws SQLException {
+    commitAsEarlierBuild(catalog, client, label, sql, 0);
+  }
+
+  private static void commitAsEarlierBuild(
+      Catalog catalog, SqlClient client, String label, String sql, long digest)
+      throws SQLException {
     String user = client.run("SELECT current_user").getFirst();
     try (Lease lease = catalog.openLoad(label)) {
       client.run(sql);
       try (SnapshotPin pin = catalog.pin()) {
-        LoadSignature signature = new LoadSignature(user, Set.of("t"), 0, Optional.empty());
+        LoadSignature signature = new LoadSignature(user, Set.of("t"), digest, Optional.empty());
         Set<Long> tables = Set.of(pin.snapshot().requireTable("t").id());
         catalog.commit(lease, new LoadRequest(label, signature, tables, 3), CatalogChange::new);
       }

@@ -63,6 +63,9 @@ public final class Load implements AutoCloseable {
   /** The tables that it has made to take the place, and the rows, of others. */
   private final Set<Long> copies = new HashSet<>();
 
+  /** The columns that it has made from queries. */
+  private final Set<Column> derived = new HashSet<>();
+
   private Sample expected = Sample.NONE;
   private boolean hasAbandonedRows;
   private boolean closed;
@@ -158,6 +161,11 @@ public final class Load implements AutoCloseable {
     TableEdit.applyAll(List.of(creation), writes.applyToBase());
     writes.put(creation);
     return creation.table();
+  }
+
+  /** Says that a new table has these columns from a query, and not from the client's words. */
+  public void noteDerived(List<Column> columns) {
+    derived.addAll(columns);
   }
 
   /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
@@ -404,6 +412,7 @@ public final class Load implements AutoCloseable {
         writes.edits(),
         hasAbandonedRows,
         copies::contains,
+        derived,
         table -> noteGivenSerials(table, GivenSerials.NONE).greatest() > 0);
   }
 

@@ -2,8 +2,10 @@ package org.geoquilt.cluster.write;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -39,12 +41,14 @@ record StoredEffects(
   /**
    * @param abandons whether the load has dropped or truncated rows of its own
    * @param isCopy whether a new table is one that ALTER TABLE has made
+   * @param derived the columns that queries have made
    * @param hasGivenSerials whether the load gives values to a table's serial column
    */
   void require(
       Collection<TableEdit> edits,
       boolean abandons,
       LongPredicate isCopy,
+      Set<Column> derived,
       LongPredicate hasGivenSerials) {
     boolean found = false;
     // The first part, by which its rows are known, may have gone to a staging table.
@@ -54,7 +58,7 @@ record StoredEffects(
       if (edit.removes() || stored == null || !RetryCheck.lasts(stored)) {
         continue;
       }
-      requireThat(stored.isDefinedAs(edit.defined()), stored, "has another definition");
+      requireThat(isDefinedAs(stored, edit.defined(), derived), stored, "has another definition");
       requireThat(!removesMore(edit, stored), stored, "has rows that this load would remove");
       if (edit.addedRows() > 0 && isCopy.test(edit.table().id())) {
         requireThat(hasAll(stored, edit, listed(stored, _ -> true)), stored, "has other values");
@@ -71,6 +75,37 @@ record StoredEffects(
     if (isOnlyCounted() && earlier.rows() > 0 && !found) {
       requireNoRowsElsewhere(edits);
     }
+  }
+
+  /** Earlier releases gave fewer of a query's columns their modifiers. */
+  private static boolean isDefinedAs(Table stored, Table defined, Set<Column> derived) {
+    return stored.bindingRules().equals(defined.bindingRules())
+        && stored.columns().size() == defined.columns().size()
+        && Streams.zip(
+                stored.columns().stream(),
+                defined.columns().stream(),
+                (old, column) ->
+                    old.equals(column)
+                        || (old.equals(unmodified(column)) && isAmong(column, derived)))
+            .allMatch(same -> same);
+  }
+
+  private static Column unmodified(Column column) {
+    return new Column(
+        column.name(),
+        column.type(),
+        List.of(),
+        column.notNull(),
+        column.serial(),
+        column.tiling());
+  }
+
+  /** Whatever rules it has been given since. */
+  private static boolean isAmong(Column column, Set<Column> columns) {
+    return columns.stream()
+        .anyMatch(
+            other ->
+                other.name().equals(column.name()) && other.modifiers().equals(column.modifiers()));
   }
 
   private boolean mayBeStaging(TableEdit edit) {

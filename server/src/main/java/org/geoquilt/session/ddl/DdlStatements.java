@@ -148,6 +148,12 @@ public final class DdlStatements {
         storedName(name), storesRows ? PlannedQuery.lasting(columns) : columns, rules);
   }
 
+  /** Creates a table or view with the columns of a query. */
+  private Table derive(Load load, String name, List<Column> columns, List<TableRule> rules) {
+    load.noteDerived(columns);
+    return create(load, name, columns, rules);
+  }
+
   private String storedName(String name) {
     if (name.startsWith(Table.TEMPORARY)) {
       throw SqlException.unsupported("a name that starts with " + Table.TEMPORARY);
@@ -186,11 +192,11 @@ public final class DdlStatements {
     }
     List<TableRule> rules = isView ? viewOf(create, true) : List.of();
     if (!create.withData()) {
-      create(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
+      derive(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
       return new StatementResult.Done(tag);
     }
     PlannedQuery query = context.plan(create).lasting();
-    Table table = create(load, create.table(), query.columns(), rules);
+    Table table = derive(load, create.table(), query.columns(), rules);
     return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query));
   }
 
@@ -226,7 +232,7 @@ public final class DdlStatements {
       load.drop(old.id());
     }
     if (isFree(name, false)) {
-      create(load, name, columns, rules);
+      derive(load, name, columns, rules);
     }
     // This fails if the view now reads itself, or is nested too deeply to be read.
     Statement.Query read = new Statement.Query(Lexer.tokens("TABLE public." + Quoting.name(name)));
