@@ -47,6 +47,7 @@ class ResentScriptsTest {
         NEW_A + "CREATE TEMP TABLE own (n int)|CREATE VIEW v AS TABLE a|" + LOAD + "|TABLE own",
         "ALTER TABLE a ADD IF NOT EXISTS z int|ALTER TABLE a ALTER z SET DEFAULT 1|" + LOAD,
         "CREATE TEMP TABLE own (n int)|INSERT INTO own VALUES (1); INSERT INTO a TABLE own",
+        "TRUNCATE a|SET geoquilt.load_label = '%s-2'|" + LOAD,
         NEW_COLUMN
       })
   void oneWhoseLoadsHaveLabelsGoesOnWhereverItWasCutOff(String script) throws SQLException {
@@ -68,6 +69,10 @@ class ResentScriptsTest {
         NEW_A + LOAD + "|" + NEW_B + "INSERT INTO b TABLE a; DELETE FROM a",
         NEW_A + LOAD + "|TRUNCATE b|INSERT INTO b TABLE a; DELETE FROM a WHERE n = 1",
         NEW_A + LOAD + "|" + NEW_COLUMN,
+        "TRUNCATE a|" + LOAD,
+        "DELETE FROM a WHERE n < 9|" + LOAD,
+        "TRUNCATE a; INSERT INTO a VALUES (3)|" + LOAD,
+        "DROP TABLE a; CREATE TABLE a AS SELECT 3 n|" + LOAD,
         NEW_A + LOAD + "|DROP TABLE b|ALTER TABLE a RENAME TO b",
         "DROP TABLE IF EXISTS c|ALTER TABLE a RENAME TO c|CREATE TABLE a AS SELECT 1 n"
             + "|DROP TABLE b|ALTER TABLE c RENAME TO b",
@@ -221,6 +226,14 @@ class ResentScriptsTest {
     try (SqlClient client = new SqlClient(CLUSTER.connect())) {
       return client.run("SELECT n FROM a ORDER BY 1");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE a", "DELETE FROM a; INSERT INTO a VALUES (3)"})
+  void oneThatWasCutOffAfterMakingRoomFillsIt(String clearing) throws SQLException {
+    runAfresh(List.of(clearing));
+    assertThat(send(List.of(clearing, LOAD))).isEmpty();
+    assertThat(send(List.of(clearing, "INSERT INTO b VALUES (4)"))).as("another table").isEmpty();
   }
 
   @Test

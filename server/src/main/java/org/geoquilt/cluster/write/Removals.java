@@ -1,6 +1,8 @@
 package org.geoquilt.cluster.write;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -21,6 +23,15 @@ public final class Removals {
         .filter(edit -> edit.removes() || edit.kind() == TableEdit.Kind.TRUNCATE || picksRows(edit))
         .flatMap(edit -> writes.base().table(edit.table().id()).stream())
         .toList();
+  }
+
+  /** The names under which it would leave fewer rows. Only once all its rows are in parts. */
+  public Set<String> shrunk() {
+    Snapshot left = writes.applyToBase();
+    return tables().stream()
+        .filter(old -> left.table(old.name()).filter(now -> now.rows() < old.rows()).isPresent())
+        .map(Table::name)
+        .collect(Collectors.toSet());
   }
 
   private static boolean picksRows(TableEdit edit) {

@@ -24,6 +24,7 @@ public record LabelledAppend(
     LabelledDrop drop = new LabelledDrop(services.catalog(), settings);
     ResentSteps steps = new ResentSteps(services.catalog(), settings);
     if (label == null) {
+      steps.noteWriteTo(tables);
       drop.requireNoneSpared(tables, List.of(), true);
     }
     try {

@@ -37,10 +37,12 @@ record ResentSteps(Catalog catalog, Settings settings) {
    * @param free the ids of the only tables that may still lose rows or values; absent if all may
    * @param filled the ids of their own tables, from which no DELETE may take their rows
    * @param since no row of theirs is older than the load of this id
+   * @param uncleared the names of the tables in which they would have made room
    */
-  record Missed(String label, Optional<Set<Long>> free, Set<Long> filled, long since) {
+  record Missed(
+      String label, Optional<Set<Long>> free, Set<Long> filled, long since, Set<String> uncleared) {
     static Missed sparingAll(String label) {
-      return new Missed(label, Optional.of(Set.of()), Set.of(), 0);
+      return new Missed(label, Optional.of(Set.of()), Set.of(), 0, Set.of());
     }
 
     Missed and(Missed later) {
@@ -49,7 +51,8 @@ record ResentSteps(Catalog catalog, Settings settings) {
           Stream.concat(free.stream(), later.free.stream())
               .reduce((one, other) -> Sets.intersection(one, other).immutableCopy()),
           Sets.union(filled, later.filled).immutableCopy(),
-          Math.min(since, later.since));
+          Math.min(since, later.since),
+          Sets.union(uncleared, later.uncleared).immutableCopy());
     }
 
     private boolean spares(Table table) {
@@ -113,7 +116,24 @@ record ResentSteps(Catalog catalog, Settings settings) {
             label,
             Optional.of(targets).filter(_ -> reads),
             idsOf(own.stream()),
-            movesRows ? 0 : load.get().id()));
+            movesRows ? 0 : load.get().id(),
+            Set.of()));
+  }
+
+  /**
+   * For a load that was passed over. The rows that it would remove may be the script's later ones.
+   */
+  void noteUncleared(String label, Load load) {
+    Set<String> shrunk = load.removals().shrunk();
+    settings.noteMissed(new Missed(label, Optional.empty(), Set.of(), Long.MAX_VALUE, shrunk));
+  }
+
+  /** Before a load without a label writes to these tables, which may have its rows already. */
+  void noteWriteTo(Collection<String> tables) {
+    settings
+        .missedLoad()
+        .flatMap(missed -> tables.stream().filter(missed.uncleared::contains).findFirst())
+        .ifPresent(settings::noteSpared);
   }
 
   /** Where an earlier release has not recorded their state, they must never have lost a row. */

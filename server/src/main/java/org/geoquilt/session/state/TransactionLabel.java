@@ -373,6 +373,7 @@ public final class TransactionLabel {
 
   /** Before a load without a label ends. */
   void guard(Load load, Load.Counter counter) {
+    steps.noteWriteTo(tables());
     drop.requireNoneSpared(tables(), load.dropped(), true);
     steps.beforeLoad(load, rewritten, deletes, counter);
   }
@@ -393,6 +394,9 @@ public final class TransactionLabel {
       if (outcome.repeated()) {
         drop.noteRetry(label, tables());
         steps.noteRetry(label, tables(), Sets.union(sources, rewritten), copies, false);
+        if (load != null) {
+          steps.noteUncleared(label, load);
+        }
         overtaken.ifPresent(settings::noteSpared);
       }
       return outcome;

@@ -1,0 +1,11 @@
+# A script that was sent again refilled a table that it had not emptied
+
+**Shown by** `SET label; TRUNCATE a; INSERT INTO a VALUES (1), (2)`, sent twice as separate transactions: every statement succeeded, and the table had four rows. Without the label it has two. Found by the author of [another fix](resent-script-prunes-its-own-table.md), by reading.
+
+**Cause** The `TRUNCATE`, or a `DELETE`, is the load that the label names, and is passed over. The rows that follow have no label. Only a passed-over `DROP` [guarded against that](resent-script-doubles-its-second-load.md).
+
+**Fix** If a retry would have left a table with fewer rows than it has, a load without a label into that table fails with 55000, and so do the script's later steps. A script that was cut off before its rows goes on.
+
+**Test** `ResentScriptsTest.whatFollowsItsLastLabelIsNotHalfDoneAgain` and `oneThatWasCutOffAfterMakingRoomFillsIt`.
+
+**Cost** The refusal also comes if the further rows are somebody else's, until `RESET geoquilt.load_label`. Not measured.
