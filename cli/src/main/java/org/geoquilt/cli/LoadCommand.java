@@ -22,8 +22,11 @@ import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.data.type.Geometries;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "load",
@@ -121,12 +124,14 @@ final class LoadCommand implements Callable<Integer> {
 
   @Mixin MachineOptions share;
   @Mixin ServerOption target;
+  @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    requireConsistentOptions();
     FileLoad load = load();
     LoadReport report = new LoadReport(load.label(), table);
-    if (writers != 1 || share.machines != 1 || share.machine != 1) {
+    if (isBulk()) {
       return loadInBulk(load, report);
     }
     FileLoad.Outcome outcome;
@@ -144,17 +149,30 @@ final class LoadCommand implements Callable<Integer> {
     return code;
   }
 
+  private boolean isBulk() {
+    return writers != 1 || share.machines != 1;
+  }
+
+  private void requireConsistentOptions() {
+    require(label == null || !label.isEmpty(), "--label must not be empty");
+    require(writers >= 1, "--writers must be at least 1");
+    require(
+        share.machine >= 1 && share.machine <= share.machines,
+        "--machine must be from 1 to --machines");
+    require(!replace || !isBulk(), "--replace takes one writer on one machine");
+    require(label != null || share.machines == 1, "give all the machines the same --label");
+  }
+
+  private void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new ParameterException(spec.commandLine(), otherwise);
+    }
+  }
+
   private int loadInBulk(FileLoad load, LoadReport report)
       throws IOException, SQLException, InterruptedException {
     BulkLoad.WriterGroup group =
         new BulkLoad.WriterGroup(load.label(), share.machine, share.machines);
-    if (writers < 1) {
-      throw new IllegalArgumentException("--writers must be at least 1");
-    } else if (replace) {
-      throw new IllegalArgumentException("--replace takes one writer on one machine");
-    } else if (label == null && share.machines > 1) {
-      throw new IllegalArgumentException("give all the machines the same --label");
-    }
     BenchServer server = target.server();
     FileRowSource source =
         new GatewayFailover(
