@@ -405,7 +405,7 @@ public final class Catalog implements AutoCloseable {
     EarlyChunks.sweep(entries, versions.head().value().getVersion());
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();
-    sequences().forgetDropped(firstOpenId, latest());
+    sequences().forgetDropped(firstOpenId, latest(), this::retention);
   }
 
   /** Deletes the versions that nobody has pinned, but for so many. It is as safe. */

@@ -1,10 +1,11 @@
 package org.geoquilt.metadata;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -49,16 +50,22 @@ public final class Sequences {
     return entries.number(CatalogEntries.path(CatalogEntries.SEQUENCES, counter)).orElse(0L);
   }
 
-  /** Deletes the counters of tables that are gone, or whose creation was aborted. */
-  void forgetDropped(long firstOpenId, Snapshot latest) {
-    Set<Long> used = latest.tables().stream().map(Table::counter).collect(Collectors.toSet());
-    for (long counter : entries.numbers(CatalogEntries.SEQUENCES)) {
-      if (counter < firstOpenId && !used.contains(counter)) {
-        entries.apply(
-            List.of(
-                new StoreOperation.Delete(
-                    CatalogEntries.path(CatalogEntries.SEQUENCES, counter), StoreOperation.ANY)));
-      }
+  /**
+   * Deletes the counters of tables that are gone, or whose creation was aborted. A backup reads
+   * those of its snapshot, so they stay while that is retained.
+   */
+  void forgetDropped(long firstOpenId, Snapshot latest, Supplier<Retention> retention) {
+    Set<Long> unused = new HashSet<>(entries.numbers(CatalogEntries.SEQUENCES));
+    unused.removeIf(counter -> counter >= firstOpenId);
+    latest.tables().forEach(table -> unused.remove(table.counter()));
+    for (Snapshot kept : unused.isEmpty() ? List.<Snapshot>of() : retention.get().snapshots()) {
+      kept.tables().forEach(table -> unused.remove(table.counter()));
+    }
+    for (long counter : unused) {
+      entries.apply(
+          List.of(
+              new StoreOperation.Delete(
+                  CatalogEntries.path(CatalogEntries.SEQUENCES, counter), StoreOperation.ANY)));
     }
   }
 }

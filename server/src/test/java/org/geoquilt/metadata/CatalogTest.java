@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -61,6 +62,27 @@ class CatalogTest {
   private void failWith(Fault... faults) {
     Iterator<Fault> next = List.of(faults).iterator();
     connection.setFaults(() -> next.hasNext() ? next.next() : Fault.NONE);
+  }
+
+  @Test
+  void aDroppedTablesCounterStaysWhileASnapshotWithItIsPinned() {
+    Table table = new Table(writer.newId(), "q", List.of(), List.of());
+    change(base -> base.withTable(table));
+    writer.sequences().take(table.counter(), 100, 0);
+    try (SnapshotPin _ = writer.pin()) {
+      change(base -> base.withoutTable(table.id()));
+      other.trim();
+      assertThat(writer.sequences().last(table.counter())).isEqualTo(100);
+    }
+    writer.maintain();
+    other.trim();
+    assertThat(writer.sequences().last(table.counter())).isZero();
+  }
+
+  private void change(UnaryOperator<Snapshot> how) {
+    try (Lease lease = writer.openWrite()) {
+      writer.update(lease, base -> new CatalogChange(how.apply(base)));
+    }
   }
 
   @Test

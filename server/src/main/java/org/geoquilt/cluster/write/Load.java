@@ -173,10 +173,6 @@ public final class Load implements AutoCloseable {
     writes.redefine(table);
   }
 
-  public boolean hasRedefined(long table) {
-    return writes.hasRedefined(table);
-  }
-
   public void drop(long table) {
     remove(table, TableEdit.Kind.DROP);
   }
@@ -236,7 +232,12 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** If it renames this table, its commit fails if others have written to it since that state. */
+  /** Its commit fails if others have written to this table since that state. */
+  public void guard(Table earlier) {
+    writes.guard(earlier);
+  }
+
+  /** The same, if it renames the table. */
   public void guardIfRenamed(Table earlier) {
     writes.guardIfRenamed(earlier);
   }

@@ -2,10 +2,8 @@ package org.geoquilt.cluster.write;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -16,9 +14,6 @@ import org.geoquilt.storage.store.PartRef;
 final class WriteSet {
   private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
-
-  /** Even if to what they were before. */
-  private final Set<Long> redefined = new HashSet<>();
 
   /** Tables that must still have these rows at the commit. */
   private final List<Table> guarded = new ArrayList<>();
@@ -44,9 +39,7 @@ final class WriteSet {
   Runnable savepoint() {
     Snapshot earlier = base;
     Map<Long, TableEdit> kept = Map.copyOf(edits);
-    Set<Long> keptRedefined = Set.copyOf(redefined);
     return () -> {
-      redefined.retainAll(keptRedefined);
       base = earlier;
       edits.clear();
       edits.putAll(kept);
@@ -87,12 +80,7 @@ final class WriteSet {
       throw TableEdit.conflict("altered", edit.table());
     }
     put(edit.redefined(table));
-    redefined.add(table.id());
     applyToBase();
-  }
-
-  boolean hasRedefined(long table) {
-    return redefined.contains(table);
   }
 
   void remove(long table) {
@@ -123,8 +111,12 @@ final class WriteSet {
     if (edits.values().stream()
         .filter(edit -> !edit.removes() && RetryCheck.first(edit.table()) == first)
         .anyMatch(edit -> !edit.defined().name().equals(earlier.name()))) {
-      guarded.add(earlier);
+      guard(earlier);
     }
+  }
+
+  void guard(Table earlier) {
+    guarded.add(earlier);
   }
 
   /** For the snapshot that the commit follows. */

@@ -322,6 +322,7 @@ public final class DdlStatements {
     }
     requireValid(altered);
     load.redefine(holder.definedAs(altered).named(storedName(altered.name())));
+    context.transaction().noteAlterationOf(table.id());
   }
 
   private static boolean keepsEachRow(Plan plan) {

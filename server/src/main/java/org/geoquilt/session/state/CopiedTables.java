@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 
@@ -19,7 +18,27 @@ final class CopiedTables {
   /** Those that it has emptied since. Their next copy has all that is in them. */
   private final Set<Long> emptied = new HashSet<>();
 
+  /** Those that it has altered, even if to what they were before. */
+  private final Set<Long> altered = new HashSet<>();
+
+  /**
+   * Those as it first read them afterwards. PostgreSQL would have locked them, so a client may take
+   * what it read for all that they have until the commit.
+   */
+  private final Map<Long, Table> takenForLocked = new HashMap<>();
+
+  void noteAltered(long table) {
+    altered.add(table);
+  }
+
+  void noteRead(Table table) {
+    if (altered.contains(table.id())) {
+      takenForLocked.putIfAbsent(table.id(), table);
+    }
+  }
+
   void note(Table source) {
+    noteRead(source);
     if (emptied.remove(source.id()) || !sources.containsKey(source.id())) {
       sources.put(source.id(), source);
     }
@@ -44,21 +63,25 @@ final class CopiedTables {
   }
 
   /** For the commit. To rename the original is also to make room for its copy. */
-  void guardRenamed(Load load) {
+  void guard(Load load) {
+    takenForLocked.values().forEach(load::guard);
     sources.values().forEach(load::guardIfRenamed);
   }
 
   /**
-   * Returns what forgets all that is noted from now on, but for the tables that are still altered
-   * then: the client keeps the rows that it has read.
+   * Returns what forgets all that is noted from now on, but for reads of tables that are still
+   * altered then: the client keeps the rows that it has read.
    */
-  Runnable savepoint(LongPredicate isAltered) {
+  Runnable savepoint() {
     Map<Long, Table> kept = Map.copyOf(sources);
     Set<Long> keptEmptied = Set.copyOf(emptied);
+    Set<Long> keptAltered = Set.copyOf(altered);
     return () -> {
+      altered.retainAll(keptAltered);
+      takenForLocked.keySet().retainAll(altered);
       emptied.clear();
       emptied.addAll(keptEmptied);
-      sources.keySet().removeIf(table -> !isAltered.test(table));
+      sources.clear();
       sources.putAll(kept);
     };
   }

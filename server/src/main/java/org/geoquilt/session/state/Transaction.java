@@ -301,15 +301,12 @@ public final class Transaction implements AutoCloseable {
     snapshots.current().table(table).ifPresent(copied::note);
   }
 
-  /** PostgreSQL locks a table that is altered, so a client may take what it reads for all rows. */
   public void noteReadOf(long table) {
-    if (hasAltered(table)) {
-      noteCopyOf(table);
-    }
+    snapshots.current().table(table).ifPresent(copied::noteRead);
   }
 
-  private boolean hasAltered(long table) {
-    return load != null && load.hasRedefined(table);
+  public void noteAlterationOf(long table) {
+    copied.noteAltered(table);
   }
 
   public void drop(String command, long table) {
@@ -359,7 +356,7 @@ public final class Transaction implements AutoCloseable {
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = ownLabel.savepoint();
-    Runnable ofCopied = copied.savepoint(this::hasAltered);
+    Runnable ofCopied = copied.savepoint();
     return () -> {
       if (Objects.equals(load, loadThen)) {
         ofLoad.run();
@@ -425,7 +422,7 @@ public final class Transaction implements AutoCloseable {
     // one.
     if (statements > 1) {
       load.guardDrops();
-      copied.guardRenamed(load);
+      copied.guard(load);
     }
     String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
     try {
