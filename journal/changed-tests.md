@@ -133,6 +133,7 @@ Each was judged by someone who did not change it.
 
 - `TranscriptsTest.aKeyUnderAnotherCollationIsNullInTheTotal`, not yet judged: it was expected to fail. Its statement must now be refused, in `refusesWhatItMightAnswerOtherwise`.
 - `SmallAnswersTest.soDoesALongerOne`, not yet judged: it was expected to fail. Its statement must now be refused, in `whatNeedsTheBoundsInAValueIsRefused`.
+- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, not yet judged: no longer an expected failure, and with three more cases.
 
 ## Separators
 

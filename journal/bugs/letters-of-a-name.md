@@ -1,4 +1,4 @@
-# A name had letters beyond ASCII (partly open)
+# A name had letters beyond ASCII
 
 **Shown by** No case; as `letters-of-a-name`. `'É'::name ~* 'é'` was true, and is false in PostgreSQL, where a `name` has the collation "C". So it was with the classes of a regular expression, with `ILIKE ANY`, and with `upper`, `lower`,
 `initcap` and `ILIKE` of a text that a subquery, a view, or constants alone, made from a name. The author found the same of comments, by trying.
@@ -10,13 +10,14 @@
 **Fix** `NameCollation` derives the collation of each expression as it is typed, through subqueries, joins, groups, windows, set operations and views. Each function that sees letters has a variant for ASCII.
 Of 1,377 statements that cross 29 uses with 47 sources, 734 had differed from PostgreSQL, and then 3: the recursive one below, and two that fail for [another reason](../../docs/sql.md#known-differences).
 
-**Still open** A column that is stored has no place for a collation: one that `CREATE TABLE AS` or a materialised view makes of a name's text, and a recursive query's, whose rows are held as a table.
-That needs a new field in the catalog, and `COLLATE` in definitions and backups. To refuse such columns would fail every copy of a catalog's names.
-A view's `COLLATE "C"` is not followed either, since the parser leaves it out of the tree; with it, the stored views that say `ORDER BY alias COLLATE "C"` would stop working.
+**Second fix** A stored column had no place for a collation: one that `CREATE TABLE AS` or a materialised view makes of a name's text, and a recursive query's, whose rows are held as a table.
+`Column` now says whether it has "C". The catalog stores that, a backup writes it as `COLLATE "C"`, `LIKE` and `RENAME` keep it, and `ALTER COLUMN ... TYPE` clears it. Retries and `system.append` compare columns without it.
+The parser leaves `COLLATE "C"` out of the tree, so `SelectNames` puts a mark around each output that it reaches, and a view keeps it too.
 
-**Test** The transcript `letters`, and `SmallAnswersTest`, where `aNameHasOnlyAsciiLettersEverywhere` is expected to fail.
+**Test** The transcript `letters`, and in `SmallAnswersTest`, `aNameHasOnlyAsciiLettersEverywhere` and `aDefinitionKeepsTheCollationOfAColumn`.
 
 **Cost** `COLLATE "default"` now makes an expression, as in PostgreSQL, so `ORDER BY` cannot put it after an output's alias. Planning time was not measured.
+The catalog's columns have a new field. A table that an earlier build made does not have it, and sees Unicode's letters as before.
 
 **Attacked** by a tester who did not write the fix, at 9db9cf50. Upper, lower and ILIKE of expressions with relname were PostgreSQL's, but current_user and current_schema do not count as names (that was before the fix above was widened).
 

@@ -138,6 +138,7 @@ final class ChunkMessages {
         .setNotNull(column.notNull())
         .setSerial(column.serial())
         .setTiling(column.tiling())
+        .setCollated(column.collated())
         .build();
   }
 
@@ -148,7 +149,8 @@ final class ChunkMessages {
         column.getModifiersList(),
         column.getNotNull(),
         column.getSerial(),
-        column.getTiling());
+        column.getTiling(),
+        column.getCollated());
   }
 
   static CatalogProto.RuleRun ruleRun(List<TableRule> rules) {

@@ -2,9 +2,9 @@ package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -184,19 +184,33 @@ class SmallAnswersTest {
   }
 
   @ParameterizedTest
-  @KnownBug(name = "letters-of-a-name", failsWith = "[\"f\"]")
   @ValueSource(
       strings = {
         "WITH RECURSIVE r(n) AS (SELECT 'é'::name::text UNION TABLE r) SELECT upper(n) = 'é' FROM r",
         "SELECT upper(n) = 'é' FROM made",
-        "SELECT upper(n) = 'é' FROM collated"
+        "SELECT upper(n) = 'é' FROM collated",
+        "CREATE TEMP TABLE x AS TABLE collated; SELECT upper(n) = 'é' FROM x",
+        "ALTER TABLE made RENAME n TO m; CREATE TEMP TABLE x (LIKE made); INSERT INTO x TABLE made; SELECT m !~* 'É' FROM x",
+        "ALTER TABLE made ALTER n TYPE text; SELECT upper(n) = 'É' FROM made"
       })
   void aNameHasOnlyAsciiLettersEverywhere(String sql) throws SQLException {
     try (SqlClient other = new SqlClient(CLUSTER.connect())) {
       other.run("CREATE TEMP TABLE made (n) AS SELECT 'é'::name::text");
       other.run("CREATE TEMP VIEW collated (n) AS SELECT 'é' COLLATE \"C\"");
-      assertThat(other.run(sql)).containsExactly("t");
+      for (String step : Splitter.on("; ").split(sql)) {
+        assertThat(other.run(step)).isEqualTo(step.contains("SELECT") ? List.of("t") : List.of());
+      }
     }
+  }
+
+  @Test
+  void aDefinitionKeepsTheCollationOfAColumn() throws SQLException {
+    client.run("CREATE TABLE dumped (n, t) AS SELECT 'é'::name::varchar(9), 'é'");
+    String sql = client.run("SELECT sql FROM system.definitions WHERE name = 'dumped'").getFirst();
+    client.run("DROP TABLE dumped");
+    client.run("CALL system.define('table', 'dumped', '" + sql + "')");
+    client.run("INSERT INTO dumped VALUES ('é', 'é')");
+    assertThat(client.run("SELECT upper(n), upper(t) FROM dumped")).containsExactly("é|É");
   }
 
   @Test

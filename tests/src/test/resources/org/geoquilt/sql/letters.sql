@@ -24,3 +24,5 @@ SELECT count(n) FROM keyed LEFT JOIN (SELECT 'é'::name::text) q(n) ON n ILIKE '
   -- (count int8) [0]
 SELECT upper(CASE n WHEN 'é' THEN 'à' END) AS a, upper(CASE 1 WHEN 1 THEN n END) AS b, upper(length(n) || 'é') AS c FROM (SELECT 'é'::name::text) q(n)
   -- (a text, b text, c text) [À|é|1É]
+SELECT DISTINCT s COLLATE "C" AS n FROM a ORDER BY s COLLATE "C"
+  -- (n text) [x, y, z, null]

@@ -13,6 +13,8 @@ import org.geoquilt.error.SqlState;
  *     geometry(Point, 4326)}
  * @param serial whether rows that have no value in it are numbered
  * @param tiling whether the user has chosen it to place its table's rows
+ * @param collated whether its text has the collation "C", to which only ASCII has letters. That of
+ *     a {@code name} goes without saying
  */
 public record Column(
     String name,
@@ -20,13 +22,14 @@ public record Column(
     List<String> modifiers,
     boolean notNull,
     boolean serial,
-    boolean tiling) {
+    boolean tiling,
+    boolean collated) {
   public Column {
     modifiers = List.copyOf(modifiers);
   }
 
   public Column(String name, Type type, List<String> modifiers, boolean notNull, boolean serial) {
-    this(name, type, modifiers, notNull, serial, false);
+    this(name, type, modifiers, notNull, serial, false, false);
   }
 
   public Column(String name, Type type, List<String> modifiers, boolean notNull) {
@@ -38,12 +41,26 @@ public record Column(
   }
 
   public Column numbered(boolean isSerial) {
-    return new Column(name, type, modifiers, notNull, isSerial, tiling);
+    return new Column(name, type, modifiers, notNull, isSerial, tiling, collated);
   }
 
   /** Only a spatial column can be chosen. */
   public Column chosenForTiling(boolean chosen) {
-    return new Column(name, type, modifiers, notNull, serial, chosen && type.isSpatial());
+    return new Column(name, type, modifiers, notNull, serial, chosen && type.isSpatial(), collated);
+  }
+
+  /** Only text, or an array of it, can have that collation. */
+  public Column withCollation(boolean isC) {
+    Type element = type.element() == null ? type : type.element();
+    boolean isText = element == Type.TEXT || element == Type.VARCHAR || element == Type.BPCHAR;
+    return new Column(name, type, modifiers, notNull, serial, tiling, isC && isText);
+  }
+
+  /** Whether they are the same but for collations, which no stored value depends on. */
+  public static boolean holdTheSame(List<Column> some, List<Column> others) {
+    return some.size() == others.size()
+        && IntStream.range(0, some.size())
+            .allMatch(i -> some.get(i).withCollation(others.get(i).collated).equals(others.get(i)));
   }
 
   /** Where the named columns are; "*" names all. */

@@ -111,6 +111,11 @@ final class SelectNames {
       group = mapKeys(group, SelectNames::asOwnKey);
     }
     select.setGroupBy(SetExpansion.of((SqlNodeList) group));
+    for (int i = 0; i < outputs.size(); i++) {
+      if (collations.reachesResult(parsed.get(i))) {
+        outputs.set(i, new Named(outputs.get(i).name(), collated(outputs.get(i).value())));
+      }
+    }
     if (select.getOrderList() != null) {
       select.getOrderList().forEach(this::shareWithDistinctOn);
     }
@@ -120,6 +125,16 @@ final class SelectNames {
     select.setHaving(expand(select.getHaving()));
 
     select.setOrderBy(order);
+  }
+
+  private static SqlNode collated(SqlNode value) {
+    if (OpaqueOperator.meaningOf(value) instanceof CallMeaning.ValuesColumn) {
+      List<SqlNode> rows =
+          ((SqlCall) value).getOperandList().stream().map(SelectNames::collated).toList();
+      return ((SqlCall) value).getOperator().createCall(NodeFactory.NOWHERE, rows);
+    }
+    return new OpaqueOperator.Scalar(Collations.BY_C, new CallMeaning.Function(Collations.BY_C))
+        .createCall(NodeFactory.NOWHERE, value);
   }
 
   private SqlNode expand(SqlNode expression) {
@@ -249,10 +264,13 @@ final class SelectNames {
     return position < 0 ? expand(key) : ownValue(position);
   }
 
-  /** The output that a key names or numbers, or else the first that is the same volatile call. */
+  /**
+   * The output that a key names or numbers, or else the first that is the same volatile call. Under
+   * DISTINCT a key must be an output, which may since have been given its collation.
+   */
   private int orderedOutput(SqlNode key) {
     int position = outputPosition(key, "ORDER BY");
-    if (position >= 0 || !isVolatile(key)) {
+    if (position >= 0 || !(isVolatile(key) || (select.isDistinct() && collations.isNamed()))) {
       return position;
     }
     SqlNode value = expand(key);

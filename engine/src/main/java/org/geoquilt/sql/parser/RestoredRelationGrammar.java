@@ -110,11 +110,13 @@ final class RestoredRelationGrammar {
   private static Column typed(String name, Tokens tokens) {
     boolean anyLength = tokens.at("character") && !tokens.peek(1).is("(");
     TypeName type = TypeName.parse(tokens);
+    boolean collated = tokens.accept("collate") && tokens.name().equals("C");
     return new Column(
-        name,
-        type.resolve(),
-        anyLength && type.name().equals("bpchar") ? List.of() : type.modifiers(),
-        false);
+            name,
+            type.resolve(),
+            anyLength && type.name().equals("bpchar") ? List.of() : type.modifiers(),
+            false)
+        .withCollation(collated);
   }
 
   private void constraint(TableBuilder builder) {

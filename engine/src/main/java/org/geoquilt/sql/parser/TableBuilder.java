@@ -212,6 +212,7 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
     requireSameMeaning(column(column), type);
     change(column, old -> new Column(column, type, modifiers, old.notNull(), old.serial()));
+    columns.set(position(column), column(column).withCollation(false));
     if (source != null) {
       sources.set(position(column), source);
     }
@@ -364,6 +365,8 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   private void change(String column, UnaryOperator<Column> change) {
     Column old = column(column);
-    columns.set(position(column), change.apply(old).chosenForTiling(old.tiling()));
+    columns.set(
+        position(column),
+        change.apply(old).chosenForTiling(old.tiling()).withCollation(old.collated()));
   }
 }

@@ -117,7 +117,8 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
       origins.add(bindings.originOf(ColumnLineage.of(algebra.root(), columns.size())));
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
       List<String> modifiers = kept.of(algebra.root(), columns.size(), column.type());
-      columns.add(new Column(name, column.type(), modifiers, false));
+      boolean collated = relations.isCollated(algebra.root(), columns.size());
+      columns.add(new Column(name, column.type(), modifiers, false).withCollation(collated));
     }
     return new PlannedQuery(plan, columns, origins);
   }
@@ -174,7 +175,10 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
     List<Column> columns = new ArrayList<>(query.columns());
     for (int i = 0; i < names.size(); i++) {
       Column column = columns.get(i);
-      columns.set(i, new Column(names.get(i), column.type(), column.modifiers(), false));
+      columns.set(
+          i,
+          new Column(names.get(i), column.type(), column.modifiers(), false)
+              .withCollation(column.collated()));
     }
     TableBuilder.checkColumns(columns.stream().map(Column::name).toList());
     return new PlannedQuery(query.plan(), columns);

@@ -182,7 +182,11 @@ final class RecursiveQuery {
                             .get(i)
                             .modifiers()
                             .equals(modifiers.of(root, i, first.get(i).type())));
-    return kept ? first : first.stream().map(each -> new Column(each.name(), each.type())).toList();
+    return kept
+        ? first
+        : first.stream()
+            .map(each -> new Column(each.name(), each.type()).withCollation(each.collated()))
+            .toList();
   }
 
   /** With no set of the rows seen before, all of them. No batch is empty. */

@@ -133,7 +133,8 @@ public final class ColumnModifiers {
 
   private Modified function(RelNode operator, String name, List<RexNode> operands) {
     return switch (name) {
-      case "coalesce", "greatest", "least", Collations.BY_DEFAULT -> shared(operator, operands);
+      case "coalesce", "greatest", "least", Collations.BY_DEFAULT, Collations.BY_C ->
+          shared(operator, operands);
       case "case" -> shared(operator, results(operands));
       case "nullif" -> {
         // A varchar is made a text to be compared.

@@ -263,7 +263,7 @@ record ExpressionTranslator(
       }
       return ComparisonTranslator.ofRows(name, operands.stream().map(this::comparand).toList());
     }
-    if (name.equals(Collations.BY_DEFAULT)) {
+    if (name.equals(Collations.BY_DEFAULT) || name.equals(Collations.BY_C)) {
       return translate(operands.getFirst());
     }
     List<Expr> arguments =

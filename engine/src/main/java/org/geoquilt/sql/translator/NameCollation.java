@@ -63,7 +63,8 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
   void derive(RexNode node, Type type) {
     Type element = type.element() == null ? type : type.element();
     boolean overruled = OpaqueCalls.isFunction(node, Collations.BY_DEFAULT);
-    if (!overruled && (!element.isString() || element == Type.CHAR)) {
+    boolean isLiteral = type == Type.UNKNOWN && OpaqueCalls.isFunction(node, Collations.BY_C);
+    if (!overruled && !isLiteral && (!element.isString() || element == Type.CHAR)) {
       return;
     }
     Derivation derived = overruled ? Derivation.COLLATE_DEFAULT : inherited(node, type);
@@ -102,6 +103,7 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
       case CallMeaning.Windowed window ->
           strongest(operands.stream().limit(window.function().argumentCount()).map(this::of));
       case CallMeaning.SimpleCase _ -> strongest(results(operands).map(this::of));
+      case CallMeaning.Function(String name) when name.equals(Collations.BY_C) -> Derivation.NAME;
       // Its second argument is a name.
       case CallMeaning.Function(String name)
           when name.endsWith("obj_description") && operands.size() == 2 ->
@@ -127,7 +129,7 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
   }
 
   /** Whether a column has the collation of a name, if its type has any. */
-  private boolean isName(RelNode relation, int column) {
+  boolean isName(RelNode relation, int column) {
     return switch (relation) {
       case TableScan scan -> isName(RelationTranslator.nameOf(scan), column);
       case Project project -> {
@@ -161,6 +163,7 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
     }
     Column stored = bindings.columns(table).get(column);
     return stored.type() == Type.NAME
+        || stored.collated()
         || "information_schema".equals(table.schema())
         || (table.name().equals("pg_description") && !TableName.PUBLIC.equals(table.schema()));
   }

@@ -84,6 +84,11 @@ public record RelationTranslator(
     return rows;
   }
 
+  /** Whether a column of a {@link #result} has the collation "C", if its type has any. */
+  public boolean isCollated(RelNode node, int column) {
+    return collation.isName(node, column);
+  }
+
   /** Refuses a column of a {@link #result} that a client would be shown wrongly. */
   public void requirePrintable(RelNode node, int column) {
     bounds.checkPrinted(node, column);

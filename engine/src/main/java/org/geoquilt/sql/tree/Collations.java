@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -20,6 +21,9 @@ import org.geoquilt.error.SqlException;
 public final class Collations {
   /** The function that gives its argument Unicode's letters, even if it is a {@code name}. */
   public static final String BY_DEFAULT = "collate default";
+
+  /** The function around an output whose text has "C", so that a view or a table keeps it. */
+  public static final String BY_C = "collate C";
 
   private static final Set<String> ASCII = Set.of("C", "POSIX", "ucs_basic");
   private static final Pattern SEES_LETTERS =
@@ -74,6 +78,33 @@ public final class Collations {
 
   private boolean holds(SqlNode node) {
     return collated.containsKey(node) || parts(node).stream().anyMatch(this::holds);
+  }
+
+  /** Whether a value has "C" from a COLLATE in it, and not just in its conditions or orderings. */
+  public boolean reachesResult(SqlNode node) {
+    if (!isNamed() || !(node instanceof SqlCall call) || collated.containsKey(node)) {
+      return collated.containsKey(node);
+    }
+    List<SqlNode> parts = call.getOperandList();
+    List<SqlNode> values =
+        switch (OpaqueOperator.meaningOf(call)) {
+          case CallMeaning.Aggregation function -> parts.subList(0, function.argumentCount());
+          case CallMeaning.Windowed window -> parts.subList(0, window.function().argumentCount());
+          case CallMeaning.SimpleCase _ -> results(parts.subList(1, parts.size()));
+          case CallMeaning.Function(String name) when name.equals("case") -> results(parts);
+          case CallMeaning.Function(String name) when !name.equals(BY_DEFAULT) -> parts;
+          case CallMeaning.Cast _, CallMeaning.ValuesColumn _ -> parts;
+          case null, default -> List.of();
+        };
+    return values.stream().anyMatch(this::reachesResult);
+  }
+
+  /** Of WHEN and THEN in turns, and perhaps ELSE. */
+  private static List<SqlNode> results(List<SqlNode> parts) {
+    return IntStream.range(0, parts.size())
+        .filter(i -> i % 2 == 1 || i == parts.size() - 1)
+        .mapToObj(parts::get)
+        .toList();
   }
 
   /**

@@ -77,7 +77,7 @@ record StoredEffects(
     }
   }
 
-  /** Earlier releases gave fewer of a query's columns their modifiers. */
+  /** Earlier releases gave fewer of a query's columns their modifiers, and none a collation. */
   private static boolean isDefinedAs(Table stored, Table defined, Set<Column> derived) {
     return stored.bindingRules().equals(defined.bindingRules())
         && stored.columns().size() == defined.columns().size()
@@ -85,8 +85,9 @@ record StoredEffects(
                 stored.columns().stream(),
                 defined.columns().stream(),
                 (old, column) ->
-                    old.equals(column)
-                        || (old.equals(unmodified(column)) && isAmong(column, derived)))
+                    old.withCollation(column.collated()).equals(column)
+                        || (old.withCollation(column.collated()).equals(unmodified(column))
+                            && isAmong(column, derived)))
             .allMatch(same -> same);
   }
 
@@ -97,7 +98,8 @@ record StoredEffects(
         List.of(),
         column.notNull(),
         column.serial(),
-        column.tiling());
+        column.tiling(),
+        column.collated());
   }
 
   /** Whatever rules it has been given since. */

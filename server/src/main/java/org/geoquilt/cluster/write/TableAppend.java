@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -55,7 +56,7 @@ record TableAppend(String source, String target) {
       throw SqlException.unsupported(
           "appending to a table that has a serial column or a constraint");
     }
-    if (from.id() == to.id() || !from.columns().equals(to.columns())) {
+    if (from.id() == to.id() || !Column.holdTheSame(from.columns(), to.columns())) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "\"%s\" must be another table with the same columns as \"%s\"".formatted(source, target));

@@ -178,7 +178,10 @@ public final class DdlStatements {
     context.transaction().keep(SessionMemory.ofItems(model.columns().size()));
     List<Column> plain =
         model.columns().stream()
-            .map(c -> new Column(c.name(), c.type(), c.modifiers(), c.notNull()))
+            .map(
+                c ->
+                    new Column(c.name(), c.type(), c.modifiers(), c.notNull())
+                        .withCollation(c.collated()))
             .toList();
     return like.withRules() && model.view().isEmpty()
         ? TableBuilder.like(model, like.table())

@@ -153,7 +153,9 @@ public record RestoredRows(
     List<Column> columns = new ArrayList<>(table.columns());
     Column old = columns.get(position);
     columns.set(
-        position, new Column(old.name(), old.type(), old.modifiers(), false, false, old.tiling()));
+        position,
+        new Column(
+            old.name(), old.type(), old.modifiers(), false, false, old.tiling(), old.collated()));
     load.redefine(new Table(id, table.name(), columns, List.of()).withRules(table.rules()));
   }
 

@@ -103,7 +103,11 @@ public record SchemaDump(
 
   /** A view keeps its types, whatever a later release makes of its query. */
   private static String typesOf(Table view) {
-    return view.namedColumns().stream().map(CatalogType::format).collect(joining(", "));
+    return view.namedColumns().stream().map(SchemaDump::typeOf).collect(joining(", "));
+  }
+
+  private static String typeOf(Column column) {
+    return CatalogType.format(column) + (column.collated() ? " COLLATE \"C\"" : "");
   }
 
   /** All but the temporary tables, with each view after what it reads. */
@@ -172,7 +176,7 @@ public record SchemaDump(
             .orElse("BY DEFAULT AS IDENTITY");
     return name(column.name())
         + " "
-        + CatalogType.format(column)
+        + typeOf(column)
         + (column.serial() ? " GENERATED " + numbering : "")
         + (column.notNull() ? " NOT NULL" : "")
         + table.rules().stream()
