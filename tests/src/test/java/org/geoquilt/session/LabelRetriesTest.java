@@ -293,6 +293,14 @@ class LabelRetriesTest {
   }
 
   @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "already committed")
+  void aRetryMayDropTheTableThatItsFirstAttemptMade() throws SQLException {
+    String load = "CREATE TABLE made (n int); INSERT INTO made VALUES (1)";
+    send(load);
+    send("DROP TABLE made|" + load);
+  }
+
+  @Test
   void aLabelledDropMakesNoSuccessor() throws SQLException {
     ann.run(labelled(ONE));
     String anew = "DROP TABLE t; CREATE TABLE t (n int)";
