@@ -127,7 +127,8 @@ Each was judged by someone who did not change it.
 - `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, judged stricter by someone who did not change it: its last `DROP`, which follows a refused one, must now fail until the label is reset.
 - `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, judged as strict by the same (it still demands 42710, but now of a drop under another label): it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.
 - `ResentScriptsTest`, not yet judged: two expected failures must now hold.
-- `LoadLabelsTest.aTableThatWasCopiedIsTheSameAndOneThatWasMadeAnewIsNot`, `EarlierDefinitionsTest` and `EarlierLabelsTest`, not yet judged: they reset the label before they remove rows after a retry. No assertion has changed.
+- `LoadLabelsTest.aTableThatWasCopiedIsTheSameAndOneThatWasMadeAnewIsNot`, `EarlierDefinitionsTest` and `EarlierLabelsTest`, not yet judged: they reset the label before they remove rows after a retry. No assertion has changed for that.
+- `EarlierLabelsTest`, not yet judged: `soIsOneThatHadLostRowsBefore` must now hold. In `aSecondTableThatOnlyTheLoadHasTruncatedIsCompared`, once the second table has been replaced, other rows must be refused, and with them the true retry, which had to succeed.
 
 ## Collations and bounds
 

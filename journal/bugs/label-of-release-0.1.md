@@ -24,7 +24,7 @@ A digest of each such load's rows, taken at the upgrade, was not built. It would
 Another tester then sent other rows through such a table, which had taken the load's id. So a load that leaves a table empty must now find all its rows in its other tables. The same tester sent the first table its old row, and replaced the second by other rows.
 That is refused now if the second table has lost rows only once, and the load truncates it: for a retry, that was its own first attempt, so all its rows must be there.
 Otherwise it stays open. A part does not say which load made it, and the next ids may be those of a concurrent load that replaced the rows, so to compare them would refuse true retries.
-What remains has two tests that are marked as a known bug, in `EarlierLabelsTest`.
+What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
 Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.
 That was tried again on a real 0.1, with 17 true retries of all kinds: those succeeded, and of 14 other loads only one passed, whose table had been rewritten by `ALTER TABLE`.
 
@@ -35,3 +35,9 @@ That was tried again on a real 0.1, with 17 true retries of all kinds: those suc
 **Attacked** by a tester who did not write the fix, at 5926286a. After 13 histories of truncating loads on a real 0.1, every true retry succeeded; other rows are now refused in three, and still acknowledged in the ten whose table had lost rows since, as the README says.
 
 **Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. Of 13 staged loads on a real 0.1, the nine with a lasting, emptied staging table refused other rows (and two of them their true retries), but other rows still passed through a staging table that is temporary or that the load drops.
+
+**Narrowed again.** A load of several tables must now find all its rows in each that it replaces, whatever that has lost before (`soIsOneThatHadLostRowsBefore`). That costs its true retry a 55000, once such a table has been replaced again.
+
+**Why the rest has no fix.** Take two clusters of release 0.1. One loads rows A under a label, the other as many rows B. Both then replace the table's rows by C, and are upgraded once A and B are cleared away.
+Both have the same label, version and count, and the same rows. Now send A under that label. The first cluster must acknowledge it and store nothing (P6, P61); the second must refuse it (P8). No program can do both, and nothing that is done at the upgrade adds to what it knows.
+One can only choose which promise to break. To refuse loses no rows, but `faults/check --upgrade-from` sends just such retries, and requires that they succeed.

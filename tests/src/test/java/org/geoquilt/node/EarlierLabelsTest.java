@@ -185,14 +185,16 @@ class EarlierLabelsTest {
       assertThat(loader.failure(TWO_TABLES.replace("(7)", "(8)"))).isEqualTo("55000");
       resend(loader, TWO_TABLES);
       loader.run("TRUNCATE areas; INSERT INTO areas (id) VALUES (9)");
-      loader.run(TWO_TABLES);
+      assertThat(loader.failure(TWO_TABLES.replace("(7)", "(8)"))).isEqualTo("55000");
+      assertThat(loader.failure(TWO_TABLES))
+          .as("which cannot be told from that")
+          .isEqualTo("55000");
       assertThat(loader.run("SELECT id FROM areas")).containsExactly("9");
     }
   }
 
   @Test
   @Tag("slow")
-  @KnownBug(name = "label-of-release-0.1", failsWith = "other rows for the second table")
   void soIsOneThatHadLostRowsBefore() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     try (TestCluster cluster = new TestCluster(directory, 3, 4);
@@ -202,6 +204,7 @@ class EarlierLabelsTest {
       assertThatThrownBy(
               () -> loader.run(TWO_TABLES.replace("(7)", "(8)")), "other rows for the second table")
           .hasFieldOrPropertyWithValue("SQLState", "55000");
+      resend(loader, TWO_TABLES);
     }
   }
 

@@ -53,6 +53,7 @@ record StoredEffects(
     boolean found = false;
     // The first part, by which its rows are known, may have gone to a staging table.
     boolean stages = abandons || edits.stream().anyMatch(this::mayBeStaging);
+    boolean fillsSeveral = edits.stream().filter(edit -> edit.addedRows() > 0).count() > 1;
     for (TableEdit edit : edits) {
       Table stored = base.table(edit.defined().name()).orElse(null);
       if (edit.removes() || stored == null || !RetryCheck.lasts(stored)) {
@@ -66,7 +67,10 @@ record StoredEffects(
         boolean given = hasGivenSerials.test(edit.table().id());
         String columns = listed(stored, each -> repeats(stored, each, given));
         boolean isWitness = requireRows(stored, edit, columns);
-        if (stages && !isWitness && own.table(edit.table().id()).orElseThrow().rows() > 0) {
+        long left = own.table(edit.table().id()).orElseThrow().rows();
+        // Only one of them has the first part, and one that it replaces has always lost rows.
+        boolean isUnwitnessed = stages || (fillsSeveral && replaces(edit, left));
+        if (isUnwitnessed && !isWitness && left > 0) {
           requireThat(hasAll(stored, edit, columns), stored, "lacks rows of this load");
         }
         found |= isWitness;
@@ -108,6 +112,10 @@ record StoredEffects(
         .anyMatch(
             other ->
                 other.name().equals(column.name()) && other.modifiers().equals(column.modifiers()));
+  }
+
+  private static boolean replaces(TableEdit edit, long rowsLeft) {
+    return rowsLeft <= edit.addedRows();
   }
 
   private boolean mayBeStaging(TableEdit edit) {
