@@ -32,6 +32,7 @@ public final class Console implements AutoCloseable {
   private final GatewayServices services;
   private final ConsoleSessions sessions;
   private final HttpAuthenticator logins;
+  private final RecentRuns runs = new RecentRuns();
 
   private Console(HttpListener listener, OriginGuard guard, GatewayServices services) {
     this.listener = listener;
@@ -100,6 +101,7 @@ public final class Console implements AutoCloseable {
       request.answer(sessions.cancel(access, request.parameter("id")));
       return;
     }
+    request.find("once").ifPresent(nonce -> runs.requireNew(access.name(), nonce));
     try (ConsoleSession session =
         sessions.open(access, request.peer(), request.find("id").orElseGet(Secrets::random))) {
       PlatformThread.run("console", () -> serve(request, access, session));

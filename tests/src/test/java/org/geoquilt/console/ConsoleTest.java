@@ -398,4 +398,14 @@ class ConsoleTest {
       throw new UncheckedIOException(e);
     }
   }
+
+  @Test
+  void aRunThatTheBrowserSendsAgainIsNotRepeated() {
+    run("CREATE TABLE clicks (n int)");
+    String insert = "INSERT INTO clicks VALUES (1)";
+    assertThat(text("run?id=1&once=a", insert)).contains("INSERT 0 1");
+    assertThat(text("run?id=1&once=a", insert)).contains("08007");
+    assertThat(text("run?id=2&once=b", "DELETE FROM clicks")).contains("DELETE 1");
+    run("DROP TABLE clicks");
+  }
 }

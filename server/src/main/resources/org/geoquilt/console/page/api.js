@@ -22,7 +22,9 @@ async function call(path, parameters, body, signal) {
   const Authorization = await login.authorization();
   const keepalive = path === "cancel";
   if (parameters?.id && !keepalive) awaited.add(parameters.id);
-  const response = await fetch(`api/${path}?${new URLSearchParams(parameters)}`, {
+  // The browser may repeat a request by itself, and a run may write.
+  const once = path === "run" && { once: newId() };
+  const response = await fetch(`api/${path}?${new URLSearchParams({ ...parameters, ...once })}`, {
     method: body === undefined ? "GET" : "POST",
     headers: { "Geoquilt-Console": "1", Authorization },
     body,
