@@ -87,6 +87,35 @@ class ManyWritersTest {
   }
 
   @Test
+  void aShareThatMayLackRowsDoesNotPassForAWholeOne() throws Exception {
+    List<Path> files = List.of(file(0), write("1.csv", "x,1,1\n7777,1,1\n"));
+    assertThatThrownBy(load(1, 1, source(1, null, files))::run).hasMessageContaining("line 2");
+    Path bad = directory.resolve("bad");
+    load(1, 1, source(1, bad, files)).run();
+    assertThat(totals()).containsExactly("501|501");
+
+    assertThat(load(1, 1, source(1, bad, files)).run()).isEqualTo(new FileLoad.Repeated());
+    assertThatThrownBy(load(1, 1, source(1, null, files))::run).hasMessageContaining("options");
+  }
+
+  @Test
+  void theRowsWaitInATableOfTheSameTypesAndTiling() throws Exception {
+    analyst.run("ALTER TABLE " + table + " ADD at timestamptz(0), ADD other geometry");
+    analyst.run("ALTER TABLE " + table + " SET (tile_by = other)");
+    load(1, 1, source(1, null, List.of(file(0), file(1)))).run();
+    assertThat(totals()).containsExactly("1000|1000");
+  }
+
+  @Test
+  void aLoadWhoseTableWasAlteredIsNotInDoubt() throws Exception {
+    List<Path> files = List.of(file(0), write("1.csv", "x,1,1\n"));
+    assertThatThrownBy(load(1, 1, source(1, null, files))::run).hasMessageContaining("line 2");
+    analyst.run("ALTER TABLE " + table + " ALTER id TYPE int");
+    assertThatThrownBy(load(1, 1, source(1, null, List.of(file(0), file(1))))::run)
+        .hasMessageContaining("has changed");
+  }
+
+  @Test
   void sharesThatWereGivenUpAreSentAgain() throws Exception {
     List<Path> files = List.of(file(0), write("1.csv", "x,1,1\n7777,1,1\n"));
     BulkLoad failed = load(1, 1, source(1, null, files));

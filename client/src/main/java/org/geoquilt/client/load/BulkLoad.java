@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.client.Connections;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.error.SqlException;
@@ -99,6 +100,7 @@ public final class BulkLoad {
     List<RowSource.Share> earlier =
         slots(id, labels).stream()
             .filter(slot -> !slot.equals(slot(slot.number() - 1, id, share(slot).content())))
+            .filter(slot -> !slot.equals(slot(slot.number() - 1, id, share(slot).wholeContent())))
             .map(this::share)
             .toList();
     // Those of a load that was given up are sent again.
@@ -127,7 +129,7 @@ public final class BulkLoad {
     LoadLabels labels = ledger();
     if (!labels.hasStored(id -> slots(id, labels))) {
       throw new IllegalArgumentException(
-          "the label %s belongs to a load of other files, or with another number of writers or machines"
+          "the label %s belongs to a load of other files, or with other options or numbers of writers or machines"
               .formatted(group.label));
     }
   }
@@ -226,10 +228,12 @@ public final class BulkLoad {
   private List<LoadLabels.Slot> slots(long id, LoadLabels labels) {
     return IntStream.range(0, shares.size())
         .mapToObj(
-            number -> {
-              LoadLabels.Slot former = slot(number, id, shares.get(number).formerContent());
-              return labels.has(former) ? former : slot(number, id, shares.get(number).content());
-            })
+            number ->
+                Stream.of(shares.get(number).formerContent(), shares.get(number).wholeContent())
+                    .map(content -> slot(number, id, content))
+                    .filter(labels::has)
+                    .findFirst()
+                    .orElseGet(() -> slot(number, id, shares.get(number).content())))
         .toList();
   }
 
@@ -290,6 +294,7 @@ public final class BulkLoad {
           try {
             if (!isPublished(connection)) {
               requireRows(labels.storedRows(id), staging.rows(connection));
+              staging.requireColumnsOfTargets(connection);
               mayBePublished = true;
               staging.publish(connection);
             }

@@ -54,7 +54,9 @@ public final class FileRowSource implements RowSource {
       int number = writer;
       Rows rows =
           (connection, table, sent) -> copy(number, new TargetTable(connection, table), sent);
-      shares.add(new Share(load.table(), contents.get(writer), namesAndSizes(files(writer)), rows));
+      String whole = contents.get(writer);
+      shares.add(
+          new Share(load.table(), whole + leniency(), whole, namesAndSizes(files(writer)), rows));
     }
   }
 
@@ -97,6 +99,11 @@ public final class FileRowSource implements RowSource {
       }
     }
     return content.toString();
+  }
+
+  /** Which rows a share may lack. It goes into labels too. */
+  private String leniency() {
+    return load.rejects() == null ? "" : load.makeValid() ? "\0rejects beyond repair" : "\0rejects";
   }
 
   private static String namesAndSizes(List<InputFile> files) {

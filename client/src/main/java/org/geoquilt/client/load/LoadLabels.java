@@ -127,7 +127,7 @@ record LoadLabels(String label, int machines, Map<String, Long> committed, Set<S
     for (Slot slot : all) {
       if (!stored.stream().allMatch(slot::agreesWith)) {
         throw new IllegalArgumentException(
-            "machine %d began this load with other files, or another number of writers or machines"
+            "machine %d began this load with other files or options, or another number of writers or machines"
                 .formatted(slot.machine));
       }
     }

@@ -19,11 +19,12 @@ public interface RowSource {
    * What one writer sends.
    *
    * @param content differs if the rows do
+   * @param wholeContent its content if no row is set aside. A share that was stored so will do
    * @param formerContent what earlier releases had in its place, by which their shares are known
    */
-  record Share(String table, String content, String formerContent, Rows rows) {
+  record Share(String table, String content, String wholeContent, String formerContent, Rows rows) {
     public Share(String table, String content, Rows rows) {
-      this(table, content, content, rows);
+      this(table, content, content, content, rows);
     }
   }
 

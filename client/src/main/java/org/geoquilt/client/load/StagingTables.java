@@ -8,6 +8,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * The tables in which the rows of a {@link BulkLoad} wait, one for each of its targets.
@@ -31,10 +34,23 @@ record StagingTables(String label, List<String> targets) {
     for (String target : targets) {
       TargetTable staged = new TargetTable(connection, of(target));
       if (staged.columns().isEmpty()) {
-        staged.create(new TargetTable(connection, target).columns());
+        staged.createLike(new TargetTable(connection, target));
       }
     }
     connection.setAutoCommit(true);
+  }
+
+  /** Throws if a target was altered since they were created, so that they cannot be published. */
+  void requireColumnsOfTargets(Connection connection) throws SQLException {
+    for (String target : targets) {
+      List<Column> staged = new TargetTable(connection, of(target)).columns();
+      if (!staged.isEmpty() && !staged.equals(new TargetTable(connection, target).columns())) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "%s has changed since this load began; start again after %s"
+                .formatted(target, dropping()));
+      }
+    }
   }
 
   /** Tells them from earlier tables of the same names; 0 if they are not there. */

@@ -76,6 +76,15 @@ record TargetTable(Connection connection, String name) {
                     Collectors.joining(", ", "CREATE TABLE " + Quoting.name(name) + " (", ")")));
   }
 
+  /** With the model's rules and tiled column. One that is serial cannot be copied so. */
+  void createLike(TargetTable model) throws SQLException {
+    String rules = model.columns().stream().anyMatch(Column::serial) ? "" : " INCLUDING ALL";
+    new Statements(connection)
+        .execute(
+            "CREATE TABLE %s (LIKE %s%s)"
+                .formatted(Quoting.name(name), Quoting.name(model.name), rules));
+  }
+
   static String written(Column column) {
     List<String> modifiers = column.modifiers();
     return column.type().sqlName()
