@@ -2,7 +2,7 @@
 
 **Shown by** `load` of a CSV file with the columns `X,Lat,Long_`: it made points of `X`, which is what R calls its row numbers, and exited with 0.
 
-**Found by** a tester, as a lead.
+**Found by** a tester, as a lead, and shown by the tester of clients (`load-pairs-unrelated-coordinates`).
 
 **Cause.** Each coordinate was looked for alone, in a list that ended with `x` or `y`.
 

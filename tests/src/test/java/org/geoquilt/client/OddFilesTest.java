@@ -22,6 +22,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.node.TestCluster;
@@ -177,6 +178,19 @@ class OddFilesTest {
       Files.writeString(file, "wkt," + cut.replace("\n", "\n,"));
       assertThatThrownBy(() -> workspace.run(request), cut).hasMessageContaining("cut short");
     }
+  }
+
+  @Test
+  @KnownBug(name = "csv-cut-inside-its-last-value", failsWith = "Expecting code to raise")
+  void aCutThatLeavesASoundRowIsSeenToo() throws IOException {
+    Path file = workspace.write("a.csv", "lon,lat\n10.25,20.125\n11.25,5");
+    assertThatThrownBy(() -> workspace.load("t", file)).hasMessageContaining("cut short");
+  }
+
+  @Test
+  void anEmptyNameInQuotesIsAHeader() throws Exception {
+    workspace.load("t", workspace.write("a.csv", " \r\n\n\"\"\na\nb\n"));
+    assertThat(analyst.run("SELECT * FROM t ORDER BY 1")).containsExactly("a", "b");
   }
 
   @Test

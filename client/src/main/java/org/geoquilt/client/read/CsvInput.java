@@ -38,10 +38,13 @@ final class CsvInput {
   static void read(InputStream in, InputOptions hints, RowVisitor visitor) throws IOException {
     LastByte source = new LastByte(in);
     BufferedReader text = decoded(source);
-    CsvDialect dialect = CsvDialect.of(start(text));
+    String start = start(text);
+    CsvDialect dialect = CsvDialect.of(start);
     try (CsvReader<CsvRecord> reader = open(text, dialect)) {
       PeekingIterator<CsvRecord> records = Iterators.peekingIterator(reader.iterator());
-      while (records.hasNext() && isSpace(records.peek())) {
+      // A record does not tell a blank line from an empty name in quotes.
+      long blanks = start.lines().takeWhile(String::isBlank).count();
+      while (blanks-- > 0 && records.hasNext() && isSpace(records.peek())) {
         records.next();
       }
       Iterators.advance(records, dialect.declared() ? 1 : 0);

@@ -1,0 +1,15 @@
+# A CSV file whose header was `""` lost its first row
+
+**Shown by** `load-pairs-unrelated-coordinates`: of three rows under that header, two were stored.
+
+**Found by** the tester of clients.
+
+**Cause.** The header was passed over as a blank line, and the first row taken for it.
+
+**Fix.** Only lines that are blank in the text are passed over.
+
+**Test.** `OddFilesTest.anEmptyNameInQuotesIsAHeader`.
+
+**Cost.** None that was measured.
+
+The same script shows a GBIF file that pandas has saved again, whose quotes stay in the values. GBIF itself writes such marks as data, so the bytes do not tell; [files.md](../../docs/files.md) now gives the rule, and the way round it.
