@@ -142,11 +142,14 @@ final class ChunkMessages {
         .build();
   }
 
+  /** Earlier builds could give an array modifiers, which meant nothing and cannot be read. */
   private static Column column(CatalogProto.Column column) {
+    Type type =
+        Type.withOid(column.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column"));
     return new Column(
         column.getName(),
-        Type.withOid(column.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
-        column.getModifiersList(),
+        type,
+        type.element() == null ? column.getModifiersList() : List.of(),
         column.getNotNull(),
         column.getSerial(),
         column.getTiling(),

@@ -55,6 +55,14 @@ class ChunkMessagesTest {
     assertThat(ChunkMessages.table(ofLines.build(), parts).parts()).isEqualTo(parts);
   }
 
+  @Test
+  void anArrayThatWasStoredWithModifiersHasNone() {
+    CatalogProto.TableIndex.Builder stored = index(Type.NUMERIC.array());
+    stored.getColumnsBuilder(0).addModifiers("4").addModifiers("1");
+    assertThat(ChunkMessages.table(stored.build(), List.of()).columns().getFirst().modifiers())
+        .isEmpty();
+  }
+
   private static CatalogProto.TableIndex.Builder index(Type type) {
     return CatalogProto.TableIndex.newBuilder()
         .setName("coasts")

@@ -204,6 +204,15 @@ class SmallAnswersTest {
   }
 
   @Test
+  void aCastOfAnArrayLeavesTheCatalogsReadable() throws SQLException {
+    client.run("CREATE TABLE rounded AS SELECT ARRAY[1.25]::numeric(4, 1)[] AS a");
+    assertThat(client.run("TABLE rounded")).containsExactly("{1.3}");
+    assertThat(client.run("SELECT sql FROM system.definitions WHERE name = 'rounded'"))
+        .containsExactly("CREATE TABLE \"rounded\" (\"a\" numeric[])");
+    assertThat(client.failure("CREATE TABLE declared (a numeric(4, 1)[])")).isEqualTo("0A000");
+  }
+
+  @Test
   void aDefinitionKeepsTheCollationOfAColumn() throws SQLException {
     client.run("CREATE TABLE dumped (n, t) AS SELECT 'é'::name::varchar(9), 'é'");
     String sql = client.run("SELECT sql FROM system.definitions WHERE name = 'dumped'").getFirst();

@@ -108,3 +108,11 @@ SELECT k, generate_series(1, count(*)) FROM a GROUP BY k
   -- (k int4, generate_series int8) [1|1, 1|2, 2|1, 3|1, 3|2, null|1]
 SELECT count(DISTINCT x), count(*) FILTER (WHERE x = y) FROM (SELECT random() x, random() y FROM generate_series(1, 100)) t
   -- (count int8, count int8) [100|0]
+SELECT ARRAY[1.25, NULL]::numeric(4,1)[] AS n, (ARRAY['abcdef']::varchar(3)[])[1] AS v, 1.25 = ANY (ARRAY[1.25]::numeric(4,1)[]) AS found
+  -- (n _numeric, v varchar, found bool) [{1.3,NULL}|abc|f]
+SELECT ARRAY[1]::numeric(4,1)[] AS n UNION SELECT ARRAY[1.04]::numeric(4,1)[]
+  -- (n _numeric) [{1.0}]
+SELECT ARRAY[1000]::numeric(4,1)[]
+  -- error 22003
+SELECT ARRAY[]::int4(3)[]
+  -- error 42601

@@ -30,7 +30,7 @@ public final class TypeModifierText {
     if (words.isEmpty()) {
       return new None();
     }
-    int most = type.isSpatial() || type == Type.NUMERIC ? 2 : 1;
+    int most = type.isSpatial() || type == Type.NUMERIC || type.element() != null ? 2 : 1;
     if (words.size() > most) {
       throw invalid("too many modifiers for type " + type.sqlName());
     }

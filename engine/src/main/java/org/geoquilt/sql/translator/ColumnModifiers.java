@@ -32,9 +32,10 @@ public final class ColumnModifiers {
     static final Modified NONE = new Modified(Type.UNKNOWN, List.of());
 
     boolean meansTheSameAs(Modified other) {
+      Type modified = type.element() == null ? type : type.element();
       return type == other.type
-          && TypeModifierText.parse(type, modifiers)
-              .equals(TypeModifierText.parse(type, other.modifiers));
+          && TypeModifierText.parse(modified, modifiers)
+              .equals(TypeModifierText.parse(modified, other.modifiers));
     }
   }
 
@@ -53,10 +54,10 @@ public final class ColumnModifiers {
     this.captured = captured;
   }
 
-  /** None if the column has been converted to its type from one that had them. */
+  /** None if the column has been converted to its type from one that had them, or is an array. */
   public List<String> of(RelNode node, int column, Type type) {
     Modified found = column(node, column);
-    return found.type() == type ? found.modifiers() : List.of();
+    return found.type() == type && type.element() == null ? found.modifiers() : List.of();
   }
 
   /** Whether a cast in this list leaves the modifiers of its operand as they are. */

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -384,13 +385,14 @@ record ExpressionTranslator(
     if (element == null || !OpaqueCalls.isFunction(operand, "array")) {
       return Expressions.cast(translate(operand), cast.type(), cast.modifiers());
     }
+    TypeModifierText.parse(element, cast.modifiers());
     List<Expr> elements =
         translate(OpaqueCalls.operands(operand)).stream()
             .map(
                 e ->
                     element.isNamedOid()
                         ? bindings().coerce(e, element)
-                        : Expressions.cast(e, element))
+                        : Expressions.cast(e, element, cast.modifiers()))
             .toList();
     relations.collation().derive(operand, cast.type());
     return elements.isEmpty()
