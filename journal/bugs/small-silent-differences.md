@@ -5,7 +5,7 @@
 | what was seen | **Cause** | **Fix** |
 |---|---|---|
 | `clock_timestamp()` stood still | a plan's parts may run twice, and must give the same rows | it is volatile, as `random()` is, and never before the statement's time. Where that is refused, `StatementClock` reads it once |
-| `upper('é'::name)` was `É` | values carry no collation | `NameCollation` follows a `name` within an expression. [Some is left](letters-of-a-name.md) |
+| `upper('é'::name)` was `É` | values carry no collation | `NameCollation` follows a `name` within an expression. [The rest](letters-of-a-name.md) was mended later |
 | `indkey[indnatts - 1]` was one place off, and `indkey` printed as `{1}` | it was a `smallint[]` | it is an `int2vector`, and `ZeroBasedArrays` shifts its positions |
 | a serial column had `attidentity = 'd'`, and an identity a default | the catalog kept both alike | an identity `BY DEFAULT` has a rule that binds no row |
 | `$1::date` in a `WITH` query that nothing reads did not make `$1` a date | that query was never typed | it is, while types are inferred |
