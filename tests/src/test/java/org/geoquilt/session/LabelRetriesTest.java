@@ -301,6 +301,20 @@ class LabelRetriesTest {
   }
 
   @Test
+  void aRetryMayFollowALabelledSwapOfEmptyTablesOnceThereAreRows() throws SQLException {
+    String swap =
+        label.replace("= '", "= 'a")
+            + "; CREATE TABLE made AS TABLE t; DROP TABLE t; ALTER TABLE made RENAME TO t";
+    for (String sql : List.of(labelled(ONE), "TRUNCATE t", swap, swap)) {
+      ann.run(sql);
+    }
+    assertThat(ann.failure(labelled(ONE))).isEqualTo(TAKEN);
+    ann.run("RESET geoquilt.load_label; INSERT INTO t VALUES (2)");
+    ann.run(labelled(ONE));
+    assertThat(ann.run("TABLE t")).containsExactly("2");
+  }
+
+  @Test
   void aLabelledDropMakesNoSuccessor() throws SQLException {
     ann.run(labelled(ONE));
     String anew = "DROP TABLE t; CREATE TABLE t (n int)";

@@ -88,15 +88,15 @@ final class WriteSet {
   }
 
   /**
-   * Lets each new table that has rows succeed the one that is dropped to free its name, if there is
-   * one. The copy that ALTER TABLE makes has done so already, and is no replacement.
+   * Lets each new table succeed the one that is dropped to free its name, unless only that has
+   * rows. The copy that ALTER TABLE makes has done so already, and is no replacement.
    */
   void succeedNamesakes() {
     List<TableEdit> all = List.copyOf(edits.values());
     for (TableEdit old : all) {
       for (TableEdit edit : old.removes() ? all : List.<TableEdit>of()) {
         if (edit.kind() == TableEdit.Kind.CREATE
-            && edit.addedRows() > 0
+            && (edit.addedRows() > 0 || old.table().rows() == 0)
             && edit.defined().name().equals(old.table().name())
             && RetryCheck.first(edit.table()) != RetryCheck.first(old.table())) {
           put(edit.succeeding(old.table().ancestry().replacingAfter(base.version())));
