@@ -41,3 +41,6 @@ That was tried again on a real 0.1, with 17 true retries of all kinds: those suc
 **Why the rest has no fix.** Take two clusters of release 0.1. One loads rows A under a label, the other as many rows B. Both then replace the table's rows by C, and are upgraded once A and B are cleared away.
 Both have the same label, version and count, and the same rows. Now send A under that label. The first cluster must acknowledge it and store nothing (P6, P61); the second must refuse it (P8). No program can do both, and nothing that is done at the upgrade adds to what it knows.
 One can only choose which promise to break. To refuse loses no rows, but `faults/check --upgrade-from` sends just such retries, and requires that they succeed.
+
+**Refusing was tried.** `StoredEffects` then acknowledges a load only if it finds all its rows, and is shorter for it. In the upgrade of `faults/check --seed 4401`, on five workers, all 16 other loads were refused that were sent under earlier labels, but so were 15 of 18 true retries.
+The check had to be changed to allow that, and so was no longer as strict about retries.
