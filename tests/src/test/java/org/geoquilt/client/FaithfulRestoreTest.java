@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.client.backup.Backup;
+import org.geoquilt.client.backup.Restore;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
@@ -230,6 +232,25 @@ class FaithfulRestoreTest extends RestoreFixture {
     trip.restore(backup);
     assertThat(trip.contents()).isEqualTo(before);
     sql.run("DROP USER odd");
+  }
+
+  @Test
+  void aRoleGetsTheParametersThatItLacks() throws Exception {
+    sql.run("ALTER ROLE ALL SET geoquilt.time_limit = '2h'; ALTER ROLE ALL SET a.b = 'old'");
+    try {
+      trip.backUp(backup);
+      sql.run("ALTER ROLE ALL RESET ALL; ALTER ROLE ALL SET a.b = 'new'");
+      List<String> remarks = new ArrayList<>();
+      try (Connection connection = cluster.connect()) {
+        new Restore(connection, backup, remarks::add).run();
+      }
+      assertThat(sql.run("SELECT sql FROM system.definitions WHERE kind = 'setting' ORDER BY 1"))
+          .map(text -> text.replaceFirst(".* TO ", ""))
+          .containsExactly("'new'", "'2h'");
+      assertThat(remarks).singleElement().asString().startsWith("Left out").endsWith("'old'");
+    } finally {
+      sql.run("ALTER ROLE ALL RESET ALL");
+    }
   }
 
   @Test

@@ -192,6 +192,7 @@ class IsolationLevelsTest {
         "ALTER TABLE nests RENAME id TO n; UPDATE nests SET n = n * 1000 | SELECT 1",
         "ALTER TABLE nests ALTER id SET DEFAULT 1; CREATE TABLE copies AS TABLE nests"
             + " | DELETE FROM nests",
+        "TRUNCATE nests; CREATE TABLE copies AS TABLE nests | DELETE FROM nests",
         "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"
@@ -218,6 +219,8 @@ class IsolationLevelsTest {
             + " | CREATE TABLE copies AS TABLE nests; DROP TABLE nests",
         "COMMENT ON TABLE nests IS 'old'; TABLE nests | CREATE TABLE copies AS TABLE nests",
         "ALTER TABLE notes RENAME n TO m; TABLE nests | CREATE TABLE copies AS TABLE nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
+            + " | INSERT INTO copies TABLE nests; DELETE FROM nests",
         "UPDATE nests SET id = id | CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
       })
   void aCopyThatHasTheLoadIsNoConflict(String before, String after) throws SQLException {

@@ -44,6 +44,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
           + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = ''";
 
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
+  private static final Pattern BEFORE_LITERAL = Pattern.compile("(?:\"[^\"]*+\"|[^\"']++)*+");
 
   public Restore(Connection connection, Path directory) {
     this(connection, directory, _ -> {});
@@ -77,7 +78,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     defineRelations(relations);
     connection.rollback();
 
-    defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
+    List<Manifest.Definition> passedOver =
+        defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
 
     List<RowFiles> tables =
         filesOf(manifest, directory).stream()
@@ -86,6 +88,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     List<String> said = defineAndFill(relations, tables);
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
+    passedOver.forEach(
+        each -> said.add("Left out, as the cluster has that user or parameter: " + each.sql()));
     said.addAll(messages(connection.getWarnings()));
     connection.commit();
     said.forEach(remarks);
@@ -166,13 +170,19 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
         .values();
   }
 
-  /** A user and its parameters share a commit, since a second run passes over both. */
-  private void defineRoles(List<Manifest.Definition> definitions) throws SQLException {
-    Set<String> present = present("kind IN ('user', 'setting')");
+  /**
+   * A user and its parameters share a commit, since a second run passes over both. The roles that
+   * every cluster has get the parameters that they lack. Returns the parameters that are left out.
+   */
+  private List<Manifest.Definition> defineRoles(List<Manifest.Definition> definitions)
+      throws SQLException {
+    Set<String> users = present("kind = 'user'");
+    Set<String> settings = settings();
+    Set<String> parameters = settings.stream().map(Restore::parameter).collect(Collectors.toSet());
     int uncommitted = 0;
     for (List<Manifest.Definition> role : grouped(definitions, Manifest.Definition::name)) {
-      if (!present.contains(role.getFirst().name())) {
-        define(role);
+      if (!users.contains(role.getFirst().name())) {
+        define(role.stream().filter(each -> !parameters.contains(parameter(each.sql()))).toList());
         uncommitted += role.size();
       }
       if (uncommitted >= ROLE_DEFINITIONS_A_COMMIT) {
@@ -181,6 +191,20 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
       }
     }
     connection.commit();
+    return definitions.stream()
+        .filter(each -> each.kind().equals("setting") && !settings.contains(each.sql()))
+        .filter(each -> users.contains(each.name()) || parameters.contains(parameter(each.sql())))
+        .toList();
+  }
+
+  private Set<String> settings() throws SQLException {
+    String query = "SELECT sql FROM system.definitions WHERE kind = 'setting'";
+    return Set.copyOf(TextResults.values(connection, query));
+  }
+
+  /** An ALTER ROLE up to its value. */
+  private static String parameter(String sql) {
+    return BEFORE_LITERAL.matcher(sql).results().findFirst().orElseThrow().group();
   }
 
   /**

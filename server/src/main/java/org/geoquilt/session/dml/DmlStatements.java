@@ -91,6 +91,7 @@ public final class DmlStatements {
   public StatementResult delete(Statement.Delete delete) {
     Load load = context.loadOfRows("DELETE", delete.table(), delete);
     Table table = context.writable(delete.table());
+    context.transaction().noteDeletionFrom(table.id());
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.DELETE, context.plan(delete).plan(), false);
     return new StatementResult.Done("DELETE " + execution(load, changes).run());

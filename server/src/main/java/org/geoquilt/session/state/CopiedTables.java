@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,6 +22,8 @@ final class CopiedTables {
   /** Those that it has altered, even if to what they were before. */
   private final Set<Long> altered = new HashSet<>();
 
+  private final Set<Long> truncated = new HashSet<>();
+
   /**
    * Those as it first read them afterwards. PostgreSQL would have locked them, so a client may take
    * what it read for all that they have until the commit.
@@ -34,6 +37,17 @@ final class CopiedTables {
   void noteRead(Table table) {
     if (altered.contains(table.id())) {
       takenForLocked.putIfAbsent(table.id(), table);
+    }
+  }
+
+  void noteTruncated(long table) {
+    truncated.add(table);
+  }
+
+  /** A truncation would have locked it too, so the deletion must take no row that a copy lacks. */
+  void noteDeletion(long table) {
+    if (truncated.contains(table) && sources.containsKey(table)) {
+      takenForLocked.putIfAbsent(table, sources.get(table));
     }
   }
 
@@ -76,9 +90,12 @@ final class CopiedTables {
     Map<Long, Table> kept = Map.copyOf(sources);
     Set<Long> keptEmptied = Set.copyOf(emptied);
     Set<Long> keptAltered = Set.copyOf(altered);
+    Set<Long> keptTruncated = Set.copyOf(truncated);
+    Set<Long> keptLocked = Set.copyOf(takenForLocked.keySet());
     return () -> {
+      truncated.retainAll(keptTruncated);
       altered.retainAll(keptAltered);
-      takenForLocked.keySet().retainAll(altered);
+      takenForLocked.keySet().retainAll(Sets.union(altered, keptLocked));
       emptied.clear();
       emptied.addAll(keptEmptied);
       sources.clear();

@@ -309,6 +309,10 @@ public final class Transaction implements AutoCloseable {
     copied.noteAltered(table);
   }
 
+  public void noteDeletionFrom(long table) {
+    copied.noteDeletion(table);
+  }
+
   public void drop(String command, long table) {
     Load begun = load(command);
     requireCopyIsComplete(table);
@@ -334,6 +338,7 @@ public final class Transaction implements AutoCloseable {
       }
       requireCopyIsComplete(table);
       begun.truncate(table);
+      copied.noteTruncated(table);
     }
   }
 

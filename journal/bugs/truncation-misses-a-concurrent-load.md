@@ -1,0 +1,15 @@
+# A `DELETE` after a `TRUNCATE` and a copy took a load
+
+**Shown by** `BEGIN; TRUNCATE a; INSERT INTO a ...; INSERT INTO z TABLE a`, another session's `INSERT` into `a`, and `DELETE FROM a; COMMIT`. That row was in neither table. In PostgreSQL it waits for the `TRUNCATE`.
+
+**Found by** the tester of [the fix for alterations](migration-misses-a-concurrent-load.md).
+
+**Cause.** Only an alteration counted as something that would have locked the table.
+
+**Fix.** A transaction that deletes from a table which it has both truncated and copied cannot commit if others have written to it since the copy. Guarding every read after a `TRUNCATE` would have stopped reloads beside a steady load.
+
+`CREATE INDEX` and `OWNER TO` lock a table in PostgreSQL too. Here they do nothing at all, so a move of rows after them needs `REPEATABLE READ`, as it does without them.
+
+**Test.** One more case each of `IsolationLevelsTest.norHoweverItWasCopiedOrIsReplaced` and `aCopyThatHasTheLoadIsNoConflict`.
+
+**Cost.** Those transactions get 40001. Speed was not measured.
