@@ -143,3 +143,7 @@ Each was judged by someone who did not change it.
 ## Counters
 
 - `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw`, not yet judged: no longer an expected failure. It has three more ways past the old type, a savepoint and a commit.
+
+## Sequences
+
+- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, not yet judged: no longer an expected failure, and it asserts more.

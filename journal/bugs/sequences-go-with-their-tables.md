@@ -1,11 +1,16 @@
-# Sequences go with their tables (open)
+# Sequences went with their tables
 
-**Shown by** `sequences-go-with-their-tables`, found by the tester of definitions. After `ALTER TABLE log RENAME TO log_2026`, a new `log` with `DEFAULT nextval('log_id_seq')` repeated the archive's ids. A sequence of `CREATE SEQUENCE` starts again when its table is dropped and made anew. After a rename, `setval('log_id_seq', n)` moves the counter of the new `log`, and in PostgreSQL that of the old one.
+**Shown by** `sequences-go-with-their-tables`, found by the tester of definitions. After `ALTER TABLE log RENAME TO log_2026`, a new `log` with `DEFAULT nextval('log_id_seq')` repeated the archive's ids. A sequence of `CREATE SEQUENCE` started again when its table was dropped and made anew. After a rename, `setval('log_id_seq', n)` moved the counter of the new `log`, and in PostgreSQL that of the old one.
 
-**Cause** No sequence is stored. Its name is derived from its table's present name.
+**Cause** No sequence was stored. Its name was derived from its table's present name.
 
-**Tried** The rotation is now refused (0A000) if the renamed table still has the key `log_pkey`, which alone tells of its old name: `DefinitionsTest.theSequenceOfARenamedTableIsNotShared`. That also refuses one whose sequence was renamed and whose key was not. Not yet tried: to store sequences' names, which changes the catalog and the backups.
+**Fix** A rule of the table keeps the name, and whether the table owns the sequence, if either is unusual. `NamedSequences` goes by that. A sequence that outlives its column leaves its last number in `KeptSequences`.
+Two tables still cannot share one (0A000). Sequences as objects of their own lost: each would be a definition that labels, listings and rights must know of.
+A first fix had refused only the rotation of a table that still had its key `log_pkey`. That rule stays for tables that earlier releases renamed, of which nothing else is known.
 
-**Test** `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, which is expected to fail.
+**Test** `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, `aSequenceThatIsGivenUpCountsOn` and `aRenamedTableKeepsTheNameOfItsSequence`.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. A rotation with `serial` still works, and one that 2ac506ec made with `nextval` upgrades and restores; the open part was not attacked.
+**Cost** A new rule and a new note in the catalog. A backup writes the rule as a storage parameter, which earlier releases refuse. Speed: not measured.
+
+**Limits** The number is that at the `DROP`, and not at its commit. Only the last 1,000 are kept, and none is in a backup. Tables of earlier releases own their sequences.
+An `OWNED BY` that comes before the default, as in a dump, is not kept, so such a table's successor counts on unless it has a `CREATE SEQUENCE` without `IF NOT EXISTS`.

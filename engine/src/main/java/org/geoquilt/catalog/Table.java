@@ -2,6 +2,7 @@ package org.geoquilt.catalog;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -154,6 +155,26 @@ public record Table(
   /** A table has one counter, and so at most one such column. */
   public Optional<Column> serial() {
     return columns.stream().filter(Column::serial).findAny();
+  }
+
+  /** That of its serial column. */
+  public Optional<TableRule.Sequence> sequence() {
+    return rules(TableRule.Sequence.class).stream()
+        .findAny()
+        .or(() -> usualSequence().map(usual -> new TableRule.Sequence(usual, true)));
+  }
+
+  /** What its sequence would be called if it were made now. */
+  public Optional<String> usualSequence() {
+    return serial().map(column -> TableRule.Sequence.usualName(name, column.name()));
+  }
+
+  public Table withSequence(TableRule.Sequence other) {
+    return withRules(Stream.concat(withUsualSequence().rules.stream(), Stream.of(other)).toList());
+  }
+
+  public Table withUsualSequence() {
+    return withRules(rules.stream().filter(rule -> !(rule instanceof TableRule.Sequence)).toList());
   }
 
   /** The greatest number that its serial column can hold. Without one, there is no limit. */

@@ -28,6 +28,19 @@ public sealed interface TableRule {
    */
   record Identity(String column, boolean always) implements TableRule {}
 
+  /**
+   * What PostgreSQL would call the sequence of the serial column. Without this rule it is named
+   * after the table and the column, and owned.
+   *
+   * @param owned whether it goes when the table does
+   */
+  record Sequence(String name, boolean owned) implements TableRule {
+    /** The name that PostgreSQL gives it at first. */
+    public static String usualName(String table, String column) {
+      return table + "_" + column + "_seq";
+    }
+  }
+
   /** What COMMENT has said of a column, or with an empty name of the whole. It binds no row. */
   record Comment(String column, String text) implements TableRule {}
 

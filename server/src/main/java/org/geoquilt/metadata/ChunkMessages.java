@@ -184,6 +184,8 @@ final class ChunkMessages {
       case TableRule.Identity identity when identity.always() ->
           message.setIdentityColumn(identity.column());
       case TableRule.Identity identity -> message.setIdentityByDefaultColumn(identity.column());
+      case TableRule.Sequence sequence ->
+          message.getSequenceBuilder().setName(sequence.name()).setOwned(sequence.owned());
       case TableRule.Comment comment ->
           message.getCommentBuilder().setColumn(comment.column()).setText(comment.text());
       case TableRule.View view ->
@@ -212,6 +214,8 @@ final class ChunkMessages {
       case IDENTITY_COLUMN -> new TableRule.Identity(rule.getIdentityColumn(), true);
       case IDENTITY_BY_DEFAULT_COLUMN ->
           new TableRule.Identity(rule.getIdentityByDefaultColumn(), false);
+      case SEQUENCE ->
+          new TableRule.Sequence(rule.getSequence().getName(), rule.getSequence().getOwned());
       case COMMENT ->
           new TableRule.Comment(rule.getComment().getColumn(), rule.getComment().getText());
       case VIEW ->

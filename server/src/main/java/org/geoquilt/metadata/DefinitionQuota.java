@@ -102,6 +102,7 @@ final class DefinitionQuota {
       case TableRule.Default given -> given.value().length();
       case TableRule.Generated generated -> generated.value().length();
       case TableRule.Identity _ -> 0;
+      case TableRule.Sequence sequence -> sequence.name().length();
       case TableRule.Comment comment -> comment.text().length();
       case TableRule.View view -> view.query().length();
     };

@@ -23,6 +23,10 @@ public final class Sequences {
     this.entries = entries;
   }
 
+  public KeptSequences kept() {
+    return new KeptSequences(entries);
+  }
+
   /** The first of so many new numbers, all greater than {@code used} and than any taken before. */
   public long take(long counter, long count, long used) {
     return take(counter, count, last -> Math.max(last, used));

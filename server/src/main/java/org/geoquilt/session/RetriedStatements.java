@@ -138,6 +138,7 @@ record RetriedStatements(Transaction transaction, Command command) {
       case Statement.DropIndex _ -> done("DROP INDEX");
       case Statement.Comment _ -> done("COMMENT");
       case Statement.Temporary temporary -> withoutEffect(temporary.creation());
+      case Statement.SequenceChange change -> done(change.tag());
       case Statement.NoOp idle -> done(idle.tag());
       default -> Optional.empty();
     };

@@ -19,6 +19,7 @@ import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.ddl.NamedSequences;
 import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.Returning;
@@ -316,6 +317,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   private StatementResult run(Statement statement, StatementContext context, DmlStatements writes) {
+    var sequences = new NamedSequences(context, services.catalog().sequences().kept());
     return switch (statement) {
       case Statement.Query query -> QueryStatements.query(query, context);
       case Statement.CopyTo copy -> QueryStatements.copy(copy, context);
@@ -323,14 +325,16 @@ public final class Session implements Backend.Target, AutoCloseable {
           QueryStatements.explain(explain, context, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition ->
-          new DdlStatements(context, writes, client::notice).run(definition);
+          new DdlStatements(context, writes, sequences, client::notice).run(definition);
       case Statement.Restoration step ->
-          new DdlStatements(context, writes, client::notice).restore(step, this::checkpoint);
+          new DdlStatements(context, writes, sequences, client::notice)
+              .restore(step, this::checkpoint);
       case Statement.Update update -> writes.update(update);
       case Statement.SetVal set -> {
-        writes.setVal(set).ifPresent(client::notice);
+        sequences.setVal(set).ifPresent(client::notice);
         yield QueryStatements.query(set.query(), context);
       }
+      case Statement.SequenceChange change -> sequences.change(change);
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
       case Statement.Delete delete -> writes.delete(delete);

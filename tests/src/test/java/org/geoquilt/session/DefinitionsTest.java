@@ -3,7 +3,6 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -149,7 +148,6 @@ class DefinitionsTest {
   }
 
   @Test
-  @KnownBug(name = "sequences-go-with-their-tables", failsWith = "counts on")
   void aSequenceOutlivesATableThatDoesNotOwnIt() throws SQLException {
     String create = "DROP TABLE u; CREATE TABLE u (id int NOT NULL DEFAULT nextval('u_id_seq'))";
     String next = "INSERT INTO u DEFAULT VALUES RETURNING id";
@@ -157,6 +155,48 @@ class DefinitionsTest {
     ann.run(next);
     ann.run(create);
     assertThat(ann.run(next)).as("counts on").containsExactly("2");
+    ann.run("ALTER TABLE u ADD n int; CREATE SEQUENCE IF NOT EXISTS u_id_seq; " + create);
+    assertThat(ann.run(next)).containsExactly("3");
+
+    ann.run("ALTER SEQUENCE u_id_seq OWNED BY public.u.id");
+    ann.run(create.replace(";", "; CREATE SEQUENCE public.u_id_seq START WITH 1;"));
+    assertThat(ann.run(next)).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER SEQUENCE t_id_seq OWNED BY NONE; DROP TABLE t",
+        "ALTER TABLE t RENAME TO u; ALTER TABLE u ALTER id DROP DEFAULT"
+      })
+  void aSequenceThatIsGivenUpCountsOn(String release) throws SQLException {
+    ann.run("DROP TABLE u; SELECT setval('t_id_seq', 40); " + release);
+    bob.run("CREATE TABLE t AS SELECT 1 AS n");
+    bob.run("ALTER TABLE t ADD id int NOT NULL DEFAULT nextval('t_id_seq')");
+    assertThat(bob.run("SELECT id FROM t")).containsExactly("41");
+  }
+
+  @Test
+  void aRenamedTableKeepsTheNameOfItsSequence() throws SQLException {
+    String names = "SELECT pg_get_serial_sequence('u', 'n'), pg_get_serial_sequence('t', 'id')";
+    ann.run("DROP TABLE u; ALTER TABLE t DROP CONSTRAINT t_pkey; ALTER TABLE t RENAME TO u");
+    ann.run("ALTER TABLE u RENAME id TO n; ALTER TABLE u ADD c int");
+    assertThat(ann.failure("CREATE TABLE t (id int NOT NULL DEFAULT nextval('t_id_seq'))"))
+        .isEqualTo("0A000");
+    ann.run("CREATE TABLE t (id serial)");
+    assertThat(bob.run(names)).containsExactly("public.t_id_seq|public.t_id_seq1");
+
+    String define = "CALL system.define('table', 'u', '%s')";
+    String dumped = ann.run("SELECT sql FROM system.definitions WHERE name = 'u'").getFirst();
+    ann.run("DROP TABLE u; " + define.formatted(dumped));
+    ann.run("SELECT setval('t_id_seq', 50); SELECT setval('t_id_seq', max(n)) FROM u");
+    ann.run("SELECT setval(pg_get_serial_sequence('t', 'id'), 7)");
+    assertThat(ann.run("INSERT INTO u DEFAULT VALUES RETURNING n")).containsExactly("51");
+    assertThat(ann.run("INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly("8");
+
+    assertThat(ann.failure("ALTER SEQUENCE t_id_seq1 RENAME TO t_id_seq")).isEqualTo("42P07");
+    ann.run("ALTER SEQUENCE t_id_seq RENAME TO old; ALTER SEQUENCE t_id_seq1 RENAME TO t_id_seq");
+    assertThat(bob.run(names)).containsExactly("public.old|public.t_id_seq");
   }
 
   @Test

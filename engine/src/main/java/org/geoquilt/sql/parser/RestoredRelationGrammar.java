@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -61,11 +62,28 @@ final class RestoredRelationGrammar {
     }
     tokens.expect(")");
     Table table = builder.table();
-    if (tokens.accept("with", "(", "tile_by", "=")) {
-      table = tiledBy(table, tokens.name());
+    if (tokens.accept("with", "(")) {
+      do {
+        table = withParameter(table);
+      } while (tokens.accept(","));
       tokens.expect(")");
     }
     return tokens.atEnd() ? Optional.of(new Statement.RestoreTable(table)) : Optional.empty();
+  }
+
+  private Table withParameter(Table table) {
+    boolean owned = tokens.at("sequence");
+    if (table.serial().isPresent() && tokens.acceptAny("sequence", "unowned_sequence")) {
+      tokens.expect("=");
+      return table.withSequence(new TableRule.Sequence(wholeName(), owned));
+    }
+    tokens.expect("tile_by", "=");
+    return tiledBy(table, tokens.name());
+  }
+
+  private String wholeName() {
+    tokens.name();
+    return whole.get(tokens.position() - 1).text();
   }
 
   /**
@@ -120,8 +138,7 @@ final class RestoredRelationGrammar {
   }
 
   private void constraint(TableBuilder builder) {
-    tokens.name();
-    String name = whole.get(tokens.position() - 1).text();
+    String name = wholeName();
     if (tokens.accept("check")) {
       builder.addCheck(name, tokens.bracketed(this::expression));
       return;

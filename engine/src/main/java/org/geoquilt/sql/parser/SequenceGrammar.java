@@ -1,5 +1,7 @@
 package org.geoquilt.sql.parser;
 
+import static org.geoquilt.catalog.TableRule.Sequence.usualName;
+
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,6 +53,31 @@ final class SequenceGrammar {
   /** CREATE SEQUENCE or ALTER SEQUENCE. */
   static Statement definition(String tag, Tokens tokens) {
     requireUsual(tokens.rest());
+    tokens.expect("sequence");
+    boolean mayExist = tokens.accept("if", "not", "exists");
+    tokens.accept("if", "exists");
+    // Nothing of another schema can be a table's here.
+    if (tokens.peek(1).is(".") && !tokens.peek(0).names(TableName.PUBLIC)) {
+      return DdlGrammar.withoutEffect(tag, List.of(), tokens);
+    }
+    String name = DmlGrammar.storedTable(tokens);
+    if (tokens.accept("rename", "to")) {
+      return new Statement.RenameSequence(name, tokens.name());
+    }
+    List<String> owner = List.of();
+    while (!tokens.atEnd()) {
+      if (tokens.accept("owned", "by")) {
+        owner = tokens.dottedName();
+      } else {
+        tokens.skip();
+      }
+    }
+    // One that is made with an owner has not outlived that.
+    if (tag.equals("CREATE SEQUENCE") && (!mayExist || owner.size() > 1)) {
+      return new Statement.CreateSequence(name);
+    } else if (tag.equals("ALTER SEQUENCE") && !owner.isEmpty()) {
+      return new Statement.OwnSequence(name, owner.size() > 1 ? owner.get(owner.size() - 2) : null);
+    }
     return DdlGrammar.withoutEffect(tag, List.of(), tokens);
   }
 
@@ -84,26 +111,29 @@ final class SequenceGrammar {
     if (call.matches()) {
       long number = (Long) TextFormat.parse(Type.BIGINT, call.group("number"));
       long used = "false".equals(call.group("used")) ? number - 1 : number;
-      return new Statement.SetVal(sequence(call), used, DmlGrammar.query(tokens));
+      return call.group("sequence") == null
+          ? new Statement.SetVal(null, sequence(call), used, DmlGrammar.query(tokens))
+          : new Statement.SetVal(sequence(call), null, used, DmlGrammar.query(tokens));
     }
-    if (SET_TO_GREATEST.stream().noneMatch(form -> readsOwnColumn(form.matcher(text)))) {
-      throw SqlException.unsupported(
-          "this use of setval", "Write SELECT setval('table_column_seq', number).");
+    for (Pattern form : SET_TO_GREATEST) {
+      call = form.matcher(text);
+      if (call.matches()) {
+        String column = usualName(name(call.group("from")), name(call.group("of")));
+        if (sequence(call).equals(column)) {
+          return DmlGrammar.query(tokens);
+        } else if (call.group("sequence") != null) {
+          return new Statement.SetVal(sequence(call), column, null, DmlGrammar.query(tokens));
+        }
+      }
     }
-    return DmlGrammar.query(tokens);
-  }
-
-  private static boolean readsOwnColumn(Matcher call) {
-    return call.matches()
-        && sequence(call)
-            .equals(TableBuilder.sequenceName(name(call.group("from")), name(call.group("of"))));
+    throw SqlException.unsupported(
+        "this use of setval", "Write SELECT setval('table_column_seq', number).");
   }
 
   private static String sequence(Matcher call) {
     return call.group("sequence") != null
         ? name(unquoted(call.group("sequence")))
-        : TableBuilder.sequenceName(
-            name(unquoted(call.group("table"))), unquoted(call.group("column")));
+        : usualName(name(unquoted(call.group("table"))), unquoted(call.group("column")));
   }
 
   private static String unquoted(String text) {

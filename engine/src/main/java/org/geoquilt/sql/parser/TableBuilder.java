@@ -3,6 +3,7 @@ package org.geoquilt.sql.parser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -89,11 +90,6 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
   }
 
-  /** What PostgreSQL calls the sequence of a serial column. */
-  public static String sequenceName(String table, String column) {
-    return table + "_" + column + "_seq";
-  }
-
   /** It has no id and no rows. */
   public Table table() {
     if (columns.stream().filter(Column::serial).count() > 1) {
@@ -163,6 +159,7 @@ public final class TableBuilder implements TableDefinitionEditor {
     if (other.equals(name)) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
+    keepSequenceName();
     name = other;
     changesColumns = true;
   }
@@ -186,6 +183,9 @@ public final class TableBuilder implements TableDefinitionEditor {
   public void drop(String column) {
     int position = position(column);
     rules.dropColumn(column);
+    if (column(column).serial()) {
+      rules.dropSequence();
+    }
     columns.remove(position);
     sources.remove(position);
     rewrites = true;
@@ -195,6 +195,9 @@ public final class TableBuilder implements TableDefinitionEditor {
   @Override
   public void rename(String column, String other) {
     checkColumns(List.of(column, other));
+    if (column(column).serial()) {
+      keepSequenceName();
+    }
     change(
         column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
     rules.renameColumn(column, other);
@@ -268,16 +271,31 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   @Override
   public void setSequenceDefault(String column, String sequence) {
-    if (!sequence.equals(sequenceName(name, column))) {
+    Optional<TableRule.Sequence> own =
+        sequence().filter(it -> column(column).serial() && it.name().equals(sequence));
+    String usual = TableRule.Sequence.usualName(name, column);
+    if (own.isEmpty() && !sequence.equals(usual)) {
       throw SqlException.unsupported(
           "a sequence that is not the column's own",
-          "Make the column serial, or name the sequence %s.".formatted(sequenceName(name, column)));
+          "Make the column serial, or name the sequence %s.".formatted(usual));
     }
-    namesSequence |= !column(column).serial();
+    namesSequence |= own.isEmpty();
     makeSerial(column);
+    rules.add(own.orElse(new TableRule.Sequence(sequence, false)));
   }
 
-  /** Whether a column has become serial by a default of nextval. */
+  private Optional<TableRule.Sequence> sequence() {
+    return new Table(0, name, columns, List.of()).withRules(rules.all()).sequence();
+  }
+
+  /** Before a name changes that it may be derived from. */
+  private void keepSequenceName() {
+    Optional<TableRule.Sequence> sequence = sequence();
+    rules.dropSequence();
+    sequence.ifPresent(rules::add);
+  }
+
+  /** Whether a column has been given another sequence, by a default of nextval. */
   public boolean namesSequence() {
     return namesSequence;
   }
@@ -305,6 +323,9 @@ public final class TableBuilder implements TableDefinitionEditor {
   public void setDefault(String column, String value) {
     if (table().generates(column) || rules.all().contains(new TableRule.Identity(column, true))) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
+    }
+    if (column(column).serial()) {
+      rules.dropSequence();
     }
     change(column, old -> old.numbered(false));
     rules.dropDefault(column);

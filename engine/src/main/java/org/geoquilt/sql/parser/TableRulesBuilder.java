@@ -39,6 +39,10 @@ final class TableRulesBuilder {
                 && goesWith(rule, column));
   }
 
+  void dropSequence() {
+    rules.removeIf(TableRule.Sequence.class::isInstance);
+  }
+
   void dropColumn(String column) {
     requireNoGeneratedColumnReads(column, SqlState.DEPENDENT_OBJECTS);
     rules.removeIf(rule -> goesWith(rule, column));
@@ -61,7 +65,7 @@ final class TableRulesBuilder {
       case TableRule.Generated generated -> generated.column().equals(column);
       case TableRule.Identity identity -> identity.column().equals(column);
       case TableRule.Comment comment -> comment.column().equals(column);
-      case TableRule.View _ -> false;
+      case TableRule.View _, TableRule.Sequence _ -> false;
     };
   }
 
@@ -97,7 +101,7 @@ final class TableRulesBuilder {
                   new TableRule.Identity(renamed.apply(identity.column()), identity.always());
               case TableRule.Comment comment ->
                   new TableRule.Comment(renamed.apply(comment.column()), comment.text());
-              case TableRule.View view -> view;
+              case TableRule.View _, TableRule.Sequence _ -> rule;
             });
   }
 

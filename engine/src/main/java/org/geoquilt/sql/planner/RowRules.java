@@ -65,6 +65,7 @@ public final class RowRules {
         case TableRule.Default _,
             TableRule.Key _,
             TableRule.Identity _,
+            TableRule.Sequence _,
             TableRule.View _,
             TableRule.Comment _ -> {}
       }

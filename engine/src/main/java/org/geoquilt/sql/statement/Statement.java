@@ -58,8 +58,30 @@ public sealed interface Statement {
    */
   record Delete(String table, Query query, Query asJoin) implements Plannable {}
 
-  /** A call of {@code setval}, and the query that gives its result. */
-  record SetVal(String sequence, long used, Query query) implements Plannable {}
+  /**
+   * A call of {@code setval}, and the query that gives its result.
+   *
+   * @param sequence null if the column alone tells
+   * @param column the usual name for the sequence of the column that must be meant, or null
+   * @param used null for the column's greatest value, which its counter is always past
+   */
+  record SetVal(String sequence, String column, Long used, Query query) implements Plannable {}
+
+  /** What CREATE SEQUENCE and ALTER SEQUENCE can change. */
+  sealed interface SequenceChange extends Statement {
+    String sequence();
+
+    default String tag() {
+      return this instanceof CreateSequence ? "CREATE SEQUENCE" : "ALTER SEQUENCE";
+    }
+  }
+
+  record CreateSequence(String sequence) implements SequenceChange {}
+
+  record RenameSequence(String sequence, String other) implements SequenceChange {}
+
+  /** The table is null for NONE. */
+  record OwnSequence(String sequence, String table) implements SequenceChange {}
 
   /**
    * The query selects each row's id, its columns, and then the new values of these columns.

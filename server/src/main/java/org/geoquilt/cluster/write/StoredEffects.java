@@ -83,7 +83,10 @@ record StoredEffects(
 
   /** Earlier releases gave fewer of a query's columns their modifiers, and none a collation. */
   private static boolean isDefinedAs(Table stored, Table defined, Set<Column> derived) {
-    return stored.bindingRules().equals(defined.bindingRules())
+    return stored
+            .withUsualSequence()
+            .bindingRules()
+            .equals(defined.withUsualSequence().bindingRules())
         && stored.columns().size() == defined.columns().size()
         && Streams.zip(
                 stored.columns().stream(),

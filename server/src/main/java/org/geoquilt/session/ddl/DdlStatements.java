@@ -46,12 +46,18 @@ import org.geoquilt.sql.statement.Statement;
 public final class DdlStatements {
   private final StatementContext context;
   private final DmlStatements writes;
+  private final NamedSequences sequences;
   private final Consumer<Notice> notices;
   private final DependentViews dependents;
   private boolean temporary;
   private boolean restoring;
 
-  public DdlStatements(StatementContext context, DmlStatements writes, Consumer<Notice> notices) {
+  public DdlStatements(
+      StatementContext context,
+      DmlStatements writes,
+      NamedSequences sequences,
+      Consumer<Notice> notices) {
+    this.sequences = sequences;
     this.context = context;
     this.writes = writes;
     this.notices = notices;
@@ -132,7 +138,11 @@ public final class DdlStatements {
     Load load = context.transaction().load("CREATE TABLE");
     if (isFree(name, ifNotExists)) {
       Table table = definition.get();
-      requireValid(create(load, name, table.columns(), table.rules()));
+      Table created = create(load, name, table.columns(), table.rules());
+      requireValid(created);
+      if (hasUnownedSequence(table)) {
+        sequences.resume(load, created.id(), table);
+      }
     }
     return new StatementResult.Done("CREATE TABLE");
   }
@@ -166,11 +176,16 @@ public final class DdlStatements {
   }
 
   private Table definitionOf(Statement.CreateTable create) {
-    Table table = new Table(0, create.table(), create.columns(), List.of());
-    if (create.namesSequence()) {
-      TakenNames.requireOwnSequence(table, context.snapshot());
+    Table table =
+        new Table(0, create.table(), create.columns(), List.of()).withRules(create.rules());
+    if (table.serial().isPresent()) {
+      table = sequences.withOwn(table, 0, create.namesSequence());
     }
-    return TimeLiterals.ofRules(table.withRules(create.rules()), create.rules(), context);
+    return TimeLiterals.ofRules(table, create.rules(), context);
+  }
+
+  private static boolean hasUnownedSequence(Table table) {
+    return table.sequence().filter(sequence -> !sequence.owned()).isPresent();
   }
 
   private Table copyOf(Statement.CreateTableLike like) {
@@ -279,9 +294,6 @@ public final class DdlStatements {
       TableBuilder builder = new TableBuilder(table);
       alter.changes().forEach(change -> change.accept(builder));
       dependents.requireUnaffected(table, builder::mayBreak);
-      if (builder.namesSequence()) {
-        TakenNames.requireOwnSequence(builder.table(), context.snapshot());
-      }
       if (!builder.table().name().equals(table.name())) {
         isFree(builder.table().name(), false);
       }
@@ -306,12 +318,23 @@ public final class DdlStatements {
   private void redefine(Load load, Table table, TableBuilder builder) {
     Table altered = TimeLiterals.ofRules(builder.table(), builder.stated(), context);
     Table holder = table;
-
+    boolean named = builder.namesSequence() && altered.serial().isPresent();
+    if (named
+        || (altered.serial().isPresent()
+            && altered.rules(TableRule.Sequence.class).isEmpty()
+            && !altered.sequence().equals(table.sequence()))) {
+      altered = sequences.withOwn(altered, table.id(), named);
+    } else if (altered.serial().isEmpty() && table.serial().isPresent()) {
+      sequences.release(load, table);
+    }
     if (builder.rewrites()) {
       String copyName = table.name() + " (altered)";
       holder = create(load, copyName, altered.columns(), List.of());
       if (!builder.restartsSequence()) {
         load.inheritCounter(holder.id(), table.id());
+      }
+      if (named) {
+        sequences.resume(load, holder.id(), altered);
       }
       PlannedQuery copy = context.plan(builder.copy(copyName));
       if (!keepsEachRow(copy.plan())) {
@@ -322,6 +345,9 @@ public final class DdlStatements {
       load.dropCopied(table.id(), holder.id());
     } else if (!table.rules().containsAll(altered.rules(TableRule.Key.class))) {
       load.noteChosenKeys(table.id());
+    }
+    if (named && !builder.rewrites()) {
+      sequences.resume(load, table.id(), altered);
     }
     requireValid(altered);
     load.redefine(holder.definedAs(altered).named(storedName(altered.name())));
@@ -336,16 +362,18 @@ public final class DdlStatements {
 
   private StatementResult drop(Statement.DropTable drop) {
     String command = "DROP " + drop.kind();
-    context.transaction().load(command);
+    Load load = context.transaction().load(command);
     List<Table> named =
         drop.tables().stream()
             .filter(
                 name -> foreign(name).isPresent() || !drop.ifExists() || exists(drop.kind(), name))
             .map(name -> ofKind(drop.kind(), foreign(name).orElseGet(() -> context.table(name))))
             .toList();
-    dependents
-        .droppedWith(named, drop.cascade())
-        .forEach(table -> context.transaction().drop(command, table));
+    List<Long> dropped = List.copyOf(dependents.droppedWith(named, drop.cascade()));
+    named.stream()
+        .filter(DdlStatements::hasUnownedSequence)
+        .forEach(table -> sequences.release(load, table));
+    dropped.forEach(table -> context.transaction().drop(command, table));
     return new StatementResult.Done(command);
   }
 

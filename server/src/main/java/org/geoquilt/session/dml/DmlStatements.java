@@ -1,7 +1,6 @@
 package org.geoquilt.session.dml;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
@@ -16,10 +15,8 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.LazySource;
-import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.statement.Statement;
@@ -45,28 +42,6 @@ public final class DmlStatements {
           "RESTART IDENTITY", "A counter never goes back. Drop the table and create it again.");
     }
     return new StatementResult.Done("TRUNCATE TABLE");
-  }
-
-  /** Returns a notice if the counter is further on, where it stays. */
-  public Optional<Notice> setVal(Statement.SetVal set) {
-    Load load = context.transaction().load("setval()");
-    Table table =
-        context.snapshot().tables().stream()
-            .filter(
-                each ->
-                    each.serial()
-                        .filter(
-                            column ->
-                                set.sequence()
-                                    .equals(TableBuilder.sequenceName(each.name(), column.name())))
-                        .isPresent())
-            .findAny()
-            .orElseThrow(
-                () -> SqlException.unsupported("a sequence that is not a serial column's own"));
-    long next = load.takeSerials(table.id(), 0, last -> Math.max(last, set.used()));
-    return next - 1 == set.used()
-        ? Optional.empty()
-        : Optional.of(Notice.of("a counter never goes back, so the next number is " + next));
   }
 
   public StatementResult insert(Statement.Insert insert) {

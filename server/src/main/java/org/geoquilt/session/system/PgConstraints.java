@@ -13,7 +13,6 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.parser.TableBuilder;
 
 /**
  * The tables' keys, checks and defaults, as {@code pg_constraint} and {@code pg_attrdef} show them.
@@ -101,8 +100,7 @@ record PgConstraints(SystemCatalog database) {
     Column column = attribute.column();
     PgRelation table = attribute.relation();
     if (column.serial() && table.rules().stream().noneMatch(TableRule.Identity.class::isInstance)) {
-      String sequence =
-          Quoting.nameIfNeeded(TableBuilder.sequenceName(table.name(), column.name()));
+      String sequence = Quoting.nameIfNeeded(table.sequence().orElseThrow().name());
       return "nextval(" + Quoting.literal(sequence) + "::regclass)";
     }
     for (TableRule rule : table.rules()) {

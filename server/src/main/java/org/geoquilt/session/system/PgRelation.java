@@ -10,7 +10,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.sql.parser.TableBuilder;
 
 /** A stored table or a view, as {@code pg_class} lists it. The kind is its {@code relkind}. */
 record PgRelation(
@@ -93,10 +92,10 @@ record PgRelation(
 
   /** The one that PostgreSQL would have for the serial column. */
   Optional<PgRelation> sequence() {
-    return columns.stream()
-        .filter(Column::serial)
-        .findAny()
-        .map(column -> TableBuilder.sequenceName(name, column.name()))
+    return new Table(0, name, columns, List.of())
+        .withRules(rules)
+        .sequence()
+        .map(TableRule.Sequence::name)
         .map(
             it ->
                 new PgRelation(FIRST_SEQUENCE_OID + oid, schema, it, "S", List.of(), 1, List.of()));

@@ -143,7 +143,8 @@ public record SchemaDump(
     return Stream.concat(
             table.namedColumns().stream().map(column -> column(column, table)),
             table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
-        .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")" + tiling(table)));
+        .collect(
+            joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")" + parameters(table)));
   }
 
   private static String comment(Table table, TableRule.Comment comment) {
@@ -159,11 +160,14 @@ public record SchemaDump(
     return "COMMENT ON " + object + " IS " + literal(comment.text());
   }
 
-  private static String tiling(Table table) {
-    return table.columns().stream()
-        .filter(Column::tiling)
-        .map(column -> " WITH (tile_by = " + name(column.name()) + ")")
-        .collect(joining());
+  private static String parameters(Table table) {
+    Stream<String> tiling =
+        table.columns().stream().filter(Column::tiling).map(it -> "tile_by = " + name(it.name()));
+    Stream<String> sequence =
+        table.rules(TableRule.Sequence.class).stream()
+            .map(it -> (it.owned() ? "sequence = " : "unowned_sequence = ") + name(it.name()));
+    String all = Stream.concat(tiling, sequence).collect(joining(", "));
+    return all.isEmpty() ? "" : " WITH (" + all + ")";
   }
 
   private static String column(Column column, Table table) {
@@ -205,6 +209,7 @@ public record SchemaDump(
               TableRule.Default _,
               TableRule.Generated _,
               TableRule.Identity _,
+              TableRule.Sequence _,
               TableRule.Comment _,
               TableRule.View _ ->
               null;
