@@ -101,7 +101,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
       return List.of();
     }
     Command query = parse(sql).getFirst();
-    var explain = new Statement.Explain((Statement.Query) query.statement(), false);
+    var explain = new Statement.Explain((Statement.Query) query.statement(), false, false);
     return read(new Command(explain, "EXPLAIN " + query.text())).stream()
         .map(row -> (String) row[0])
         .toList();

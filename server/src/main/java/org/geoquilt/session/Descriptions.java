@@ -25,7 +25,7 @@ record Descriptions(StatementContext context, Settings settings, Cursors cursors
       case Statement.Explain explain ->
           new StatementDescription(
               Planner.describe(explain.statement(), context, declared).parameters(),
-              QueryStatements.EXPLAIN_COLUMNS);
+              QueryStatements.columns(explain));
       case Statement.AlterTable alter when alter.answer() != null ->
           new StatementDescription(declared, alter.answer().columns());
       case Statement.Show show ->

@@ -264,8 +264,8 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** The columns of a command that has its parameters' values, and has not been run. */
   public StatementDescription describeRows(Command command, List<Type> parameters) {
     return switch (command.statement()) {
-      case Statement.Explain _ ->
-          new StatementDescription(parameters, QueryStatements.EXPLAIN_COLUMNS);
+      case Statement.Explain explain ->
+          new StatementDescription(parameters, QueryStatements.columns(explain));
       case Statement.Insert insert -> {
         try (StatementContext context = context(command, List.of())) {
           yield new StatementDescription(

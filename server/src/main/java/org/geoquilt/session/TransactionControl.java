@@ -39,6 +39,7 @@ final class TransactionControl {
   private final Supplier<CommitQueries> queries;
   private final Savepoints savepoints;
   private final SessionMemory memory;
+  private final RefusedSystem refusedSystem = new RefusedSystem();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
   private BlockFailure failure = new BlockFailure();
@@ -103,6 +104,7 @@ final class TransactionControl {
           SqlState.IN_FAILED_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
     }
+    refusedSystem.admit(statement);
   }
 
   /** The open transaction, or else a new one. */
@@ -219,6 +221,7 @@ final class TransactionControl {
 
   void fail(SqlException error) {
     failure.noteError(error);
+    refusedSystem.noteError(error);
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
     pendingLabel.noteFailure();
     if (savepoints.isEmpty()) {

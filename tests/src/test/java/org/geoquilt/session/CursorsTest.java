@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,6 +101,41 @@ class CursorsTest {
       assertThat(qgis.run("TABLE edited")).containsExactly("4");
       assertThat(qgis.failure("COMMIT")).isEqualTo("40000");
       qgis.run("BEGIN; COMMIT; DROP TABLE edited; COMMIT");
+    }
+  }
+
+  @Test
+  void aRowKeepsItsNumberWhereverTheCursorHasBeen() throws SQLException {
+    try (SqlClient ann = new SqlClient(CLUSTER.connect())) {
+      ann.run("BEGIN; CREATE TEMP TABLE mixed AS TABLE numbers");
+      ann.run("DECLARE c CURSOR WITH HOLD FOR SELECT n, random() FROM mixed");
+      List<String> ahead = ann.run("FETCH ABSOLUTE 9000 c");
+      assertThat(ann.run("FETCH ABSOLUTE 0 c")).isEmpty();
+      assertThat(ann.run("FETCH 0 c")).isEmpty();
+      ann.run("DROP TABLE mixed; COMMIT");
+      List<String> all = ann.run("FETCH ALL c");
+      assertThat(all).hasSize(20_000).doesNotHaveDuplicates();
+      assertThat(ahead).containsExactly(all.get(8999));
+      for (int row : List.of(20_000, 1, 1, 8193, 8192, 19_999, 3, 4)) {
+        assertThat(ann.run("FETCH ABSOLUTE " + row + " IN c")).containsExactly(all.get(row - 1));
+        assertThat(ann.run("FETCH 0 c")).containsExactly(all.get(row - 1));
+        assertThat(ann.run("FETCH 2 c")).isEqualTo(all.subList(row, Math.min(row + 2, all.size())));
+      }
+      assertThat(ann.run("FETCH ABSOLUTE 20001 c")).isEmpty();
+      assertThat(ann.run("FETCH 0 c")).isEmpty();
+    }
+  }
+
+  @Test
+  void aCursorGoesBackOnlyToRowsThatItHasKept() throws SQLException {
+    try (SqlClient ann = new SqlClient(CLUSTER.connect())) {
+      ann.run("DECLARE long CURSOR WITH HOLD FOR SELECT generate_series(1, 3000000)");
+      assertThat(ann.run("FETCH ABSOLUTE 2999000 long")).containsExactly("2999000");
+      assertThat(ann.run("FETCH 1 long")).containsExactly("2999001");
+      assertThat(ann.failure("MOVE ABSOLUTE 0 long")).isEqualTo("0A000");
+      ann.run("DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT generate_series(1, 5)");
+      assertThat(ann.run("FETCH ABSOLUTE 3 c")).containsExactly("3");
+      assertThat(ann.failure("FETCH ABSOLUTE 2 c")).isEqualTo("0A000");
     }
   }
 

@@ -43,6 +43,26 @@ class SmallAnswersTest {
     }
   }
 
+  @Test
+  void aSettingIsShownInItsUsualForm() throws SQLException {
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      other.run("SET default_transaction_read_only = true; SET statement_timeout = 90000");
+      assertThat(other.run("SHOW transaction_read_only")).containsExactly("on");
+      assertThat(other.run("SHOW ALL")).contains("statement_timeout|90s");
+      assertThat(other.run("SELECT setting FROM pg_settings WHERE name = 'statement_timeout'"))
+          .containsExactly("90000");
+    }
+  }
+
+  @Test
+  void twoUntypedArgumentsOfSubstringAreNoPositions() throws SQLException {
+    assertThat(client.failure("SELECT substring('abcdef' FROM '2' FOR '1')")).isEqualTo("0A000");
+    assertThat(
+            client.run(
+                "SELECT substring('abc', '2', 1), substring('abc', 2, '1'), substr('abc', '2', '1'), substring('abc', NULL, NULL)"))
+        .containsExactly("b|b|b|");
+  }
+
   /** A NULL would pass through {@code ST_SetSRID}, and be stored in place of each shape. */
   @Test
   void anUnknownColumnHasNoSrid() throws SQLException {

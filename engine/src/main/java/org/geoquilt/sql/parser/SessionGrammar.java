@@ -157,26 +157,33 @@ final class SessionGrammar {
     tokens.expect("declare");
     String cursor = tokens.name();
     boolean binary = false;
+    boolean scrolls = true;
     while (tokens.atAny("binary", "asensitive", "insensitive", "no", "scroll")) {
+      scrolls &= !tokens.at("no");
       binary |= tokens.next().is("binary");
     }
     tokens.expect("cursor");
     boolean withHold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
     tokens.expect("for");
-    return new Statement.Declare(cursor, binary, withHold, DmlGrammar.query(tokens));
+    return new Statement.Declare(cursor, binary, scrolls, withHold, DmlGrammar.query(tokens));
   }
 
   static Statement fetch(Tokens tokens) {
     boolean move = tokens.next().is("move");
-    if (tokens.peek(1).kind() != Kind.END
+    if (tokens.peek(1).kind() == Kind.NUMBER && tokens.accept("absolute")) {
+      long row = tokens.count();
+      tokens.acceptAny("from", "in");
+      return new Statement.Fetch(tokens.name(), row, true, move);
+    } else if (tokens.peek(1).kind() != Kind.END
         && tokens.atAny("prior", "first", "last", "absolute", "relative", "backward", "-")) {
-      throw SqlException.unsupported("moving a cursor in any way but forwards");
+      throw SqlException.unsupported(
+          "moving a cursor in any way but forwards, or to a row by its number,");
     }
     tokens.acceptAny("next", "forward");
     long count = tokens.peek().kind() == Kind.NUMBER ? tokens.count() : 1;
     boolean all = tokens.accept("all");
     tokens.acceptAny("from", "in");
-    return new Statement.Fetch(tokens.name(), all ? Long.MAX_VALUE : count, move);
+    return new Statement.Fetch(tokens.name(), all ? Long.MAX_VALUE : count, false, move);
   }
 
   /** CLOSE, DEALLOCATE or DISCARD. */

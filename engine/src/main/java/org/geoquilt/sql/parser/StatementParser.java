@@ -121,18 +121,21 @@ public final class StatementParser {
 
   private static Statement explain(Tokens tokens) {
     boolean analyze;
+    boolean json = false;
     if (tokens.at("(") && !QueryGrammar.atBracketedQuery(tokens)) {
       OptionList options = OptionList.parse(tokens);
       analyze = options.flag("analyze") || options.flag("analyse");
-      if (!options.text("format", "text").equalsIgnoreCase("text")) {
-        throw SqlException.unsupported("EXPLAIN in any format but text");
+      String format = options.text("format", "text");
+      json = format.equalsIgnoreCase("json");
+      if (!json && !format.equalsIgnoreCase("text")) {
+        throw SqlException.unsupported("EXPLAIN in any format but text or JSON");
       }
     } else {
       analyze = tokens.acceptAny("analyze", "analyse");
       tokens.accept("verbose");
     }
     if (statement(tokens) instanceof Statement.Plannable plannable) {
-      return new Statement.Explain(plannable, analyze);
+      return new Statement.Explain(plannable, analyze, json);
     }
     throw SqlException.unsupported("EXPLAIN of a statement without a query");
   }

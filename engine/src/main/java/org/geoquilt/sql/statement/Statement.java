@@ -128,7 +128,7 @@ public sealed interface Statement {
   record RestoreRows(String table, OptionalLong positions, CopyOptions options)
       implements Restoration {}
 
-  record Explain(Plannable statement, boolean analyze) implements Statement {}
+  record Explain(Plannable statement, boolean analyze, boolean json) implements Statement {}
 
   /** With {@code namesSequence}, its serial column is written as a default of nextval. */
   record CreateTable(
@@ -217,11 +217,11 @@ public sealed interface Statement {
   /** A procedure by its dotted name, such as {@code system.drain}, with literal arguments. */
   record Call(String procedure, List<String> arguments) implements Statement {}
 
-  record Declare(String cursor, boolean binary, boolean withHold, Query query)
+  record Declare(String cursor, boolean binary, boolean scrolls, boolean withHold, Query query)
       implements Plannable {}
 
-  /** FETCH or MOVE, forwards. ALL is Long.MAX_VALUE. */
-  record Fetch(String cursor, long count, boolean move) implements Statement {}
+  /** FETCH or MOVE, forwards, or to the row whose number is the count. ALL is Long.MAX_VALUE. */
+  record Fetch(String cursor, long count, boolean absolute, boolean move) implements Statement {}
 
   /** The cursor is null for CLOSE ALL. */
   record Close(String cursor) implements Statement {}

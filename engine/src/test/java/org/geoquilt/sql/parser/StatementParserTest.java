@@ -93,13 +93,13 @@ class StatementParserTest {
             new Statement.Set("all", null, false),
             new Statement.Show("transaction_isolation"),
             new Statement.Call("system.drain", List.of("worker-1")),
-            new Statement.Fetch("c", 5, false),
-            new Statement.Fetch("c", Long.MAX_VALUE, true),
+            new Statement.Fetch("c", 5, false, false),
+            new Statement.Fetch("c", Long.MAX_VALUE, false, true),
             new Statement.Close(null),
             new Statement.Deallocate("p"),
             new Statement.Rollback());
     assertThat(one("EXPLAIN (ANALYZE, COSTS off) SELECT 1"))
-        .isEqualTo(new Statement.Explain((Statement.Query) one("SELECT 1"), true));
+        .isEqualTo(new Statement.Explain((Statement.Query) one("SELECT 1"), true, false));
   }
 
   @ParameterizedTest

@@ -6,24 +6,33 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.statement.LazySource;
 
 /**
- * A forward-only cursor: a position in a result that is read in steps. It reads ahead by less than
- * one batch.
+ * A cursor: a position in a result that is read in steps. It reads ahead by less than one batch.
  */
 public final class Cursor implements AutoCloseable {
   private final Object suspension = new Object();
+  private final ReplayBuffer replay;
   private Runnable uncount = () -> {};
   private BatchSource source;
   private Batch batch;
   private int position;
+  private long rowsPassed;
   private boolean exhausted;
 
   /** Ends with the current row. Null before the first and after the last. */
   private Batch lastRead;
 
+  /** One that only moves forwards. */
   public Cursor(BatchSource source) {
+    this(source, null);
+  }
+
+  /** One that keeps its rows in this memory, unless that is null, to go back to. */
+  Cursor(BatchSource source, SessionMemory memory) {
     this.source = source;
+    this.replay = new ReplayBuffer(memory);
   }
 
   /** The next rows, at most so many. The cursor moves as they are read, and stays open. */
@@ -38,6 +47,23 @@ public final class Cursor implements AutoCloseable {
         return rows;
       }
     };
+  }
+
+  /** The row of this number, if there is one. The first has 1, and 0 is before it. */
+  BatchSource row(long number) {
+    return new LazySource(
+        () -> {
+          long before = Math.max(0, number - 1);
+          if (before < rowsPassed) {
+            replay.rewind();
+            rowsPassed = 0;
+            batch = null;
+            lastRead = null;
+          }
+          while (rowsPassed < before && read(before - rowsPassed) != null) {}
+          return next(Math.min(1, number));
+        },
+        () -> {});
   }
 
   /**
@@ -68,25 +94,42 @@ public final class Cursor implements AutoCloseable {
   }
 
   private Batch read(long most) {
-    if (batch == null && !exhausted) {
-      batch = source.next();
+    if (batch == null) {
+      batch = nextBatch();
       position = 0;
     }
     if (batch == null) {
-      close();
+      closeSource();
       return null;
     }
     int end = position + (int) Math.min(most, batch.size() - position);
     Batch rows =
         end - position == batch.size() ? batch : batch.take(RowNumbers.range(position, end));
     position = end;
+    rowsPassed += rows.size();
     batch = end == batch.size() ? null : batch;
     lastRead = rows.size() > 0 ? rows : lastRead;
     return rows;
   }
 
+  private Batch nextBatch() {
+    Batch rows = replay.next();
+    if (rows == null && !exhausted) {
+      rows = source.next();
+      if (rows != null) {
+        replay.add(rows);
+      }
+    }
+    return rows;
+  }
+
   @Override
   public void close() {
+    replay.close();
+    closeSource();
+  }
+
+  private void closeSource() {
     uncount.run();
     lastRead = null;
     batch = null;

@@ -58,7 +58,8 @@ public final class Cursors {
     Life life = declare.withHold() ? held : Life.TRANSACTION;
     Cursor cursor =
         new Cursor(
-            declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()));
+            declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()),
+            declare.scrolls() ? memory : null);
     StatementDescription rows =
         new StatementDescription(List.of(), query.columns(), query.origins());
     open.put(declare.cursor(), new Declared(cursor, rows, declare.binary(), life));
@@ -78,8 +79,7 @@ public final class Cursors {
 
   public StatementResult fetch(Statement.Fetch fetch) {
     Declared declared = named(fetch.cursor());
-    BatchSource wanted =
-        fetch.count() == 0 ? declared.cursor().current() : declared.cursor().next(fetch.count());
+    BatchSource wanted = wanted(fetch, declared.cursor());
     BatchSource rows =
         () -> {
           interrupted = fetch.cursor();
@@ -101,6 +101,13 @@ public final class Cursors {
       moved += batch.size();
     }
     return new StatementResult.Done("MOVE " + moved);
+  }
+
+  private static BatchSource wanted(Statement.Fetch fetch, Cursor cursor) {
+    if (fetch.absolute()) {
+      return cursor.row(fetch.count());
+    }
+    return fetch.count() == 0 ? cursor.current() : cursor.next(fetch.count());
   }
 
   /** Of its rows. It has no parameters any more. */

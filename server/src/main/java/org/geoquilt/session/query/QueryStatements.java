@@ -1,9 +1,11 @@
 package org.geoquilt.session.query;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.data.format.Json;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.type.Column;
@@ -19,15 +21,12 @@ import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.statement.Statement;
 
 /** Runs the statements that give rows and change nothing: queries, COPY TO, EXPLAIN and SHOW. */
 public final class QueryStatements {
-  public static final List<Column> EXPLAIN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
-
   private QueryStatements() {}
 
   public static StatementResult query(Statement.Query statement, StatementContext context) {
@@ -61,11 +60,15 @@ public final class QueryStatements {
     BatchSource lines;
     if (explain.analyze()) {
       Query query = context.start(plan);
-      lines = new LazySource(() -> lines(driver.analyze(query), context), query::close);
+      lines = new LazySource(() -> lines(driver.analyze(query), explain, context), query::close);
     } else {
-      lines = lines(driver.explain(context.request(plan)), context);
+      lines = lines(driver.explain(context.request(plan)), explain, context);
     }
-    return new StatementResult.Rows(EXPLAIN_COLUMNS, lines, false, _ -> "EXPLAIN");
+    return new StatementResult.Rows(columns(explain), lines, false, _ -> "EXPLAIN");
+  }
+
+  public static List<Column> columns(Statement.Explain explain) {
+    return List.of(new Column("QUERY PLAN", explain.json() ? Type.JSON : Type.TEXT));
   }
 
   public static StatementResult.Rows show(Statement.Show show, Settings settings) {
@@ -73,7 +76,10 @@ public final class QueryStatements {
     List<Object[]> rows;
     if (show.name().equals("all")) {
       columns = List.of(new Column("name", Type.TEXT), new Column("setting", Type.TEXT));
-      rows = PgSettings.view(settings).rows().get().toList();
+      rows =
+          settings.all().entrySet().stream()
+              .map(each -> new Object[] {each.getKey(), each.getValue()})
+              .toList();
     } else {
       Setting known = Setting.KNOWN.get(show.name());
       columns = List.of(new Column(known == null ? show.name() : known.name(), Type.TEXT));
@@ -84,9 +90,18 @@ public final class QueryStatements {
     return new StatementResult.Rows(columns, BatchSource.of(List.of(batch)), false, _ -> "SHOW");
   }
 
-  private static BatchSource lines(List<String> lines, StatementContext context) {
+  private static BatchSource lines(
+      List<String> text, Statement.Explain explain, StatementContext context) {
+    List<String> lines = explain.json() ? List.of(json(text)) : text;
     return context
         .memory()
         .holding(List.of(new Batch(lines.size(), List.of(Vector.of(Type.TEXT, lines.toArray())))));
+  }
+
+  /** QGIS looks for "Plan Rows" here, and takes the count for unknown if there is none. */
+  private static String json(List<String> lines) {
+    return lines.stream()
+        .map(Json::quote)
+        .collect(Collectors.joining(", ", "[{\"Plan\": {\"Lines\": [", "]}}]"));
   }
 }

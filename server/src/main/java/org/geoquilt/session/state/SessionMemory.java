@@ -60,6 +60,18 @@ public final class SessionMemory implements AutoCloseable {
     count(thing, bytes - bytesOf(thing));
   }
 
+  /** The same for what can be done without. It may grow only while the user keeps little. */
+  public boolean resizeIfAmple(Object thing, long bytes) {
+    long more = bytes - bytesOf(thing);
+    long used = USED.get(user);
+    if (more > 0 && used + more > limit(used) / 4) {
+      return false;
+    }
+    USED.addAndGet(user, more);
+    kept.put(thing, bytes);
+    return true;
+  }
+
   public long bytesOf(Object thing) {
     return kept.getOrDefault(thing, 0L);
   }

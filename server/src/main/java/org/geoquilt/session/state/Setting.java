@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.ExchangeLimits;
@@ -187,7 +188,35 @@ public record Setting(
               SqlState.INVALID_PARAMETER_VALUE,
               "invalid value for parameter \"" + name + "\": \"" + value + "\"");
     }
-    return fixed ? initial : value;
+    return fixed ? initial : canonical(value);
+  }
+
+  /** As PostgreSQL shows it. */
+  private String canonical(String value) {
+    return switch (name) {
+      case "default_" + READ_ONLY -> isOn(value) ? "on" : "off";
+      case "default_" + ISOLATION, "client_min_messages" -> key(value);
+      default -> isDuration(name) ? inLargestUnit(value) : value;
+    };
+  }
+
+  private static String inLargestUnit(String value) {
+    long millis = duration(value).toMillis();
+    return Stream.of("d", "h", "min", "s", "ms")
+        .filter(unit -> millis % MILLIS.get(unit) == 0)
+        .map(unit -> millis == 0 ? "0" : millis / MILLIS.get(unit) + unit)
+        .filter(DURATION.asMatchPredicate())
+        .findFirst()
+        .orElse(value);
+  }
+
+  private static boolean isDuration(String name) {
+    return name.equals(STATEMENT_TIMEOUT) || name.equals(IDLE_TIMEOUT) || name.equals(BUSY_TIMEOUT);
+  }
+
+  /** An accepted value as {@code pg_settings} has it: a duration is in milliseconds. */
+  public static String withoutUnit(String name, String value) {
+    return isDuration(name) ? Long.toString(duration(value).toMillis()) : value;
   }
 
   static boolean isOn(String value) {

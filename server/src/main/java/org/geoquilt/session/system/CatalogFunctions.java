@@ -91,6 +91,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "postgis_typmod_dims" -> ofModifier(Type.INTEGER, shape -> shape.dimensions().count());
       case "postgis_typmod_srid" -> ofModifier(Type.INTEGER, TypeModifiers.Shape::srid);
       case "postgis_typmod_type" -> ofModifier(Type.TEXT, CatalogType::title);
+      // As for a table without statistics. Clients then ask for the exact extent.
+      case "st_estimatedextent" -> new Constant(null, Type.BOX2D);
       case "find_srid" -> findSrid();
       default -> null;
     };

@@ -35,6 +35,12 @@ final class EmptyCatalogs {
               oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4,
               stxkeys _int2, stxkind _text
               """),
+          empty(
+              "pg_stats",
+              """
+              schemaname name, tablename name, attname name, inherited bool, null_frac float4,
+              avg_width int4, n_distinct float4, correlation float4
+              """),
           empty("pg_tablespace", "oid oid, spcname name"),
           empty("pg_trigger", "oid oid, tgrelid oid, tgname name, tgisinternal bool"));
 

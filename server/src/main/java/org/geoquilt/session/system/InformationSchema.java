@@ -33,7 +33,8 @@ record InformationSchema(SystemCatalog database) {
             """
             table_catalog name, table_schema name, table_name name, column_name name,
             ordinal_position int4, column_default varchar, is_nullable varchar,
-            data_type varchar, character_maximum_length int4, udt_name name
+            data_type varchar, character_maximum_length int4, udt_name name,
+            domain_schema name, domain_name name
             """,
             () -> relations().flatMap(PgRelation::attributes).map(this::column)));
   }
@@ -72,6 +73,8 @@ record InformationSchema(SystemCatalog database) {
           case TypeModifiers.Padded padded -> padded.length().characters();
           default -> null;
         },
-        CatalogType.name(column.type()));
+        CatalogType.name(column.type()),
+        null,
+        null);
   }
 }

@@ -1,8 +1,9 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 
-/** {@code pg_catalog.pg_settings}: one session's parameters, as SHOW ALL lists them too. */
+/** {@code pg_catalog.pg_settings}: one session's parameters. */
 public final class PgSettings {
   private PgSettings() {}
 
@@ -13,6 +14,9 @@ public final class PgSettings {
         "name text, setting text",
         () ->
             settings.all().entrySet().stream()
-                .map(each -> SystemView.row(each.getKey(), each.getValue())));
+                .map(
+                    each ->
+                        SystemView.row(
+                            each.getKey(), Setting.withoutUnit(each.getKey(), each.getValue()))));
   }
 }

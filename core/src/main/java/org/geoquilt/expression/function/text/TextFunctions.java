@@ -105,6 +105,15 @@ public final class TextFunctions {
         .define("substring substr", TEXT, INTEGER)
         .optional(INTEGER)
         .returns(TEXT, TextFunctions::substring);
+    // Untyped arguments choose this one, as in PostgreSQL, and must not be taken for numbers.
+    registry
+        .define("substring", TEXT, TEXT, TEXT)
+        .returns(
+            TEXT,
+            _ -> {
+              throw SqlException.unsupported(
+                  "substring with a pattern and an escape", "For positions, cast them to integer.");
+            });
     registry
         .define("left", TEXT, INTEGER)
         .returns(

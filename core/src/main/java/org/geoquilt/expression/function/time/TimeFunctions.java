@@ -160,6 +160,7 @@ public final class TimeFunctions {
 
   private static void defineConstructors(FunctionRegistry registry) {
     registry.define("make_date", INTEGER, INTEGER, INTEGER).returns(DATE, TimeFunctions::makeDate);
+    registry.define("make_time", INTEGER, INTEGER, DOUBLE).returns(TIME, TimeFunctions::makeTime);
     registry
         .define("make_timestamp", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(TIMESTAMP, TimeFunctions::makeTimestamp);
@@ -275,6 +276,17 @@ public final class TimeFunctions {
     return Times.checkedDate(
         LocalDate.of(year < 0 ? year + 1 : year, (int) row.integer(1), (int) row.integer(2))
             .toEpochDay());
+  }
+
+  private static long makeTime(Arguments row) {
+    long minutes = row.integer(0) * 60 + ChronoField.MINUTE_OF_HOUR.checkValidValue(row.integer(1));
+    if (minutes >= 0 && minutes <= 24 * 60 && row.real(2) >= 0 && row.real(2) <= 60) {
+      long time = minutes * Times.MICROS_PER_MINUTE + micros(row.real(2));
+      if (time <= Times.MICROS_PER_DAY) {
+        return time;
+      }
+    }
+    throw new DateTimeException("time field value out of range");
   }
 
   private static long makeTimestamp(Arguments row) {

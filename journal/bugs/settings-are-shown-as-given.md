@@ -1,0 +1,11 @@
+# Settings were shown as they were given
+
+**Shown by** `SET default_transaction_read_only = true; SHOW transaction_read_only`, which gave `true` for `on`, and by `pg_settings`, which had `5s` for 5000. Found by the tester of clients.
+
+**Cause** `Setting.accept` kept the text.
+
+**Fix** The transaction's modes, the level of messages and the three timeouts are kept in PostgreSQL's form, and `pg_settings` has the timeouts in milliseconds. Settings that have no effect are still shown as given.
+
+**Test** `SmallAnswersTest.aSettingIsShownInItsUsualForm`.
+
+**Cost** Not measured.

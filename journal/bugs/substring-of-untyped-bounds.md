@@ -1,0 +1,11 @@
+# `substring` took a pattern and its escape for positions
+
+**Shown by** `substring('abcdef' FROM '2' FOR '1')`, which gave `b` where PostgreSQL gives NULL. Found by the tester of SQL.
+
+**Cause** There was no `substring(text, text, text)`, which PostgreSQL chooses for two untyped arguments.
+
+**Fix** It is chosen here too, and is refused (0A000), as `substring ... SIMILAR` is.
+
+**Test** `SmallAnswersTest.twoUntypedArgumentsOfSubstringAreNoPositions`.
+
+**Cost** A client that sends both positions untyped must cast one, as in PostgreSQL.
