@@ -141,7 +141,10 @@ class GivenSerialsTest {
     ann.run("SELECT setval('t_id_seq', 2147483646); BEGIN; ALTER TABLE t ALTER id TYPE bigint");
     assertThat(ann.run(DRAW)).containsExactly("2147483647");
     assertThat(ann.run(DRAW)).containsExactly("2147483648");
-    ann.run("SAVEPOINT s; " + DRAW + "; ROLLBACK TO s; ALTER TABLE t ADD a int");
+    ann.run(
+        "SAVEPOINT s; ALTER TABLE t ADD b int; "
+            + DRAW
+            + "; ROLLBACK TO s; ALTER TABLE t ADD a int");
     assertThat(ann.run(DRAW)).containsExactly("2147483650");
     ann.run("DELETE FROM t; COMMIT");
     assertThat(ann.run(DRAW)).containsExactly("2147483651");

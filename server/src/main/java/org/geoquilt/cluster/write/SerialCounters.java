@@ -19,11 +19,10 @@ import org.geoquilt.operator.write.GivenSerials;
 final class SerialCounters {
   /**
    * @param ceiling the greatest number that the tables before the copy can hold
-   * @param last the greatest that it has taken above that; 0 if none
+   * @param last the greatest that it has taken above that; 0 if none. A copy of the same type
+   *     shares it
    */
-  private record Overflow(long ceiling, long last) {
-    static final Overflow NONE = new Overflow(Long.MAX_VALUE, 0);
-  }
+  private record Overflow(long ceiling, AtomicLong last) {}
 
   private final Sequences sequences;
   private final WriteSet writes;
@@ -43,30 +42,38 @@ final class SerialCounters {
     return writes.edit(table).table().counter();
   }
 
+  private Overflow overflowOf(long table) {
+    return overflows.getOrDefault(table, new Overflow(Long.MAX_VALUE, new AtomicLong()));
+  }
+
   void inherit(long copy, long original) {
     TableEdit edit = writes.edit(original);
-    Overflow earlier = overflows.getOrDefault(original, Overflow.NONE);
+    Overflow earlier = overflowOf(original);
     long ceiling =
         Stream.of(edit.table(), edit.defined())
             .mapToLong(Table::greatestSerial)
             .reduce(earlier.ceiling(), Math::min);
-    overflows.put(copy, new Overflow(ceiling, earlier.last()));
+    boolean sameType =
+        writes.edit(copy).table().greatestSerial() == edit.defined().greatestSerial();
+    overflows.put(
+        copy,
+        new Overflow(ceiling, sameType ? earlier.last() : new AtomicLong(earlier.last().get())));
     writes.put(writes.edit(copy).countingOn(edit.table().counter()));
   }
 
   /** See {@link Sequences#take(long, long, LongUnaryOperator)}. */
   long take(long table, long count, LongUnaryOperator skip) {
-    Overflow overflow = overflows.getOrDefault(table, Overflow.NONE);
+    Overflow overflow = overflowOf(table);
     AtomicLong end = new AtomicLong();
     sequences.take(
         counterOf(table),
         0,
         last -> {
-          end.set(Math.addExact(skip.applyAsLong(Math.max(last, overflow.last())), count));
+          end.set(Math.addExact(skip.applyAsLong(Math.max(last, overflow.last().get())), count));
           return end.get() > overflow.ceiling() ? last : end.get();
         });
     if (end.get() > overflow.ceiling()) {
-      overflows.put(table, new Overflow(overflow.ceiling(), end.get()));
+      overflow.last().set(end.get());
     }
     return end.get() - count + 1;
   }
@@ -91,10 +98,10 @@ final class SerialCounters {
     for (TableEdit edit : List.copyOf(writes.edits())) {
       long table = edit.table().id();
       long shared = edit.table().counter();
-      Overflow overflow = overflows.getOrDefault(table, Overflow.NONE);
+      Overflow overflow = overflowOf(table);
       GivenSerials values = given.getOrDefault(shared, GivenSerials.NONE);
-      if (Math.max(overflow.last(), values.greatest()) > overflow.ceiling()) {
-        sequences.take(table, 0, Math.max(overflow.last(), sequences.last(shared)));
+      if (Math.max(overflow.last().get(), values.greatest()) > overflow.ceiling()) {
+        sequences.take(table, 0, Math.max(overflow.last().get(), sequences.last(shared)));
         writes.put(edit.countingOn(table));
         given.remove(shared);
         noteGiven(table, values);
