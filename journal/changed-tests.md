@@ -147,3 +147,4 @@ Each was judged by someone who did not change it.
 ## Sequences
 
 - `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, not yet judged: no longer an expected failure, and it asserts more.
+- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, not yet judged: no longer an expected failure, and otherwise the same.

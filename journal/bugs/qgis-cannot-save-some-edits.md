@@ -5,11 +5,15 @@
 | edit | here | PostGIS | cause |
 |---|---|---|---|
 | change a feature of a table without a key | 42703 | not offered | QGIS takes `oid` for the key, and an `UPDATE` has no such column |
-| add one, if the key is an identity | 23502 | saved | QGIS looks for the sequence in `pg_class`, finds none, and sends NULL |
-| add one, if a serial column is not the key | 42883 | saved | QGIS calls `nextval`, which exists only as a default |
+| add one, if a serial column is not the key | 42883 | saved | QGIS calls `nextval`, which an `INSERT` cannot |
+| add one, if it evaluates defaults and the key is an identity `ALWAYS` | an error | saved | an `INSERT` cannot override such a column |
 
 An identity that is not the key fails in PostGIS too.
 
-**Not mended.** An `UPDATE` gives a row another `oid`, so allowing the first would lose later edits silently. The others need sequences that a statement can draw from, which were not built.
+**Not mended.** An `UPDATE` gives a row another `oid`, so allowing the first would lose later edits silently. The second needs `nextval` as a function of any query, which was not built.
+
+**Mended.** Adding a feature whose key is an identity got 23502: QGIS looks for the sequence in `pg_class`, which now lists those of identities.
+If it is set to evaluate defaults, it sends `SELECT nextval(...)`, whose 42883 cost a transaction group its edits (`qgis-evaluates-nextval-in-its-transaction`, found by a developer's sweep of QGIS). That one statement now draws a number.
+The tests are `qgisFindsTheDefaultOfAnIdentity` and `qgisCanEvaluateTheDefaultOfAKey`; the cost was not measured.
 
 **Test** The three expected failures of this name in `CatalogForToolsTest`.

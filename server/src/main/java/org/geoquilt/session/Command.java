@@ -139,6 +139,7 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
   public boolean returnsRows() {
     return statement instanceof Statement.Query
         || statement instanceof Statement.SetVal
+        || statement instanceof Statement.NextVal
         || statement instanceof Statement.Explain
         || statement instanceof Statement.Show
         || (statement instanceof Statement.AlterTable alter && alter.answer() != null)

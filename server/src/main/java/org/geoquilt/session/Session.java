@@ -334,6 +334,8 @@ public final class Session implements Backend.Target, AutoCloseable {
         sequences.setVal(set).ifPresent(client::notice);
         yield QueryStatements.query(set.query(), context);
       }
+      case Statement.NextVal next ->
+          QueryStatements.query(next.giving(sequences.nextVal(next.sequence())), context);
       case Statement.SequenceChange change -> sequences.change(change);
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);

@@ -3,6 +3,7 @@ package org.geoquilt.sql.parser;
 import static org.geoquilt.catalog.TableRule.Sequence.usualName;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.format.TextFormat;
@@ -94,6 +95,19 @@ final class SequenceGrammar {
       throw SqlException.unsupported("computing with nextval");
     }
     return name(unquoted(call.group(1)));
+  }
+
+  /** As QGIS evaluates a default. No other query can call {@code nextval}. */
+  static Optional<Statement> nextval(Tokens tokens) {
+    if (!tokens.at("select", "nextval", "(")) {
+      return Optional.empty();
+    }
+    Matcher call = NEXT_VALUE.matcher(Token.written(tokens.rest().stream().skip(1).toList()));
+    if (!call.matches()) {
+      return Optional.empty();
+    }
+    tokens.skipRest();
+    return Optional.of(new Statement.NextVal(name(unquoted(call.group(1)))));
   }
 
   static boolean callsSetval(List<Token> statement) {

@@ -69,7 +69,10 @@ public final class StatementParser {
   }
 
   private static Statement whole(Tokens tokens) {
-    Statement statement = tokens.accept("explain") ? explain(tokens) : statement(tokens);
+    Statement statement =
+        tokens.accept("explain")
+            ? explain(tokens)
+            : SequenceGrammar.nextval(tokens).orElseGet(() -> statement(tokens));
     if (!tokens.atEnd()) {
       throw tokens.unexpected();
     }

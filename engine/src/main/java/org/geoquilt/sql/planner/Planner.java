@@ -199,7 +199,11 @@ public final class Planner {
       case Statement.Update update -> new DmlPlanner(queries).update(update);
       case Statement.CreateTableAs create ->
           QueryPlanner.renamed(queries.shown(create), create.columns());
-      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetVal _ ->
+      case Statement.Query _,
+          Statement.CopyTo _,
+          Statement.Declare _,
+          Statement.SetVal _,
+          Statement.NextVal _ ->
           queries.shown(statement);
     };
   }

@@ -9,6 +9,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 
 /** One SQL statement whose syntax is valid. Its names have not been looked up. */
@@ -66,6 +67,19 @@ public sealed interface Statement {
    * @param used null for the column's greatest value, which its counter is always past
    */
   record SetVal(String sequence, String column, Long used, Query query) implements Plannable {}
+
+  /** A SELECT of nothing but a call of {@code nextval}. */
+  record NextVal(String sequence) implements Plannable {
+    /** Only for its description. */
+    @Override
+    public Query query() {
+      return giving(0);
+    }
+
+    public Query giving(long number) {
+      return new Query(Lexer.tokens("SELECT " + number + "::bigint AS nextval"));
+    }
+  }
 
   /** What CREATE SEQUENCE and ALTER SEQUENCE can change. */
   sealed interface SequenceChange extends Statement {

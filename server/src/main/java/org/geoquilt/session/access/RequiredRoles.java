@@ -21,6 +21,7 @@ public final class RequiredRoles {
               Role.READER;
           case Statement.Definition _,
               Statement.SetVal _,
+              Statement.NextVal _,
               Statement.SequenceChange _,
               Statement.Update _,
               Statement.Truncate _,

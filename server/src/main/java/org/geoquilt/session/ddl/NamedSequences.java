@@ -9,6 +9,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.KeptSequences;
+import org.geoquilt.session.dml.SerialNumbers;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -76,6 +77,15 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
     return next - 1 == set.used()
         ? Optional.empty()
         : Optional.of(Notice.of("a counter never goes back, so the next number is " + next));
+  }
+
+  public long nextVal(String sequence) {
+    Load load = context.transaction().load("nextval()");
+    List<Table> found = holders(sequence);
+    if (found.size() != 1) {
+      throw SqlException.unsupported("a sequence that is not one serial column's own");
+    }
+    return SerialNumbers.next(load, found.getFirst());
   }
 
   private List<Table> tables() {

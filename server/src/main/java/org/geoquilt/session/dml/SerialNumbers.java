@@ -17,7 +17,7 @@ import org.geoquilt.operator.write.GivenSerials;
  * counter past it when its load commits, so no later number repeats it and {@code setval} is never
  * needed. The load's own numbers come after it at once if it is near, and otherwise stay below it.
  */
-final class SerialNumbers {
+public final class SerialNumbers {
   /** How far ahead of the counter a given value is near; for a small type, a hundredth of it. */
   private static final long NEAR = 100_000;
 
@@ -46,6 +46,11 @@ final class SerialNumbers {
       values[row] = given.isNull(row) ? next++ : values[row];
     }
     return new LongVector(values);
+  }
+
+  /** One number, for a table that has a serial column. */
+  public static long next(Load load, Table table) {
+    return take(load, table, table.serial().orElseThrow(), 1, GivenSerials.NONE);
   }
 
   /** The first of so many numbers, none of which the load was given; 0 if none is wanted. */

@@ -34,7 +34,8 @@ record PgCatalog(SystemCatalog database) {
             """,
             () ->
                 Stream.concat(
-                    database.relations().stream().map(PgCatalog::relation),
+                    Stream.concat(database.relations().stream(), identitySequences())
+                        .map(PgCatalog::relation),
                     database.tables().stream().flatMap(PgCatalog::index))),
         view(
             "pg_am",
@@ -96,6 +97,13 @@ record PgCatalog(SystemCatalog database) {
             "pg_extension",
             "oid oid=16399, extname name=postgis, extnamespace oid=2200, extversion text",
             () -> Stream.<Object[]>of(row(PostgisViews.VERSION))));
+  }
+
+  /** QGIS looks for these, and sends NULL for the key without. A serial has its default to tell. */
+  private Stream<PgRelation> identitySequences() {
+    return database.tables().stream()
+        .filter(table -> table.rules().stream().anyMatch(TableRule.Identity.class::isInstance))
+        .flatMap(table -> table.sequence().stream());
   }
 
   private Stream<Object[]> descriptions() {
