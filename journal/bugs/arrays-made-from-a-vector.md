@@ -14,3 +14,6 @@ What would need the bound in the value is refused (0A000): `||`, `CASE` and thei
 and so is the refresh of such a materialised view. The catalog queries in JDBC, GDAL, SQLAlchemy and QGIS only subscript, search, unnest or print `indkey` itself. Planning time was not measured.
 
 **Attacked** by a tester who did not write the first mend, at 5926286a. About 25 statements with casts, joins, groups, windows and ordinary arrays showed no regression. A cast by way of `text` still counted from 1, and is now refused.
+
+**Then** `vector-in-a-subquery-of-where`, found by the tester of this fix: `WHERE conkey IN (SELECT indkey::int2[] ...)` still found a row that PostgreSQL does not, since a condition's subquery is planned as a join and was never shown to `ArrayBounds`.
+It is now, and is refused. `json_build_object` of a cast, which the fix had begun to refuse, is answered again. Both are cases of the tests above. `coalesce`, `array_remove`, `row_to_json` and `json_agg` of a cast stay refused.

@@ -116,6 +116,8 @@ class SmallAnswersTest {
         "SELECT array_lower((SELECT indkey::int[]), 1) FROM i",
         "SELECT array_lower(k, 1) FROM i, LATERAL (SELECT indkey::int[]) l(k)",
         "SELECT array_lower(max(indkey::int[]), 1) FROM i",
+        "SELECT count(*) FROM i WHERE indkey NOT IN (TABLE i)",
+        "SELECT count(*) FROM i WHERE json_build_object('k', indkey::int[]) IS NULL",
         "SELECT array_lower(k::int[], 1) FROM (TABLE i UNION TABLE i) u(k)",
         "SELECT array_lower(indkey[0:] || 5::int2, 1) - 1 FROM i"
       })
@@ -130,6 +132,8 @@ class SmallAnswersTest {
         "SELECT indkey::int2[] FROM i",
         "SELECT indkey::int2[]::text FROM i",
         "SELECT indkey = ARRAY[1::int2] FROM i",
+        "SELECT 1 WHERE ARRAY[1::int2] IN (SELECT indkey::int2[] FROM i)",
+        "SELECT 1 FROM i WHERE NOT indkey::int2[] = ANY (SELECT ARRAY[1::int2])",
         "SELECT count(*) FROM (SELECT indkey::int[] FROM i UNION SELECT ARRAY[1]) u"
       })
   void whatNeedsTheBoundsInAValueIsRefused(String query) {

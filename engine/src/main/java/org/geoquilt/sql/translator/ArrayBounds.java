@@ -45,6 +45,8 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
           "is_null",
           "is_not_null",
           "pg_typeof",
+          "json_build_object",
+          "jsonb_build_object",
           "to_json",
           "to_jsonb",
           "array_to_json");

@@ -6,6 +6,7 @@ import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
@@ -70,6 +71,8 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
         && use != Use.SCALAR
         && use != Use.ARRAY) {
       Prepared test = prepare(term, use != Use.EXISTS && negated != (use == Use.ALL));
+      RelationTranslator relations = expressions.relations();
+      relations.bounds().derive(relations.collation().operator(), term, Type.BOOLEAN);
       boolean wanted = negated == test.negated;
       if (use == Use.EXISTS) {
         return test.subquery.whereExists(wanted);
