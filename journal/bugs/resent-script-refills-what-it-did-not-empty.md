@@ -9,3 +9,6 @@
 **Test** `ResentScriptsTest.whatFollowsItsLastLabelIsNotHalfDoneAgain` and `oneThatWasCutOffAfterMakingRoomFillsIt`.
 
 **Cost** The refusal also comes if the further rows are somebody else's, until `RESET geoquilt.load_label`. Not measured.
+
+**Attacked** by a tester who did not write the fix. The rows still doubled if a later statement of the labelled transaction failed on its own effects, which discards the `TRUNCATE`, or if the table was renamed (`resent-script-refills-after-an-excused-step`).
+Tables are now known by their ids. After such a failure, those that the load clears or has made count, if its tables have more rows than it stored.

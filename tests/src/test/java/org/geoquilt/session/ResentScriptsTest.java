@@ -70,6 +70,9 @@ class ResentScriptsTest {
         NEW_A + LOAD + "|TRUNCATE b|INSERT INTO b TABLE a; DELETE FROM a WHERE n = 1",
         NEW_A + LOAD + "|" + NEW_COLUMN,
         "TRUNCATE a|" + LOAD,
+        "TRUNCATE a; DROP TABLE b|" + LOAD,
+        "TRUNCATE a; CREATE TABLE c (n int)|" + LOAD,
+        "ALTER TABLE a RENAME TO c; CREATE TABLE a (n int); INSERT INTO b VALUES (1)|" + LOAD,
         "DELETE FROM a WHERE n < 9|" + LOAD,
         "TRUNCATE a; INSERT INTO a VALUES (3)|" + LOAD,
         "DROP TABLE a; CREATE TABLE a AS SELECT 3 n|" + LOAD,
@@ -229,7 +232,7 @@ class ResentScriptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TRUNCATE a", "DELETE FROM a; INSERT INTO a VALUES (3)"})
+  @ValueSource(strings = {"TRUNCATE a", "DELETE FROM a; INSERT INTO a VALUES (3)", "TRUNCATE a; CREATE TABLE c (n int)", "DROP TABLE a; CREATE TABLE a AS SELECT 3 n; CREATE TABLE c (n int)"})
   void oneThatWasCutOffAfterMakingRoomFillsIt(String clearing) throws SQLException {
     runAfresh(List.of(clearing));
     assertThat(send(List.of(clearing, LOAD))).isEmpty();

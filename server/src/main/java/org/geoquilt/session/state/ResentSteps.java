@@ -37,10 +37,10 @@ record ResentSteps(Catalog catalog, Settings settings) {
    * @param free the ids of the only tables that may still lose rows or values; absent if all may
    * @param filled the ids of their own tables, from which no DELETE may take their rows
    * @param since no row of theirs is older than the load of this id
-   * @param uncleared the names of the tables in which they would have made room
+   * @param uncleared the ids of the tables in which they would have made room
    */
   record Missed(
-      String label, Optional<Set<Long>> free, Set<Long> filled, long since, Set<String> uncleared) {
+      String label, Optional<Set<Long>> free, Set<Long> filled, long since, Set<Long> uncleared) {
     static Missed sparingAll(String label) {
       return new Missed(label, Optional.of(Set.of()), Set.of(), 0, Set.of());
     }
@@ -124,16 +124,36 @@ record ResentSteps(Catalog catalog, Settings settings) {
    * For a load that was passed over. The rows that it would remove may be the script's later ones.
    */
   void noteUncleared(String label, Load load) {
-    Set<String> shrunk = load.removals().shrunk();
-    settings.noteMissed(new Missed(label, Optional.empty(), Set.of(), Long.MAX_VALUE, shrunk));
+    noteUncleared(label, lasting(load.removals().shrunk(), catalog.latest()).stream());
+  }
+
+  /**
+   * The same, if a failure has discarded what it would do. It may have made room in the tables that
+   * it clears or has made, unless all of its tables together have no more rows than it stored.
+   */
+  void noteUncleared(LoadRecord load, Set<String> named, Set<String> cleared) {
+    List<Table> tables = lasting(Sets.union(named, cleared), catalog.latest());
+    if (tables.stream().mapToLong(Table::rows).sum() > load.rows()) {
+      noteUncleared(
+          load.label(),
+          tables.stream()
+              .filter(table -> table.rows() > 0)
+              .filter(table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
+    }
+  }
+
+  private void noteUncleared(String label, Stream<Table> tables) {
+    settings.noteMissed(new Missed(label, Optional.empty(), Set.of(), Long.MAX_VALUE, idsOf(tables)));
   }
 
   /** Before a load without a label writes to these tables, which may have its rows already. */
-  void noteWriteTo(Collection<String> tables) {
-    settings
-        .missedLoad()
-        .flatMap(missed -> tables.stream().filter(missed.uncleared::contains).findFirst())
-        .ifPresent(settings::noteSpared);
+  void noteWriteTo(Collection<String> names) {
+    Set<Long> uncleared = settings.missedLoad().map(Missed::uncleared).orElse(Set.of());
+    for (Table table : uncleared.isEmpty() ? List.<Table>of() : lasting(names, catalog.latest())) {
+      if (uncleared.contains(table.ancestry().first())) {
+        settings.noteSpared(table.name());
+      }
+    }
   }
 
   /** Where an earlier release has not recorded their state, they must never have lost a row. */

@@ -41,7 +41,9 @@ public final class TransactionLabel {
   private final FailedWrites failedWrites = new FailedWrites();
   private final Map<String, Optional<LoadRecord>> replayed = new HashMap<>();
   private final List<String> drops = new ArrayList<>();
-  private final Set<String> rewritten = new HashSet<>();
+  private final Set<String> cleared = new HashSet<>();
+  private final Set<String> updated = new HashSet<>();
+  private final Set<String> rewritten = Sets.union(cleared, updated);
   private LoadSignature signature;
   private String name;
   private boolean changesRows;
@@ -85,12 +87,12 @@ public final class TransactionLabel {
   /** Keeps the tables whose rows or values the statement may remove, whatever comes of it. */
   public void noteRewrites(Statement statement) {
     switch (statement) {
-      case Statement.Truncate truncate -> rewritten.addAll(truncate.tables());
+      case Statement.Truncate truncate -> cleared.addAll(truncate.tables());
       case Statement.Delete delete -> {
-        rewritten.add(delete.table());
+        cleared.add(delete.table());
         deletes = true;
       }
-      case Statement.Update update -> rewritten.add(update.table());
+      case Statement.Update update -> updated.add(update.table());
       case null, default -> {}
     }
   }
@@ -394,7 +396,9 @@ public final class TransactionLabel {
       if (outcome.repeated()) {
         drop.noteRetry(label, tables());
         steps.noteRetry(label, tables(), Sets.union(sources, rewritten), copies, false);
-        if (load != null) {
+        if (hasExcused()) {
+          steps.noteUncleared(earlier, tables(), Sets.union(cleared, Set.copyOf(drops)));
+        } else {
           steps.noteUncleared(label, load);
         }
         overtaken.ifPresent(settings::noteSpared);
