@@ -10,3 +10,5 @@ Found by the tester of [the fix](union-forgets-type-modifiers.md) that caused it
 **Test.** `EarlierDefinitionsTest.theColumnsOfAQueryMayHaveModifiersThatTheyLacked`.
 
 **Cost.** Not measured. The stored table stays without the modifiers.
+
+**Attacked** by a tester who did not write the fix. The retry still failed if its load renamed the column. A query's columns are now known by their types and modifiers.

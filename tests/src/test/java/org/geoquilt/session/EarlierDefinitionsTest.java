@@ -56,6 +56,15 @@ class EarlierDefinitionsTest {
       commitAsEarlierBuild(catalog, ann, "copy", plain, digestOf(catalog, "copy now"));
       ann.run("SET geoquilt.load_label = 'copy'; " + copy);
       assertThat(ann.run("TABLE t")).containsExactly("1.25");
+
+      String rename = "; ALTER TABLE t RENAME n TO m";
+      commitAsEarlierBuild(
+          catalog,
+          ann,
+          "rename",
+          "RESET geoquilt.load_label; " + plain + rename,
+          digestOf(catalog, "copy now"));
+      ann.run("SET geoquilt.load_label = 'rename'; " + copy + rename);
     }
   }
 

@@ -232,7 +232,13 @@ class ResentScriptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TRUNCATE a", "DELETE FROM a; INSERT INTO a VALUES (3)", "TRUNCATE a; CREATE TABLE c (n int)", "DROP TABLE a; CREATE TABLE a AS SELECT 3 n; CREATE TABLE c (n int)"})
+  @ValueSource(
+      strings = {
+        "TRUNCATE a",
+        "DELETE FROM a; INSERT INTO a VALUES (3)",
+        "TRUNCATE a; CREATE TABLE c (n int)",
+        "DROP TABLE a; CREATE TABLE a AS SELECT 3 n; CREATE TABLE c (n int)"
+      })
   void oneThatWasCutOffAfterMakingRoomFillsIt(String clearing) throws SQLException {
     runAfresh(List.of(clearing));
     assertThat(send(List.of(clearing, LOAD))).isEmpty();

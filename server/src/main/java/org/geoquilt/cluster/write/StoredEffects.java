@@ -109,12 +109,11 @@ record StoredEffects(
         column.collated());
   }
 
-  /** Whatever rules it has been given since. */
+  /** Whatever name or rules it has been given since. */
   private static boolean isAmong(Column column, Set<Column> columns) {
     return columns.stream()
         .anyMatch(
-            other ->
-                other.name().equals(column.name()) && other.modifiers().equals(column.modifiers()));
+            other -> other.type() == column.type() && other.modifiers().equals(column.modifiers()));
   }
 
   private static boolean replaces(TableEdit edit, long rowsLeft) {

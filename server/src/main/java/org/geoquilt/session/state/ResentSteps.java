@@ -138,12 +138,14 @@ record ResentSteps(Catalog catalog, Settings settings) {
           load.label(),
           tables.stream()
               .filter(table -> table.rows() > 0)
-              .filter(table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
+              .filter(
+                  table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
     }
   }
 
   private void noteUncleared(String label, Stream<Table> tables) {
-    settings.noteMissed(new Missed(label, Optional.empty(), Set.of(), Long.MAX_VALUE, idsOf(tables)));
+    settings.noteMissed(
+        new Missed(label, Optional.empty(), Set.of(), Long.MAX_VALUE, idsOf(tables)));
   }
 
   /** Before a load without a label writes to these tables, which may have its rows already. */
