@@ -14,3 +14,7 @@ A first fix had refused only the rotation of a table that still had its key `log
 
 **Limits** The number is that at the `DROP`, and not at its commit. Only the last 1,000 are kept, and none is in a backup. Tables of earlier releases own their sequences.
 An `OWNED BY` that comes before the default, as in a dump, is not kept, so such a table's successor counts on unless it has a `CREATE SEQUENCE` without `IF NOT EXISTS`.
+
+**Attacked** by a tester who did not write the fix, at fe7e0a75, who found three regressions (`sequence-names-break-what-worked`). `ALTER TABLE IF EXISTS` passed over the rename of a sequence; `CREATE SEQUENCE` counted as a new step of a script that was sent again;
+and `pg_get_serial_sequence` in `setval` could not tell `road.seg_id` from `road_seg.id`. All are mended: `setvalFindsTheCounterThatIsMeant` and `aScriptThatCreatesASequenceCanBeSentAgain`.
+A rebuild that names the sequence while the renamed table still has it is refused now also without a key. The rename of a sequence that no column has forgets its number.

@@ -177,6 +177,28 @@ class DefinitionsTest {
   }
 
   @Test
+  void setvalFindsTheCounterThatIsMeant() throws SQLException {
+    ann.run("DROP TABLE u; ALTER TABLE t RENAME TO u; ALTER TABLE IF EXISTS t_id_seq RENAME TO s");
+    ann.run("CREATE TABLE t (id serial); SELECT setval('t_id_seq', 700)");
+    assertThat(ann.run("INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly("701");
+    ann.run("CREATE TABLE road (seg_id serial); CREATE TABLE road_seg (id serial)");
+    ann.run("SELECT setval(pg_get_serial_sequence('road_seg', 'id'), 10)");
+    assertThat(ann.run("INSERT INTO road_seg DEFAULT VALUES RETURNING id")).containsExactly("11");
+  }
+
+  @Test
+  void aScriptThatCreatesASequenceCanBeSentAgain() throws SQLException {
+    for (SqlClient client : new SqlClient[] {ann, bob}) {
+      client.run("SET geoquilt.load_label = 'numbered'");
+      client.run("DROP TABLE IF EXISTS made");
+      client.run("CREATE SEQUENCE made_id_seq");
+      client.run("CREATE TABLE made (id int NOT NULL DEFAULT nextval('made_id_seq'), n int)");
+      client.run("INSERT INTO made (n) VALUES (7)");
+    }
+    assertThat(ann.run("TABLE made")).containsExactly("1|7");
+  }
+
+  @Test
   void aRenamedTableKeepsTheNameOfItsSequence() throws SQLException {
     String names = "SELECT pg_get_serial_sequence('u', 'n'), pg_get_serial_sequence('t', 'id')";
     ann.run("DROP TABLE u; ALTER TABLE t DROP CONSTRAINT t_pkey; ALTER TABLE t RENAME TO u");

@@ -126,8 +126,13 @@ final class SequenceGrammar {
       long number = (Long) TextFormat.parse(Type.BIGINT, call.group("number"));
       long used = "false".equals(call.group("used")) ? number - 1 : number;
       return call.group("sequence") == null
-          ? new Statement.SetVal(null, sequence(call), used, DmlGrammar.query(tokens))
-          : new Statement.SetVal(sequence(call), null, used, DmlGrammar.query(tokens));
+          ? new Statement.SetVal(
+              null,
+              name(unquoted(call.group("table"))),
+              sequence(call),
+              used,
+              DmlGrammar.query(tokens))
+          : new Statement.SetVal(sequence(call), null, null, used, DmlGrammar.query(tokens));
     }
     for (Pattern form : SET_TO_GREATEST) {
       call = form.matcher(text);
@@ -136,7 +141,7 @@ final class SequenceGrammar {
         if (sequence(call).equals(column)) {
           return DmlGrammar.query(tokens);
         } else if (call.group("sequence") != null) {
-          return new Statement.SetVal(sequence(call), column, null, DmlGrammar.query(tokens));
+          return new Statement.SetVal(sequence(call), null, column, null, DmlGrammar.query(tokens));
         }
       }
     }

@@ -62,11 +62,13 @@ public sealed interface Statement {
   /**
    * A call of {@code setval}, and the query that gives its result.
    *
-   * @param sequence null if the column alone tells
+   * @param sequence null if the table and the column tell
+   * @param table null unless they do
    * @param column the usual name for the sequence of the column that must be meant, or null
    * @param used null for the column's greatest value, which its counter is always past
    */
-  record SetVal(String sequence, String column, Long used, Query query) implements Plannable {}
+  record SetVal(String sequence, String table, String column, Long used, Query query)
+      implements Plannable {}
 
   /** A SELECT of nothing but a call of {@code nextval}. */
   record NextVal(String sequence) implements Plannable {

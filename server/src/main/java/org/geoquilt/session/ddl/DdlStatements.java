@@ -288,7 +288,7 @@ public final class DdlStatements {
 
   private StatementResult alter(Statement.AlterTable alter) {
     Load load = context.transaction().load("ALTER TABLE");
-    if (!alter.ifExists() || exists("TABLE", alter.table())) {
+    if (!sequences.renames(alter) && (!alter.ifExists() || exists("TABLE", alter.table()))) {
       Table table = context.writable(alter.table());
       temporary = isTemporary(table);
       TableBuilder builder = new TableBuilder(table);

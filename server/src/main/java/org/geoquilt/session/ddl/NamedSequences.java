@@ -13,6 +13,7 @@ import org.geoquilt.session.dml.SerialNumbers;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -40,9 +41,24 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
     return new StatementResult.Done(change.tag());
   }
 
+  /** Whether it is an ALTER TABLE that renames a sequence, which this has then done. */
+  boolean renames(Statement.AlterTable alter) {
+    if (context.snapshot().table(alter.table()).isPresent() || holders(alter.table()).isEmpty()) {
+      return false;
+    }
+    TableBuilder builder = new TableBuilder(new Table(0, alter.table(), List.of(), List.of()));
+    alter.changes().forEach(change -> change.accept(builder));
+    String other = builder.table().name();
+    if (!other.equals(alter.table())) {
+      change(new Statement.RenameSequence(alter.table(), other));
+    }
+    return !other.equals(alter.table());
+  }
+
   private void forget(String name, String command) {
     if (kept.last(name) > 0) {
-      context.transaction().load(command);
+      // It begins no load, which a script that is sent again would take for a new step.
+      context.transaction().requireWritable(command);
       kept.keep(name, 0);
     }
   }
@@ -58,10 +74,14 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
   /** Returns a notice if the counter is further on, where it stays. */
   public Optional<Notice> setVal(Statement.SetVal set) {
     Load load = context.transaction().load("setval()");
-    List<Table> found = holders(set.sequence());
-    if (found.isEmpty()) {
+    List<Table> found =
+        set.table() == null
+            ? holders(set.sequence())
+            : context.snapshot().table(set.table()).filter(it -> it.serial().isPresent()).stream()
+                .toList();
+    if (found.isEmpty() && set.table() == null) {
       // Earlier releases knew a sequence only by its table's present name.
-      Optional<String> usual = Optional.of(set.sequence() == null ? set.column() : set.sequence());
+      Optional<String> usual = Optional.of(set.sequence());
       found = tables().stream().filter(table -> table.usualSequence().equals(usual)).toList();
     }
     if (found.size() != 1

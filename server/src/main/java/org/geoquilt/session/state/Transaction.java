@@ -245,7 +245,7 @@ public final class Transaction implements AutoCloseable {
         SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
   }
 
-  private void requireWritable(String command) {
+  public void requireWritable(String command) {
     if (Setting.isOn(settings.get(Setting.READ_ONLY))) {
       throw new SqlException(
           SqlState.READ_ONLY_TRANSACTION,
