@@ -8,4 +8,5 @@
 
 **Test** `SmallAnswersTest.twoUntypedArgumentsOfSubstringAreNoPositions`.
 
-**Cost** A client that sends both positions untyped must cast one, as in PostgreSQL.
+**Cost** A client that sends both positions untyped must cast one, as in PostgreSQL. A view, generated column or `CHECK` that an earlier build stored with such a call gets 0A000 too, and must be made again;
+until then that table takes no rows. The tester of the fix found this (`upgrade-breaks-substring-of-quoted-bounds`). The fix stays, since those definitions gave wrong values.

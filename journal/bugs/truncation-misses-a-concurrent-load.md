@@ -13,3 +13,5 @@
 **Test.** One more case each of `IsolationLevelsTest.norHoweverItWasCopiedOrIsReplaced` and `aCopyThatHasTheLoadIsNoConflict`.
 
 **Cost.** Those transactions get 40001. Speed was not measured.
+
+**Then** `truncation-then-alteration-misses-a-load`, found by the tester of this fix: an `ALTER ... TYPE` before the `DELETE` gave the table another id, by which the guard went. It now goes by the table's ancestry, and the first test has that case too.

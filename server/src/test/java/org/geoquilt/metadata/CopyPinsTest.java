@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
@@ -181,6 +182,18 @@ class CopyPinsTest {
     pins.rejoin(2, 5);
 
     assertThat(retained()).contains(5L).noneMatch(version -> version > 20 && version < 190);
+  }
+
+  @Test
+  @KnownBug(name = "forced-recovery-keeps-space", failsWith = "is kept for good")
+  void aPartThatOutlivedAForcedRecoveryCanBeCollected() {
+    try (Lease _ = catalog.openLoad(null)) {
+      commit(1);
+      catalog.acceptLoss();
+    }
+    long part = catalog.latest().parts().getFirst().id();
+    commit(100, (base, _) -> base.withoutTable(0));
+    assertThat(catalog.retention().skippedIds().contains(part)).as("is kept for good").isFalse();
   }
 
   /** A leader that is cut off logs commits that the others never hear of. */

@@ -193,6 +193,8 @@ class IsolationLevelsTest {
         "ALTER TABLE nests ALTER id SET DEFAULT 1; CREATE TABLE copies AS TABLE nests"
             + " | DELETE FROM nests",
         "TRUNCATE nests; CREATE TABLE copies AS TABLE nests | DELETE FROM nests",
+        "TRUNCATE nests; CREATE TABLE copies AS TABLE nests"
+            + " | ALTER TABLE nests ALTER id TYPE bigint; DELETE FROM nests",
         "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"

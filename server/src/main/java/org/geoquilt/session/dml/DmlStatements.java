@@ -66,7 +66,7 @@ public final class DmlStatements {
   public StatementResult delete(Statement.Delete delete) {
     Load load = context.loadOfRows("DELETE", delete.table(), delete);
     Table table = context.writable(delete.table());
-    context.transaction().noteDeletionFrom(table.id());
+    context.transaction().noteDeletionFrom(table);
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.DELETE, context.plan(delete).plan(), false);
     return new StatementResult.Done("DELETE " + execution(load, changes).run());

@@ -45,9 +45,12 @@ final class CopiedTables {
   }
 
   /** A truncation would have locked it too, so the deletion must take no row that a copy lacks. */
-  void noteDeletion(long table) {
-    if (truncated.contains(table) && sources.containsKey(table)) {
-      takenForLocked.putIfAbsent(table, sources.get(table));
+  void noteDeletion(Table table) {
+    for (Table source : sources.values()) {
+      if (truncated.contains(source.id())
+          && source.ancestry().first() == table.ancestry().first()) {
+        takenForLocked.putIfAbsent(source.id(), source);
+      }
     }
   }
 

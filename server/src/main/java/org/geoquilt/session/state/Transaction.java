@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -309,7 +310,7 @@ public final class Transaction implements AutoCloseable {
     copied.noteAltered(table);
   }
 
-  public void noteDeletionFrom(long table) {
+  public void noteDeletionFrom(Table table) {
     copied.noteDeletion(table);
   }
 
