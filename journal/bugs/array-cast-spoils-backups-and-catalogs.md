@@ -10,3 +10,5 @@ After `CREATE TABLE AS` or `CREATE VIEW` with it, every backup and every query o
 **Test** The last four statements of the transcript `expressions`, `SmallAnswersTest.aCastOfAnArrayLeavesTheCatalogsReadable` and `ChunkMessagesTest.anArrayThatWasStoredWithModifiersHasNone`.
 
 **Cost** Not measured. A table that is made of such a cast does not round the rows that are added later, as PostgreSQL's does. Values that were stored unrounded stay so.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. Casts to arrays of numeric, varchar, char, time, timestamp and geometry gave PostgreSQL's values and errors. A table, a view and a materialised view that 0e6dd529 had made of one were read, backed up and restored after the upgrade.

@@ -17,3 +17,5 @@ and so is the refresh of such a materialised view. The catalog queries in JDBC, 
 
 **Then** `vector-in-a-subquery-of-where`, found by the tester of this fix: `WHERE conkey IN (SELECT indkey::int2[] ...)` still found a row that PostgreSQL does not, since a condition's subquery is planned as a join and was never shown to `ArrayBounds`.
 It is now, and is refused. `json_build_object` of a cast, which the fix had begun to refuse, is answered again. Both are cases of the tests above. `coalesce`, `array_remove`, `row_to_json` and `json_agg` of a cast stay refused.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. In about 100 statements, the usual catalog queries for keys and indexes still worked, but `WHERE conkey IN (SELECT indkey::int2[] ...)` and its like were neither refused nor right, as before the fix (`vector-in-a-subquery-of-where`). JSON of a cast, and `coalesce` or `array_remove` under ANY or unnest, had been right and are refused.

@@ -11,3 +11,5 @@
 **Test.** `CatalogTest.aDroppedTablesCounterStaysWhileASnapshotWithItIsPinned`.
 
 **Cost.** While such a counter waits, the controller reads the retained versions at each trim. That was not measured.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. Dropped, replaced and widened an altered table, and replaced its serial column, while `backup --jobs 32` ran; each restore went on with 101.

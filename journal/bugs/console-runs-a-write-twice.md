@@ -9,3 +9,5 @@
 **Test** `ConsoleTest.aRunThatTheBrowserSendsAgainIsNotRepeated`.
 
 **Cost** A gateway keeps up to 1,000 digests for each user of its console. A query whose answer was lost gets that error too.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. Seven requests with two nonces, six of them at once, under the same and other ids, stored two rows, and the other five got 08007. No browser was used.

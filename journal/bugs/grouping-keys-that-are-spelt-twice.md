@@ -17,3 +17,5 @@ Refused with 0A000 are: a key both with and without `COLLATE "C"`; beside a prim
 
 **Second fix** `CollatedKeys` compares which collations each key names, and where, casts apart. It refuses two keys that differ only in that, and an output that differs so from a key, as `s || 'x'` does from `s COLLATE "C" || 'x'`.
 A `COLLATE` around a whole key, as in `ROLLUP (s) ORDER BY s COLLATE "C"`, is still answered. Three more statements of `refusesWhatItMightAnswerOtherwise` show it.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. About 25 statements with ROLLUP, CUBE or GROUPING SETS and COLLATE "C" in keys, outputs, HAVING, ORDER BY, windows and subqueries were run beside PostgreSQL and 0e6dd529. None had become wrong or refused.

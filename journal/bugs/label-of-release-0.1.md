@@ -44,3 +44,5 @@ One can only choose which promise to break. To refuse loses no rows, but `faults
 
 **Refusing was tried.** `StoredEffects` then acknowledges a load only if it finds all its rows, and is shorter for it. In the upgrade of `faults/check --seed 4401`, on five workers, all 16 other loads were refused that were sent under earlier labels, but so were 15 of 18 true retries.
 The check had to be changed to allow that, and so was no longer as strict about retries.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. Sent eight loads of two tables again after an upgrade from a real 0.1, with the same and with other rows. Two that 0e6dd529 had acknowledged with other rows are now refused, and their true retries too; other rows still passed only where they are appended to a second table that has lost rows, as the README says.

@@ -11,3 +11,5 @@ The staging table is made by `LIKE`, and compared before it is published.
 **Test** `ManyWritersTest.aShareThatMayLackRowsDoesNotPassForAWholeOne`, `theRowsWaitInATableOfTheSameTypesAndTiling` and `aLoadWhoseTableWasAlteredIsNotInDoubt`.
 
 **Cost** A load that was begun with `--rejects` cannot be resumed without it, even if no row was set aside.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. A finished load with `--rejects` was sent again with it, without it and with `--make-valid`: the first changed nothing, and the others were refused. Tables with indexes, comments or a collated column were loaded; no load was cut short.

@@ -12,3 +12,5 @@ So was a row after `SET DEFAULT`, a copy and a `DELETE`; and after `RENAME lengt
 **Test.** Three more cases of `IsolationLevelsTest.norHoweverItWasCopiedOrIsReplaced`, and two of `aCopyThatHasTheLoadIsNoConflict`.
 
 **Cost.** Such a transaction cannot commit beside a steady load of its table, even if what it read did not matter. An `ALTER` that nothing follows commits as before. Speed was not measured.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. Ran some 55 transactions, most beside another session's insert, on a real cluster and on 0e6dd529; every read after an alteration (by view, cursor, COPY, subquery, prepared statement, under a savepoint) gave 40001, and those without a load committed. A row was still lost by a copy and a DELETE after TRUNCATE, CREATE INDEX or OWNER TO (`truncation-misses-a-concurrent-load`).

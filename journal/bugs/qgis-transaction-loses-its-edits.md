@@ -11,3 +11,5 @@ To answer that read from the older snapshot lost: it would be stale, and the com
 **Test** `CursorsTest.aHeldCursorSeesTheWritesOfItsTransactionAndOutlivesThem`, `aHeldCursorFailsTheCommitByItsValuesButNotByItsSize` and `aCommitAfterTheRollbackOfAFailedReadFails`.
 
 **Cost** The gateway keeps about 16 MiB of such a cursor at most, and a `FETCH` of more gets 53200. Those two errors, which PostgreSQL does not make. QGIS's `commitChanges()` returns true even if its `COMMIT` fails; the error is in its log.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. Ten scripts of cursors WITH HOLD, with later writes, savepoints, rollbacks, a dropped table, a failing value and REPEATABLE READ, gave PostgreSQL's results. A cursor of 57 MB did not cost its commit, and failed with the documented error; QGIS itself was not run.

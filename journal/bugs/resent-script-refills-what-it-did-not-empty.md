@@ -12,3 +12,5 @@
 
 **Attacked** by a tester who did not write the fix. The rows still doubled if a later statement of the labelled transaction failed on its own effects, which discards the `TRUNCATE`, or if the table was renamed (`resent-script-refills-after-an-excused-step`).
 Tables are now known by their ids. After such a failure, those that the load clears or has made count, if its tables have more rows than it stored.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. The refill was refused after a labelled TRUNCATE or DELETE, by INSERT, COPY or an append, and after a second label. Rows were still doubled if a definition that fails in the retry follows the TRUNCATE in its transaction, or the table is renamed (`resent-script-refills-after-an-excused-step`).

@@ -13,3 +13,5 @@
 **Test.** `ResentScriptsTest.norAfterAnAppend`, and the last four scripts of `nothingIsRemovedAfterALoadWhoseEffectsMayBeMissing`.
 
 **Cost.** While tables are spared, any load without a label that copies one by `ALTER TABLE` gets 55000, even if it would keep all values. Not measured.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. Tried only lightly: an append without a label after a retried TRUNCATE was refused. Its own three scripts were not sent again.

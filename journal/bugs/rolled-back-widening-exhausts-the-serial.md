@@ -12,3 +12,5 @@ Found by the tester of [the fix](rolled-back-alteration-forgets-a-setval.md) tha
 **Cost.** Numbers that such a transaction took beyond the old type can come again after its rollback, and so can the others of the batch that passed the limit. Speed: not measured.
 
 **Attacked** by a tester who did not write the fix. Such a number was forgotten if a second copy took it and was undone by `ROLLBACK TO` (`setval-under-a-second-copy`). Copies of one type now share it, and the second test shows that.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. Compared 42 histories of alterations, savepoints and counters with 0e6dd529; no rollback exhausted a column. One differs for the worse: a setval past the old type is forgotten if a second alteration before it is undone by ROLLBACK TO, though the widening stays.

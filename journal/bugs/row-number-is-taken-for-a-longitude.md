@@ -11,3 +11,5 @@
 **Test.** `FilesTest.pairsXOnlyWithY`.
 
 **Cost.** A file that does mean `x` and `lat` as a pair needs those options.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. Loaded CSV files with eight mixes of x, y, lon and lat in their headers; each got the right pair, or no geometry.

@@ -9,3 +9,5 @@
 **Test** `GivenSerialsTest.aSetvalThatHasNotSeenAnAlterationCounts` and `theCounterOutlivesTheTableThatWasCopied`.
 
 **Cost** One more field in the catalog, for a table that has been copied. Speed: not measured.
+
+**Attacked** by a tester who did not write the fix, at 0a74dcbe. No number came twice or below an acknowledged setval in 167 inserts beside 109 setvals, alterations (five succeeded) and a killed and a paused coordinator. Altered tables kept their counters through upgrades from three earlier builds, a kill, and restores of those builds' backups.

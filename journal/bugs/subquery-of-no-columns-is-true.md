@@ -10,3 +10,5 @@ And `SELECT (SELECT k) FROM a JOIN b USING (k)` got 42702, as did `generate_seri
 **Test** Ten statements of the transcript `scopes`, from `SELECT (SELECT FROM a LIMIT 1)` on.
 
 **Cost** Not measured. A subquery may now read the column of a `FULL JOIN ... USING` that its query groups by, which PostgreSQL refuses with 42803.
+
+**Attacked** by a tester who did not write the fix, at 12a2db0a. About 55 statements with outer, nested, natural and lateral joins, and with empty select lists, showed no wrong answer or regression. A subquery may also read the grouped column of a LEFT JOIN ... USING whose sides differ in type, which PostgreSQL refuses.
