@@ -48,6 +48,7 @@ final class Membership {
 
   /** Tells the others that the node serves. Start its services first. */
   void join(Member.Role role, long incarnation) {
+    node.joinsAs(incarnation);
     NodeOptions options = node.options();
     Registration self =
         new Registration(

@@ -26,6 +26,7 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.monitoring.Monitor;
+import org.geoquilt.rpc.Incarnations;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.PlainHttpServer;
 import org.geoquilt.rpc.RpcClient;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
   private volatile Catalog catalog;
   private final Function<Member, String> addressOf;
   private RpcClient client;
+  private volatile long incarnation = Incarnations.NOT_JOINED;
 
   /** Locks the directory and takes the port, but serves nothing yet. */
   public Node(NodeOptions options) {
@@ -158,6 +160,11 @@ public final class Node implements AutoCloseable {
         : advertised;
   }
 
+  /** Its calls say so from now on; see {@link CallerFence}. */
+  void joinsAs(long incarnation) {
+    this.incarnation = incarnation;
+  }
+
   Monitor monitor() {
     return monitor;
   }
@@ -217,7 +224,13 @@ public final class Node implements AutoCloseable {
     client =
         own(
             new RpcClient(
-                peer -> catalog.members().named(peer).map(addressOf), options.certificates()));
+                peer -> catalog.members().named(peer).map(addressOf),
+                peer ->
+                    catalog
+                        .members()
+                        .named(peer)
+                        .map(called -> new Incarnations(incarnation, called.incarnation())),
+                options.certificates()));
     directory.report(NodeStatus.WAITING + "the catalog at " + options.catalog());
     retryUntil(
         () -> {

@@ -17,6 +17,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.rpc.Incarnations;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.runtime.FailStop;
@@ -78,6 +79,11 @@ final class SandboxMain {
                 peer.equals(setup.worker)
                     ? Optional.of(address)
                     : catalog.members().named(peer).map(Member::address),
+            peer ->
+                catalog
+                    .members()
+                    .named(peer)
+                    .map(called -> new Incarnations(Incarnations.NOT_JOINED, called.incarnation())),
             certificates);
     TaskService tasks =
         new TaskService(

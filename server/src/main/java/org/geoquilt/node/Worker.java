@@ -32,6 +32,7 @@ public final class Worker {
     node.connect();
     SegmentStore store = StoreRecovery.open(node);
     Membership membership = new Membership(node);
+    CallerFence fence = new CallerFence(node, store.incarnation());
 
     WeightSurvey.serve(node.server(), store);
     MemoryBudget memory = MemoryBudget.ofNode(node.volume().resolve("spill"));
@@ -60,6 +61,7 @@ public final class Worker {
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
+    fence.noteMembers();
     node.own(new JitWarmUp(tasks)).schedule(store, node.path("rehearsal"), prebuilder);
   }
 

@@ -3,6 +3,7 @@ package org.geoquilt.rpc;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
 
@@ -36,10 +37,15 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
     mailbox = new Mailbox(peer);
   }
 
-  void start(int requestBytes, Consumer<Status> onEnd, Consumer<OutgoingCall<Q, A>> onArrival) {
+  void start(
+      Optional<Incarnations> incarnations,
+      int requestBytes,
+      Consumer<Status> onEnd,
+      Consumer<OutgoingCall<Q, A>> onArrival) {
     Metadata headers = new Metadata();
     headers.put(WireFormat.ADDRESSEE, peer);
     headers.put(WireFormat.VERSION, WireFormat.versionOf(method));
+    incarnations.ifPresent(known -> headers.put(WireFormat.INCARNATIONS, known.text()));
     if (requestBytes >= Chunks.BYTES) {
       whenSent = LargeRequests.admit(requestBytes);
     }

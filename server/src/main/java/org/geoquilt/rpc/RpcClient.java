@@ -42,6 +42,7 @@ public final class RpcClient implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   private final Function<String, Optional<String>> addresses;
+  private final Function<String, Optional<Incarnations>> incarnations;
   private final Optional<SslContext> tls;
   private final Optional<String> secret;
   private final Map<String, PeerChannel> connections = new ConcurrentHashMap<>();
@@ -51,7 +52,16 @@ public final class RpcClient implements AutoCloseable {
   /** The function gives a node's {@code host:port}. It is asked on every call, so it caches. */
   public RpcClient(
       Function<String, Optional<String>> addresses, Optional<Certificates> certificates) {
+    this(addresses, _ -> Optional.empty(), certificates);
+  }
+
+  /** The same, for a node whose calls say which start of the peer they are meant for. */
+  public RpcClient(
+      Function<String, Optional<String>> addresses,
+      Function<String, Optional<Incarnations>> incarnations,
+      Optional<Certificates> certificates) {
     this.addresses = addresses;
+    this.incarnations = incarnations;
     tls = certificates.filter(own -> !own.plain()).map(RpcTls::forClient);
     secret = certificates.filter(Certificates::plain).map(Certificates::secret);
   }
@@ -131,12 +141,14 @@ public final class RpcClient implements AutoCloseable {
       Consumer<OutgoingCall<Q, A>> onArrival) {
     NetworkBuffers.awaitRoom(requestBytes);
     PeerChannel connection = connectionTo(peer);
+    // After the address, so that a peer that has just moved is not called as its former self.
+    Optional<Incarnations> between = incarnations.apply(peer);
     OutgoingCall<Q, A> call =
         new OutgoingCall<>(
             peer,
             method,
             connection.channel.newCall(WireFormat.describe(method, requestBytes), options));
-    call.start(requestBytes, status -> reconsider(peer, connection, status), onArrival);
+    call.start(between, requestBytes, status -> reconsider(peer, connection, status), onArrival);
     return call;
   }
 

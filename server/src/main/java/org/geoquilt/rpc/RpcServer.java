@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.geoquilt.security.Certificates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class RpcServer implements AutoCloseable {
   private final Set<String> complainedOf = ConcurrentHashMap.newKeySet();
   private final String name;
   private final Server server;
+  private volatile Predicate<Incarnations> admission = _ -> true;
 
   /** Listens at once, on any free port if the address has port 0. */
   public RpcServer(String name, InetSocketAddress address, Optional<Certificates> certificates) {
@@ -85,6 +87,14 @@ public final class RpcServer implements AutoCloseable {
     return server.getPort();
   }
 
+  /**
+   * The methods that are added from now on refuse the calls that name incarnations and fail this
+   * test. It runs on the event loop, so it must not wait.
+   */
+  public void admitOnly(Predicate<Incarnations> test) {
+    admission = test;
+  }
+
   public <Q, A> void serve(RpcMethod.Unary<Q, A> method, Function<Q, A> handler) {
     add(method, call -> call.send(handler.apply(call.next())));
   }
@@ -122,9 +132,10 @@ public final class RpcServer implements AutoCloseable {
 
   private <Q, A> void register(
       RpcMethod<Q, A> method, Function<IncomingCall<Q, A>, ServerCall.Listener<byte[]>> start) {
+    Predicate<Incarnations> admitted = admission;
     ServerCallHandler<byte[], byte[]> starter =
         (call, headers) -> {
-          String refusal = refusal(method, headers);
+          String refusal = refusal(method, headers, admitted);
           if (refusal != null) {
             call.close(Status.UNAVAILABLE.withDescription(refusal), new Metadata());
             return new ServerCall.Listener<>() {};
@@ -137,11 +148,15 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** Null if the call is meant for this node, and in a version that it speaks. */
-  private String refusal(RpcMethod<?, ?> method, Metadata headers) {
+  private String refusal(
+      RpcMethod<?, ?> method, Metadata headers, Predicate<Incarnations> admitted) {
+    String between = headers.get(WireFormat.INCARNATIONS);
     String theirs = headers.get(WireFormat.VERSION);
     String ours = WireFormat.versionOf(method);
     if (!name.equals(headers.get(WireFormat.ADDRESSEE))) {
       return "this is " + name;
+    } else if (between != null && !admitted.test(Incarnations.parse(between))) {
+      return name + " has just restarted, or belongs to another copy of the cluster";
     } else if (ours.equals(theirs)) {
       return null;
     }

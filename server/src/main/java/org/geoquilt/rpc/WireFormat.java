@@ -38,6 +38,10 @@ final class WireFormat {
   static final Metadata.Key<String> VERSION =
       Metadata.Key.of("version", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** {@link Incarnations}, from a caller that has a catalog. */
+  static final Metadata.Key<String> INCARNATIONS =
+      Metadata.Key.of("incarnations", Metadata.ASCII_STRING_MARSHALLER);
+
   /**
    * Raise it when two releases must not work together though their records have the same shape:
    * when a key, a hash or a function's result changes.
