@@ -126,15 +126,15 @@ Each was judged by someone who did not change it.
 
 - `LabelRetriesTest.aLaterDropOfAScriptThatIsSentAgainSparesItsLoad`, judged stricter by someone who did not change it: its last `DROP`, which follows a refused one, must now fail until the label is reset.
 - `LabelRetriesTest.aLabelledDropMakesNoSuccessor`, judged as strict by the same (it still demands 42710, but now of a drop under another label): it dropped the table of a committed load under that load's label, which is now refused. It requires that, and makes its drop under another label.
-- `ResentScriptsTest`, not yet judged: two expected failures must now hold.
-- `LoadLabelsTest.aTableThatWasCopiedIsTheSameAndOneThatWasMadeAnewIsNot`, `EarlierDefinitionsTest` and `EarlierLabelsTest`, not yet judged: they reset the label before they remove rows after a retry. No assertion has changed for that.
-- `EarlierLabelsTest`, not yet judged: `soIsOneThatHadLostRowsBefore` must now hold. In `aSecondTableThatOnlyTheLoadHasTruncatedIsCompared`, once the second table has been replaced, other rows must be refused, and with them the true retry, which had to succeed.
+- `ResentScriptsTest`, judged below: two expected failures must now hold.
+- `LoadLabelsTest.aTableThatWasCopiedIsTheSameAndOneThatWasMadeAnewIsNot`, `EarlierDefinitionsTest` and `EarlierLabelsTest`, judged below: they reset the label before they remove rows after a retry. No assertion has changed for that.
+- `EarlierLabelsTest`, judged below: `soIsOneThatHadLostRowsBefore` must now hold. In `aSecondTableThatOnlyTheLoadHasTruncatedIsCompared`, once the second table has been replaced, other rows must be refused, and with them the true retry, which had to succeed.
 
 ## Collations and bounds
 
-- `TranscriptsTest.aKeyUnderAnotherCollationIsNullInTheTotal`, not yet judged: it was expected to fail. Its statement must now be refused, in `refusesWhatItMightAnswerOtherwise`.
-- `SmallAnswersTest.soDoesALongerOne`, not yet judged: it was expected to fail. Its statement must now be refused, in `whatNeedsTheBoundsInAValueIsRefused`.
-- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, not yet judged: no longer an expected failure, and with three more cases.
+- `TranscriptsTest.aKeyUnderAnotherCollationIsNullInTheTotal`, judged below: it was expected to fail. Its statement must now be refused, in `refusesWhatItMightAnswerOtherwise`.
+- `SmallAnswersTest.soDoesALongerOne`, judged below: it was expected to fail. Its statement must now be refused, in `whatNeedsTheBoundsInAValueIsRefused`.
+- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`, judged below: no longer an expected failure, and with three more cases.
 
 ## Separators
 
@@ -142,9 +142,32 @@ Each was judged by someone who did not change it.
 
 ## Counters
 
-- `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw`, not yet judged: no longer an expected failure. It has three more ways past the old type, a savepoint and a commit.
+- `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw`, judged below: no longer an expected failure. It has three more ways past the old type, a savepoint and a commit.
 
 ## Sequences
 
-- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, not yet judged: no longer an expected failure, and it asserts more.
-- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, not yet judged: no longer an expected failure, and otherwise the same.
+- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, judged below: no longer an expected failure, and it asserts more.
+- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, judged below: no longer an expected failure, and otherwise the same.
+
+## The verdicts on those since 0e6dd529
+
+Judged at 66c424be by a tester who changed none of them, by reading the diff from 0e6dd529. The tests were not run.
+
+- `ResentScriptsTest`: stricter. Two expected failures must now hold, with the same bodies; the rest is added.
+- `LoadLabelsTest.aTableThatWasCopiedIsTheSameAndOneThatWasMadeAnewIsNot`, `EarlierDefinitionsTest` and `EarlierLabelsTest`, which reset the label before they remove rows after a retry: as strict about what they test, with the same assertions. They relied in passing on a removal that a resent script cannot be allowed, and `ResentScriptsTest` requires its refusal.
+- `EarlierLabelsTest.soIsOneThatHadLostRowsBefore`: stricter. It must now hold, and the true retry must succeed too.
+- `EarlierLabelsTest.aSecondTableThatOnlyTheLoadHasTruncatedIsCompared`: stricter about other rows (P8), but not as strict about retries. The old test was not wrong: the retry that it required is promised by P6, and is now refused. No program can meet both there, so this is a cost of the fix, which the README and the bug's file record. The other retry must still succeed, and the rows must stay.
+- `TranscriptsTest.aKeyUnderAnotherCollationIsNullInTheTotal` and `SmallAnswersTest.soDoesALongerOne`: stricter than the expected failures, which passed with a wrong answer; the same statements must now get 0A000. What the old ones asked for was PostgreSQL's answer, and not wrong. No test asks for it now: the fix is a refusal.
+- `SmallAnswersTest.aNameHasOnlyAsciiLettersEverywhere`: stricter. Its three cases must now give `t`, and there are three more.
+- `GivenSerialsTest.aWideningThatIsRolledBackLeavesNumbersToDraw`: stricter. The old case is its first, on a table without the second column, and must now hold.
+- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`: stricter. It must now hold, and asserts more.
+- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`: stricter. It must now hold, and is otherwise the same.
+
+Not listed before:
+
+- `GivenSerialsTest.aSetvalThatHasNotSeenAnAlterationCounts`: stricter. It must now hold, and is otherwise the same.
+- `GivenSerialsTest.aWidenedColumnCountsOnPastTheOldType`, new since 0e6dd529 and changed again: as strict. Its savepoint has a second alteration, and the numbers are the same.
+- `StatementParserTest` and `RetryCheckTest`: as strict; they only give the records' new fields.
+- `EarlierRecords`: as strict. It also clears the new field, which release 0.1 did not write.
+
+Nothing in `faults/` has changed, and the other tests have only gained lines.

@@ -19,3 +19,7 @@ and so is the refresh of such a materialised view. The catalog queries in JDBC, 
 It is now, and is refused. `json_build_object` of a cast, which the fix had begun to refuse, is answered again. Both are cases of the tests above. `coalesce`, `array_remove`, `row_to_json` and `json_agg` of a cast stay refused.
 
 **Attacked** by a tester who did not write the fix, at 12a2db0a. In about 100 statements, the usual catalog queries for keys and indexes still worked, but `WHERE conkey IN (SELECT indkey::int2[] ...)` and its like were neither refused nor right, as before the fix (`vector-in-a-subquery-of-where`). JSON of a cast, and `coalesce` or `array_remove` under ANY or unnest, had been right and are refused.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Eleven conditions with subqueries over ordinary arrays and `indkey` gave PostgreSQL's answers after the check of conditions was added.
+
+**Attacked** by a tester who did not write the fix, at 66c424be. 36 statements, nearly all with a subquery in `WHERE`, `ON` or `HAVING`, were run beside PostgreSQL and 0e6dd529. Six wrong answers are now refused, and nothing that had been right has changed.

@@ -9,3 +9,5 @@
 **Test** `ReadsOfEditorsTest.aSystemThatCouldNotBeAddedGetsNoTable`.
 
 **Cost** That refusal, which PostGIS does not make.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. `ogr2ogr -lyr_transaction` with OGC:CRS84 made no table; with `-skipfailures` it printed errors and exited with 0, also without a table. Listed systems and an append worked as at 0e6dd529.

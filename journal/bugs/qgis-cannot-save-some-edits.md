@@ -17,3 +17,7 @@ If it is set to evaluate defaults, it sends `SELECT nextval(...)`, whose 42883 c
 The tests are `qgisFindsTheDefaultOfAnIdentity` and `qgisCanEvaluateTheDefaultOfAKey`; the cost was not measured.
 
 **Test** The three expected failures of this name in `CatalogForToolsTest`.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Called `SELECT nextval` after rollbacks and renames, read-only, prepared, under a label, and from four sessions beside inserts; no number came twice. QGIS itself was not run.
+
+**Attacked** by a tester who did not write the fix, at 66c424be. Real QGIS added features in 24 mixes of key, transaction group and evaluated defaults; with a serial or an identity BY DEFAULT it stored what PostGIS does, and `nextval` repeated no number beside savepoints, alterations, labels and a second session. With an identity ALWAYS and transaction groups, a refused feature still takes the earlier edits with it, and saving reports success (`qgis-loses-edits-with-an-identity-always`).

@@ -23,3 +23,5 @@ For those two, QGIS's `commitChanges()` returned true and its transaction group 
 
 **Cost** A cursor of `DECLARE` without `NO SCROLL` holds up to 16 MiB more at the gateway, while its user keeps less than a quarter of what is allowed.
 `pg_stats` and `ST_EstimatedExtent` stay so after `ANALYZE`, where PostGIS has estimates. Speed: not measured.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Some 1,000 random moves of 40 cursors, with and without HOLD, gave PostgreSQL's rows and tags. `make_time` differs only by refusing seconds that would round into range; QGIS itself was not run.

@@ -15,3 +15,5 @@
 **Cost.** While tables are spared, any load without a label that copies one by `ALTER TABLE` gets 55000, even if it would keep all values. Not measured.
 
 **Attacked** by a tester who did not write the fix, at 0a74dcbe. Tried only lightly: an append without a label after a retried TRUNCATE was refused. Its own three scripts were not sent again.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Sent its three scripts twice, and variants with DELETE and REFRESH. Each got 55000 and kept its rows, which 0e6dd529 lost.

@@ -11,3 +11,5 @@
 **Test.** `FaithfulRestoreTest.aRoleGetsTheParametersThatItLacks`.
 
 **Cost.** One more query in a restore.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Restored backups of 0e6dd529, 2ac506ec and this build into a cluster that had some of their roles' parameters, and a backup of 0.1, which has none. The missing ones came back, and the one that was left out was named.

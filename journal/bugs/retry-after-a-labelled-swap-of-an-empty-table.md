@@ -10,3 +10,5 @@ So it is if a table with rows was replaced by an empty one, since whoever sends 
 **Test** `LabelRetriesTest.aRetryMayFollowALabelledSwapOfEmptyTablesOnceThereAreRows`.
 
 **Cost** No format changes. Not measured.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Tried five histories with a labelled swap. The true retry succeeded after each of three swaps of an empty table, and stored nothing; all other answers were those of 0e6dd529.

@@ -14,3 +14,5 @@ Found by the tester of [the fix](union-forgets-type-modifiers.md) that caused it
 **Attacked** by a tester who did not write the fix. The retry still failed if its load renamed the column. A query's columns are now known by their types and modifiers.
 
 **Attacked** by a tester who did not write the fix, at 0a74dcbe. Retried 11 labelled copies of queries after real upgrades from 0.1, 2ac506ec and 0e6dd529. All succeeded but one that renames a column of its copy (55000 after the first two), and, as documented, one of 0.1 whose CREATE fails.
+
+**Attacked** by a tester who did not write the fix, at 66c424be. After real upgrades from 0.1 and 2ac506ec, four true retries succeeded, with renamed columns, a swap, a list of names and `LIKE`. Another load that differs only in a declared column's modifiers now passes too, if a query of it makes a column of that type (`earlier-label-takes-another-declared-type`).

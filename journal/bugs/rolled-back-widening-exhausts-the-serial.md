@@ -14,3 +14,7 @@ Found by the tester of [the fix](rolled-back-alteration-forgets-a-setval.md) tha
 **Attacked** by a tester who did not write the fix. Such a number was forgotten if a second copy took it and was undone by `ROLLBACK TO` (`setval-under-a-second-copy`). Copies of one type now share it, and the second test shows that.
 
 **Attacked** by a tester who did not write the fix, at 0a74dcbe. Compared 42 histories of alterations, savepoints and counters with 0e6dd529; no rollback exhausted a column. One differs for the worse: a setval past the old type is forgotten if a second alteration before it is undone by ROLLBACK TO, though the widening stays.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. A setval past the old type under a second copy outlived ROLLBACK TO, and after a whole rollback the column went on with 101.
+
+**Attacked** by a tester who did not write the fix, at 66c424be. Ten histories of two or three copies, savepoints, `setval` and `nextval` were run beside 0e6dd529. None exhausted a column or forgot a number of a widening that was committed.

@@ -9,3 +9,5 @@
 **Test** `SmallAnswersTest.aSettingIsShownInItsUsualForm`.
 
 **Cost** Not measured.
+
+**Attacked** by a tester who did not write the fix, at 9072ce14. Compared a dozen values with PostgreSQL, lightly, and upgraded and restored roles with timeouts in the earlier spelling. No regression showed.

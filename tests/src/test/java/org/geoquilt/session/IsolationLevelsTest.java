@@ -195,6 +195,8 @@ class IsolationLevelsTest {
         "TRUNCATE nests; CREATE TABLE copies AS TABLE nests | DELETE FROM nests",
         "TRUNCATE nests; CREATE TABLE copies AS TABLE nests"
             + " | ALTER TABLE nests ALTER id TYPE bigint; DELETE FROM nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | ALTER TABLE nests RENAME id TO n;"
+            + " ALTER TABLE nests ALTER n TYPE bigint; DELETE FROM nests",
         "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"
@@ -223,6 +225,8 @@ class IsolationLevelsTest {
         "ALTER TABLE notes RENAME n TO m; TABLE nests | CREATE TABLE copies AS TABLE nests",
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
             + " | INSERT INTO copies TABLE nests; DELETE FROM nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | ALTER TABLE nests ADD k int;"
+            + " SAVEPOINT s; DELETE FROM nests; ROLLBACK TO s; INSERT INTO copies SELECT id FROM nests",
         "UPDATE nests SET id = id | CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
       })
   void aCopyThatHasTheLoadIsNoConflict(String before, String after) throws SQLException {

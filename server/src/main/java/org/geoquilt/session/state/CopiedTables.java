@@ -1,6 +1,5 @@
 package org.geoquilt.session.state;
 
-import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,13 +21,16 @@ final class CopiedTables {
   /** Those that it has altered, even if to what they were before. */
   private final Set<Long> altered = new HashSet<>();
 
-  private final Set<Long> truncated = new HashSet<>();
-
   /**
    * Those as it first read them afterwards. PostgreSQL would have locked them, so a client may take
    * what it read for all that they have until the commit.
    */
   private final Map<Long, Table> takenForLocked = new HashMap<>();
+
+  private final Set<Long> truncated = new HashSet<>();
+
+  /** Of those, the sources that it has deleted from, as it had copied them by then. */
+  private final Map<Long, Table> deletedFrom = new HashMap<>();
 
   void noteAltered(long table) {
     altered.add(table);
@@ -49,7 +51,7 @@ final class CopiedTables {
     for (Table source : sources.values()) {
       if (truncated.contains(source.id())
           && source.ancestry().first() == table.ancestry().first()) {
-        takenForLocked.putIfAbsent(source.id(), source);
+        deletedFrom.putIfAbsent(source.id(), source);
       }
     }
   }
@@ -82,6 +84,7 @@ final class CopiedTables {
   /** For the commit. To rename the original is also to make room for its copy. */
   void guard(Load load) {
     takenForLocked.values().forEach(load::guard);
+    deletedFrom.values().forEach(load::guard);
     sources.values().forEach(load::guardIfRenamed);
   }
 
@@ -94,11 +97,12 @@ final class CopiedTables {
     Set<Long> keptEmptied = Set.copyOf(emptied);
     Set<Long> keptAltered = Set.copyOf(altered);
     Set<Long> keptTruncated = Set.copyOf(truncated);
-    Set<Long> keptLocked = Set.copyOf(takenForLocked.keySet());
+    Set<Long> keptDeletedFrom = Set.copyOf(deletedFrom.keySet());
     return () -> {
       truncated.retainAll(keptTruncated);
       altered.retainAll(keptAltered);
-      takenForLocked.keySet().retainAll(Sets.union(altered, keptLocked));
+      takenForLocked.keySet().retainAll(altered);
+      deletedFrom.keySet().retainAll(keptDeletedFrom);
       emptied.clear();
       emptied.addAll(keptEmptied);
       sources.clear();
