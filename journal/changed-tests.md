@@ -171,3 +171,7 @@ Not listed before:
 - `EarlierRecords`: as strict. It also clears the new field, which release 0.1 did not write.
 
 Nothing in `faults/` has changed, and the other tests have only gained lines.
+- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, not yet judged: no longer an expected failure, and it asserts more.
+- `CatalogForToolsTest.qgisCanStoreTheNumberThatItHasDrawnForAnyIdentity`, not yet judged: no longer an expected failure, and otherwise the same.
+- `UnsupportedSyntaxTest.refusesWhatOnlyPostgresqlReads`, not yet judged: `OVERRIDING USER VALUE` in place of `OVERRIDING SYSTEM VALUE`, which is now read.
+- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, not yet judged: no longer an expected failure, and otherwise the same.

@@ -18,7 +18,9 @@ An `OWNED BY` that comes before the default, as in a dump, is not kept, so such 
 **Attacked** by a tester who did not write the fix, at fe7e0a75, who found three regressions (`sequence-names-break-what-worked`). `ALTER TABLE IF EXISTS` passed over the rename of a sequence; `CREATE SEQUENCE` counted as a new step of a script that was sent again;
 and `pg_get_serial_sequence` in `setval` could not tell `road.seg_id` from `road_seg.id`. All are mended: `setvalFindsTheCounterThatIsMeant` and `aScriptThatCreatesASequenceCanBeSentAgain`.
 A rebuild that names the sequence while the renamed table still has it is refused now also without a key. The rename of a sequence that no column has forgets its number.
+These two, and the numbers that no backup has, are open as `sequences-without-a-table`, with two expected failures in `DefinitionsTest`; none shows the backup. They need sequences as objects of their own, which was not tried.
 
 **Attacked** by a tester who did not write the fix, at 9072ce14. Compared about 40 histories with PostGIS and 0e6dd529, and tried ogr2ogr, pg_dump scripts, labelled scripts cut off at each step, backups, and upgrades from three earlier builds. Three regressions (`sequence-names-break-what-worked`) no longer show at 9072ce14; a rebuild that names the sequence of its renamed table is now refused also without a key.
 
 **Attacked** by a tester who did not write the fix, at 66c424be. `setval` with quoted, qualified and temporary tables, and `ALTER TABLE` of a sequence with a rollback, did as in PostgreSQL. A sequence can be renamed to a table's name, which `regclass` then takes for the sequence (`earlier-label-takes-another-declared-type`).
+Only other sequences' names were checked. That rename now gets 42P07, also for a view or a list of PostGIS: `aSequenceCannotTakeTheNameOfARelation`. Cost: not measured.

@@ -207,7 +207,6 @@ class CatalogForToolsTest {
   }
 
   @Test
-  @KnownBug(name = "qgis-cannot-save-some-edits", failsWith = "overriding")
   void qgisCanStoreTheNumberThatItHasDrawnForAnyIdentity() throws SQLException {
     client.run("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)");
     assertThatCode(() -> client.run("INSERT INTO t (id) OVERRIDING SYSTEM VALUE VALUES (1)"))

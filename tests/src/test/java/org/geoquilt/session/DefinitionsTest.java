@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -219,6 +220,55 @@ class DefinitionsTest {
     assertThat(ann.failure("ALTER SEQUENCE t_id_seq1 RENAME TO t_id_seq")).isEqualTo("42P07");
     ann.run("ALTER SEQUENCE t_id_seq RENAME TO old; ALTER SEQUENCE t_id_seq1 RENAME TO t_id_seq");
     assertThat(bob.run(names)).containsExactly("public.old|public.t_id_seq");
+  }
+
+  @Test
+  void aSequenceCannotTakeTheNameOfARelation() throws SQLException {
+    ann.run("CREATE VIEW over_u AS TABLE u");
+    for (String name : new String[] {"t", "u", "over_u", "spatial_ref_sys"}) {
+      assertThat(ann.failure("ALTER SEQUENCE t_id_seq RENAME TO " + name)).isEqualTo("42P07");
+      assertThat(ann.failure("ALTER TABLE t_id_seq RENAME TO " + name)).isEqualTo("42P07");
+    }
+    ann.run("BEGIN; DROP TABLE u CASCADE; ALTER SEQUENCE t_id_seq RENAME TO u; COMMIT");
+    assertThat(bob.run("SELECT pg_get_serial_sequence('t', 'id')")).containsExactly("public.u");
+  }
+
+  @Test
+  @KnownBug(name = "sequences-without-a-table", failsWith = "the number after the rename")
+  void aSequenceThatNoColumnHasKeepsItsNumberWhenItIsRenamed() throws SQLException {
+    ann.run("ALTER SEQUENCE t_id_seq OWNED BY NONE; DROP TABLE t, u");
+    ann.run("ALTER SEQUENCE t_id_seq RENAME TO u_id_seq");
+    ann.run("CREATE TABLE u (id int NOT NULL DEFAULT nextval('u_id_seq'))");
+    assertThat(ann.run("INSERT INTO u DEFAULT VALUES RETURNING id"))
+        .as("the number after the rename")
+        .containsExactly("2");
+  }
+
+  @Test
+  @KnownBug(name = "sequences-without-a-table", failsWith = "counting with the sequence of")
+  void aRebuiltTableCanNameTheSequenceOfTheOld() throws SQLException {
+    ann.run("DROP TABLE u; ALTER TABLE t DROP CONSTRAINT t_pkey; ALTER TABLE t RENAME TO u");
+    ann.run("CREATE TABLE t (id int NOT NULL DEFAULT nextval('t_id_seq'))");
+    assertThat(ann.run("INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly("2");
+  }
+
+  @Test
+  void overridingGivesAValueOnlyToAnIdentity() throws SQLException {
+    ann.run(
+        """
+        DROP TABLE u; CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+          n int, twice int GENERATED ALWAYS AS (2 * n) STORED);
+        INSERT INTO u OVERRIDING SYSTEM VALUE VALUES (DEFAULT, 1);
+        INSERT INTO u (id, n) OVERRIDING SYSTEM VALUE SELECT 7, 2
+        """);
+    assertThat(bob.run("TABLE u ORDER BY id")).containsExactly("1|1|2", "7|2|4");
+    String insert = "INSERT INTO u OVERRIDING SYSTEM VALUE ";
+    assertThat(ann.failure(insert + "VALUES (7, 3)")).isEqualTo("23505");
+    assertThat(ann.failure(insert + "VALUES (NULL, 3)")).isEqualTo("23502");
+    assertThat(ann.failure(insert + "VALUES (9, 3, 6)")).isEqualTo("428C9");
+    assertThat(ann.failure(insert + "DEFAULT VALUES")).isEqualTo("42601");
+    assertThat(ann.failure("INSERT INTO u VALUES (9, 3)")).isEqualTo("428C9");
+    assertThat(ann.failure("UPDATE u SET id = 9")).isEqualTo("428C9");
   }
 
   @Test

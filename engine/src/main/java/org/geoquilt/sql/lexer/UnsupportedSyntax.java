@@ -32,7 +32,7 @@ final class UnsupportedSyntax {
               "(\\(|(with|as|copy:) .*\\)) # (insert|delete|update) "),
           feature("SELECT INTO inside another statement", "# into "),
           feature("EXECUTE", "as # execute "),
-          feature("OVERRIDING", "# overriding (system|user) "),
+          feature("OVERRIDING USER VALUE", "# overriding user "),
           feature("WHERE CURRENT OF", "where current # of "),
           feature(
               "assigning to an element or a field",

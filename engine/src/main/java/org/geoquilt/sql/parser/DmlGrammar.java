@@ -65,14 +65,16 @@ final class DmlGrammar {
     }
     List<String> columns =
         QueryGrammar.atBracketedQuery(tokens) ? List.of() : tokens.optionalNames();
+    boolean overriding = tokens.accept("overriding", "system", "value");
     Statement.Query rows =
-        tokens.accept("default", "values")
+        !overriding && tokens.accept("default", "values")
             ? new Statement.Query(Lexer.tokens("VALUES (DEFAULT)"))
             : query(tokens);
     tokens.refuse("on", "conflict");
     return new Statement.Insert(
         table,
         columns,
+        overriding,
         with.isEmpty() ? rows : wholeQuery(PlanBuilder.concat(with, rows.tokens())),
         tokens.accept("returning") ? returned(tokens) : List.of());
   }

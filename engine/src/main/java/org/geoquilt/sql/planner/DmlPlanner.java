@@ -34,7 +34,7 @@ record DmlPlanner(QueryPlanner queries) {
     Table table = table(update.table());
     int width = table.columns().size();
     List<Column> targets = targets(table, update.columns(), update.columns().size());
-    targets.forEach(column -> requireTakesValues(table, column));
+    targets.forEach(column -> requireTakesValues(table, column, false));
     List<Column> selected =
         PlanBuilder.concat(
             PlanBuilder.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
@@ -88,13 +88,14 @@ record DmlPlanner(QueryPlanner queries) {
       int position = targets.indexOf(column);
       values.add(position < 0 ? defaultOf(table, column) : given.get(position));
       boolean supplied = position >= 0 && !defaults.inEveryRow(column.name());
-      columns.add(supplied ? supplied(table, column, defaults) : column);
+      columns.add(supplied ? supplied(table, column, defaults, insert.overriding()) : column);
     }
     return new PlannedQuery(PlanBuilder.project(rows, values), columns);
   }
 
-  private static Column supplied(Table table, Column column, DefaultValues defaults) {
-    requireTakesValues(table, column);
+  private static Column supplied(
+      Table table, Column column, DefaultValues defaults, boolean overriding) {
+    requireTakesValues(table, column, overriding);
     if (column.serial() && defaults.inAnyRow(column.name())) {
       throw SqlException.unsupported(
           "DEFAULT for a serial column in only some of the rows", "Insert them separately.");
@@ -102,9 +103,9 @@ record DmlPlanner(QueryPlanner queries) {
     return column.numbered(false);
   }
 
-  private static void requireTakesValues(Table table, Column column) {
+  private static void requireTakesValues(Table table, Column column, boolean overriding) {
     if (table.generates(column.name())
-        || table.rules().contains(new TableRule.Identity(column.name(), true))) {
+        || (!overriding && table.rules().contains(new TableRule.Identity(column.name(), true)))) {
       throw new SqlException(
           SqlState.GENERATED_ALWAYS,
           "column \"" + column.name() + "\" is generated, and takes no value");

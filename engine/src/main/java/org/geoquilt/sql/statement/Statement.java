@@ -47,9 +47,11 @@ public sealed interface Statement {
   /**
    * With no columns named, the query fills the table's first ones.
    *
+   * @param overriding whether an identity ALWAYS takes the values that it is given
    * @param returning the columns that are sent back, if any; "*" means all
    */
-  record Insert(String table, List<String> columns, Query query, List<String> returning)
+  record Insert(
+      String table, List<String> columns, boolean overriding, Query query, List<String> returning)
       implements Plannable {}
 
   /**

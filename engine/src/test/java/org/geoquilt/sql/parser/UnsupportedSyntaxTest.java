@@ -16,7 +16,7 @@ class UnsupportedSyntaxTest {
         "COPY (DELETE FROM plots RETURNING id) TO STDOUT",
         "SELECT * FROM (SELECT 1 INTO kept) s",
         "CREATE TABLE kept AS EXECUTE question",
-        "INSERT INTO plots OVERRIDING SYSTEM VALUE VALUES (1)",
+        "INSERT INTO plots OVERRIDING USER VALUE VALUES (1)",
         "DELETE FROM plots WHERE CURRENT OF walk",
         "UPDATE plots SET tags[1] = 'wet'",
         "INSERT INTO plots (owner.name) VALUES ('Ada')",

@@ -28,7 +28,7 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
     switch (change) {
       case Statement.CreateSequence(String name) -> forget(name, change.tag());
       case Statement.RenameSequence(String name, String other) -> {
-        if (!holders(other).isEmpty() && !holders.isEmpty()) {
+        if (isTaken(other) && !holders.isEmpty()) {
           throw new SqlException(
               SqlState.DUPLICATE_TABLE, "relation \"" + other + "\" already exists");
         }
@@ -53,6 +53,12 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
       change(new Statement.RenameSequence(alter.table(), other));
     }
     return !other.equals(alter.table());
+  }
+
+  private boolean isTaken(String name) {
+    return !holders(name).isEmpty()
+        || context.snapshot().table(name).isPresent()
+        || TakenNames.OF_POSTGIS.contains(name);
   }
 
   private void forget(String name, String command) {
