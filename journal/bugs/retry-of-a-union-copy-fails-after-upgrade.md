@@ -10,6 +10,8 @@ Found by the tester of [the fix](union-forgets-type-modifiers.md) that caused it
 **Test.** `EarlierDefinitionsTest.theColumnsOfAQueryMayHaveModifiersThatTheyLacked`.
 
 **Cost.** Not measured. The stored table stays without the modifiers.
+Since a query's columns are known by their types and modifiers, a declared column passes for one if any query of the load has made its like. So under a label with which 2ac506ec made `t (p numeric)` and a staging table with a `numeric(6,2)`, the same load with `p numeric(6,2)` is acknowledged, and `t` stays as it was, against P8.
+0e6dd529 refused it with 55000. A tester who did not write the fix found that (`earlier-label-takes-another-declared-type`). It is not mended, and has no test: the load would have to follow each column of a query through its renamings.
 
 **Attacked** by a tester who did not write the fix. The retry still failed if its load renamed the column. A query's columns are now known by their types and modifiers.
 

@@ -1,9 +1,11 @@
 package org.geoquilt.metadata;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -17,6 +19,7 @@ import org.geoquilt.error.SqlState;
  * @param tableIds as in {@link LoadRequest}; none without a signature. If that has no script, the
  *     ids of the tables that it added rows to, or took them from
  * @param tablesState as in {@link LoadRequest}
+ * @param rowsLeft as in {@link LoadRequest}
  */
 public record LoadRecord(
     long id,
@@ -26,7 +29,8 @@ public record LoadRecord(
     long rows,
     Optional<LoadSignature> signature,
     Set<Long> tableIds,
-    long tablesState) {
+    long tablesState,
+    Map<Long, Long> rowsLeft) {
   public enum State {
     RUNNING,
     COMMITTED
@@ -42,7 +46,8 @@ public record LoadRecord(
         request.rows(),
         Optional.of(request.signature().abridged()).filter(_ -> labelled),
         labelled ? request.tableIds() : Set.of(),
-        labelled ? request.tablesState() : 0);
+        labelled ? request.tablesState() : 0,
+        labelled ? request.rowsLeft() : Map.of());
   }
 
   /**
@@ -54,6 +59,11 @@ public record LoadRecord(
         .filter(table -> firstIds.contains(table.ancestry().first()))
         .mapToLong(table -> LoadSignature.hashOf(List.of(table.id() + " " + table.deletions())))
         .sum();
+  }
+
+  /** Whether the table is known to have more rows than it left there. */
+  public boolean leftFewerRowsIn(Table table) {
+    return rowsLeft.getOrDefault(table.ancestry().first(), Long.MAX_VALUE) < table.rows();
   }
 
   /** Whether it says what all its statements were, and which tables they wrote to. */

@@ -66,6 +66,7 @@ final class LoadRecords {
         .setRows(load.rows())
         .addAllTableIds(load.tableIds())
         .setTablesState(load.tablesState())
+        .putAllRowsLeft(load.rowsLeft())
         .build();
   }
 
@@ -117,12 +118,14 @@ final class LoadRecords {
         load.getRows(),
         signature,
         Set.copyOf(load.getTableIdsList()),
-        load.getTablesState());
+        load.getTablesState(),
+        Map.copyOf(load.getRowsLeftMap()));
   }
 
   private static LoadRecord running(long id, CatalogProto.Lease lease) {
     String label = lease.hasName() ? lease.getName() : null;
-    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of(), 0);
+    return new LoadRecord(
+        id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of(), 0, Map.of());
   }
 
   /**

@@ -1,8 +1,12 @@
 package org.geoquilt.metadata;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 
 /**
  * What a load asks the catalog to remember it by.
@@ -11,16 +15,27 @@ import org.geoquilt.catalog.Snapshot;
  * @param tableIds the first ids of the tables that it writes to and leaves, and the ids of those
  *     that {@code system.append} takes rows from
  * @param tablesState {@link LoadRecord#stateOf} those tables, as it leaves them; 0 if not known
+ * @param rowsLeft how many rows it leaves in each of them, by its first id; none if not known
  */
 public record LoadRequest(
-    String label, LoadSignature signature, Set<Long> tableIds, long rows, long tablesState) {
+    String label,
+    LoadSignature signature,
+    Set<Long> tableIds,
+    long rows,
+    long tablesState,
+    Map<Long, Long> rowsLeft) {
   public LoadRequest(String label, LoadSignature signature, Set<Long> tableIds, long rows) {
-    this(label, signature, tableIds, rows, 0);
+    this(label, signature, tableIds, rows, 0, Map.of());
   }
 
   /** The same, for a load that leaves its tables as they are in this snapshot. */
   public LoadRequest leaving(Snapshot left) {
-    return new LoadRequest(label, signature, tableIds, rows, LoadRecord.stateOf(tableIds, left));
+    Map<Long, Long> counts =
+        left.tables().stream()
+            .filter(table -> tableIds.contains(table.ancestry().first()))
+            .collect(toUnmodifiableMap(table -> table.ancestry().first(), Table::rows, Math::max));
+    return new LoadRequest(
+        label, signature, tableIds, rows, LoadRecord.stateOf(tableIds, left), counts);
   }
 
   /**

@@ -19,7 +19,12 @@ public final class EarlierRecords {
     CatalogProto.Load load = entries.value(path, CatalogProto.Load.parser()).orElseThrow();
     byte[] data =
         CatalogEntries.encode(
-            load.toBuilder().clearSignature().clearTableIds().clearTablesState().build());
+            load.toBuilder()
+                .clearSignature()
+                .clearTableIds()
+                .clearTablesState()
+                .clearRowsLeft()
+                .build());
     assertThat(entries.apply(List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY))))
         .isTrue();
   }

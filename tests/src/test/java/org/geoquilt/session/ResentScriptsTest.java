@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,11 @@ class ResentScriptsTest {
   private static final String NEW_COLUMN =
       "ALTER TABLE a DROP COLUMN IF EXISTS z|ALTER TABLE a ADD z int|UPDATE a SET z = n";
   private static final String M_REPLACES_N = "ALTER TABLE a DROP n|ALTER TABLE a RENAME m TO n";
+
+  private static final String STAGE = "CREATE TABLE c AS SELECT generate_series(1, 5) n; ";
+  private static final String MIGRATION = "ALTER TABLE a ADD k int; DELETE FROM a";
+  private static final String STAGED_RELOAD =
+      STAGE + "TRUNCATE a; INSERT INTO a TABLE c; DELETE FROM c";
 
   private String label;
 
@@ -73,6 +79,10 @@ class ResentScriptsTest {
         "TRUNCATE a; DROP TABLE b|" + LOAD,
         "TRUNCATE a; CREATE TABLE c (n int)|" + LOAD,
         "ALTER TABLE a RENAME TO c; CREATE TABLE a (n int); INSERT INTO b VALUES (1)|" + LOAD,
+        MIGRATION + "|INSERT INTO a VALUES (1)",
+        STAGED_RELOAD + "|" + LOAD,
+        STAGE + "TRUNCATE a|TRUNCATE c|" + LOAD,
+        STAGE + "UPDATE c SET n = 0; TRUNCATE a|" + LOAD,
         "DELETE FROM a WHERE n < 9|" + LOAD,
         "TRUNCATE a; INSERT INTO a VALUES (3)|" + LOAD,
         "DROP TABLE a; CREATE TABLE a AS SELECT 3 n|" + LOAD,
@@ -237,12 +247,27 @@ class ResentScriptsTest {
         "TRUNCATE a",
         "DELETE FROM a; INSERT INTO a VALUES (3)",
         "TRUNCATE a; CREATE TABLE c (n int)",
+        MIGRATION,
+        STAGED_RELOAD,
+        STAGE + "DROP TABLE a; CREATE TABLE a AS TABLE c",
+        STAGE + "DELETE FROM a; INSERT INTO a TABLE c; UPDATE a SET n = n + 1",
         "DROP TABLE a; CREATE TABLE a AS SELECT 3 n; CREATE TABLE c (n int)"
       })
   void oneThatWasCutOffAfterMakingRoomFillsIt(String clearing) throws SQLException {
     runAfresh(List.of(clearing));
     assertThat(send(List.of(clearing, LOAD))).isEmpty();
     assertThat(send(List.of(clearing, "INSERT INTO b VALUES (4)"))).as("another table").isEmpty();
+  }
+
+  @Test
+  @KnownBug(name = "resent-script-refills-under-another-name", failsWith = "refilled")
+  void aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice() throws SQLException {
+    List<String> steps =
+        List.of(
+            "ALTER TABLE a RENAME TO c; TRUNCATE c; ALTER TABLE c RENAME TO a; DROP TABLE b", LOAD);
+    List<String> once = runAfresh(steps);
+    send(steps);
+    assertThat(contents()).as("refilled").isEqualTo(once);
   }
 
   @Test

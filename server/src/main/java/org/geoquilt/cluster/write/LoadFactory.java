@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -72,7 +73,8 @@ public final class LoadFactory {
               signature,
               Stream.concat(sources.stream().map(Table::id), firstIds.stream()).collect(toSet()),
               sources.stream().mapToLong(Table::rows).sum(),
-              LoadRecord.stateOf(firstIds, seen));
+              LoadRecord.stateOf(firstIds, seen),
+              Map.of());
       if (catalog.load(label).isEmpty()) {
         requireStored(sources, checkpoint);
       }

@@ -129,18 +129,18 @@ record ResentSteps(Catalog catalog, Settings settings) {
 
   /**
    * The same, if a failure has discarded what it would do. It may have made room in the tables that
-   * it clears or has made, unless all of its tables together have no more rows than it stored.
+   * it clears or has made: in one that has more rows than it left there, and in any if its tables
+   * together have more than it stored.
    */
   void noteUncleared(LoadRecord load, Set<String> named, Set<String> cleared) {
     List<Table> tables = lasting(Sets.union(named, cleared), catalog.latest());
-    if (tables.stream().mapToLong(Table::rows).sum() > load.rows()) {
-      noteUncleared(
-          load.label(),
-          tables.stream()
-              .filter(table -> table.rows() > 0)
-              .filter(
-                  table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
-    }
+    boolean exceed = tables.stream().mapToLong(Table::rows).sum() > load.rows();
+    noteUncleared(
+        load.label(),
+        tables.stream()
+            .filter(table -> exceed ? table.rows() > 0 : load.leftFewerRowsIn(table))
+            .filter(
+                table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
   }
 
   private void noteUncleared(String label, Stream<Table> tables) {

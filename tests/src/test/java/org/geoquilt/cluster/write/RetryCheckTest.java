@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
@@ -27,7 +28,8 @@ class RetryCheckTest {
           3,
           Optional.of(new LoadSignature("ann", Set.of("t"), 0, Optional.empty())),
           Set.of(RETYPED.id()),
-          0);
+          0,
+          Map.of());
 
   @Test
   void aRetypingToAnotherTypeIsNoRetry() {
