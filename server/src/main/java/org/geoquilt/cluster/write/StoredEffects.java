@@ -109,11 +109,12 @@ record StoredEffects(
         column.collated());
   }
 
-  /** Whatever name or rules it has been given since. */
+  /** Whatever rules it has been given since. */
   private static boolean isAmong(Column column, Set<Column> columns) {
     return columns.stream()
         .anyMatch(
-            other -> other.type() == column.type() && other.modifiers().equals(column.modifiers()));
+            other ->
+                other.name().equals(column.name()) && other.modifiers().equals(column.modifiers()));
   }
 
   private static boolean replaces(TableEdit edit, long rowsLeft) {
