@@ -175,3 +175,7 @@ Nothing in `faults/` has changed, and the other tests have only gained lines.
 - `CatalogForToolsTest.qgisCanStoreTheNumberThatItHasDrawnForAnyIdentity`, not yet judged: no longer an expected failure, and otherwise the same.
 - `UnsupportedSyntaxTest.refusesWhatOnlyPostgresqlReads`, not yet judged: `OVERRIDING USER VALUE` in place of `OVERRIDING SYSTEM VALUE`, which is now read.
 - `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, not yet judged: no longer an expected failure, and otherwise the same.
+
+## A mend that was undone
+
+- `EarlierDefinitionsTest`, not yet judged: the retry that renames a column, which 94232e3c added, is now an expected failure of its own. In its place, another load with other declared modifiers must be refused.

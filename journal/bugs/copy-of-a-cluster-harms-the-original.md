@@ -19,3 +19,5 @@ A copy of the catalog that was made while a worker ran knows that worker's incar
 Only the worker's own catalog can tell such a caller from a node that has just joined, or from coordinators that have moved. Two ways of asking it were thought through, and not built: whether it lists the caller, and whether it lists the latest start of a coordinator that the caller knows. Either makes a worker that is cut off from the catalog refuse its own cluster after a restart of another node. The first also refuses a controller, which works before its coordinator has joined.
 
 **Attacked** by a tester who did not write the fix, at 66c424be. 125 inserts and joins ran during a rolling upgrade from 0e6dd529, restarts of workers, one with its segments gone and one beside a paused gateway. None failed but while the only gateway was down, and no row was lost; a copy itself was not tried.
+
+**Attacked** by a tester who did not write the fix, at 66c424be. Under inserts and joins, no worker refused its own cluster for more than a moment through restarts of all nodes in several orders, pauses, cuts from the catalog, cut links between nodes, a new worker, `restart` and a forced recovery. A copy of a killed cluster, with none or one of its own workers, could load nothing, and neither its `DROP TABLE` nor its rebalance harmed the original; sandboxed tasks were not reached.

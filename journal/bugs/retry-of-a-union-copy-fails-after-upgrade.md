@@ -10,11 +10,12 @@ Found by the tester of [the fix](union-forgets-type-modifiers.md) that caused it
 **Test.** `EarlierDefinitionsTest.theColumnsOfAQueryMayHaveModifiersThatTheyLacked`.
 
 **Cost.** Not measured. The stored table stays without the modifiers.
-Since a query's columns are known by their types and modifiers, a declared column passes for one if any query of the load has made its like. So under a label with which 2ac506ec made `t (p numeric)` and a staging table with a `numeric(6,2)`, the same load with `p numeric(6,2)` is acknowledged, and `t` stays as it was, against P8.
-0e6dd529 refused it with 55000. A tester who did not write the fix found that (`earlier-label-takes-another-declared-type`). It is not mended, and has no test: the load would have to follow each column of a query through its renamings.
 
-**Attacked** by a tester who did not write the fix. The retry still failed if its load renamed the column. A query's columns are now known by their types and modifiers.
+**Attacked** by a tester who did not write the fix. The retry still failed if its load renamed the column. A second mend knew a query's columns by their types and modifiers.
 
 **Attacked** by a tester who did not write the fix, at 0a74dcbe. Retried 11 labelled copies of queries after real upgrades from 0.1, 2ac506ec and 0e6dd529. All succeeded but one that renames a column of its copy (55000 after the first two), and, as documented, one of 0.1 whose CREATE fails.
 
 **Attacked** by a tester who did not write the fix, at 66c424be. After real upgrades from 0.1 and 2ac506ec, four true retries succeeded, with renamed columns, a swap, a list of names and `LIKE`. Another load that differs only in a declared column's modifiers now passes too, if a query of it makes a column of that type (`earlier-label-takes-another-declared-type`).
+
+**Undone.** That second mend acknowledged a load that it did not store, which is worse than the error that it mended. Columns are known by name again, and the test above has that case.
+So the retry of such a load that also renames the column gets 55000. That is part of `some-true-retries-fail`; `EarlierDefinitionsTest.soMayOneThatItsLoadRenames` is its expected failure.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Set;
+import org.geoquilt.KnownBug;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
@@ -57,14 +58,35 @@ class EarlierDefinitionsTest {
       ann.run("SET geoquilt.load_label = 'copy'; " + copy);
       assertThat(ann.run("TABLE t")).containsExactly("1.25");
 
-      String rename = "; ALTER TABLE t RENAME n TO m";
+      String staged =
+          "DROP TABLE t; CREATE TABLE t AS TABLE a; DROP TABLE t;"
+              + " CREATE TABLE t (p numeric%s); INSERT INTO t TABLE a";
+      String other = staged.formatted("(6, 2)");
+      ann.run("SET geoquilt.load_label = 'other now'; " + other);
+      String first = staged.formatted("");
       commitAsEarlierBuild(
           catalog,
           ann,
-          "rename",
-          "RESET geoquilt.load_label; " + plain + rename,
-          digestOf(catalog, "copy now"));
-      ann.run("SET geoquilt.load_label = 'rename'; " + copy + rename);
+          "other",
+          "RESET geoquilt.load_label; " + first,
+          digestOf(catalog, "other now"));
+      assertThat(ann.failure("SET geoquilt.load_label = 'other'; " + other)).isEqualTo("55000");
+    }
+  }
+
+  @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "label")
+  void soMayOneThatItsLoadRenames() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient ann = new SqlClient(cluster.connect())) {
+      ann.run("CREATE TABLE a AS SELECT 1.25::numeric(6, 2) AS n");
+      String load = "DROP TABLE IF EXISTS t; CREATE TABLE t AS %s; ALTER TABLE t RENAME n TO m";
+      String copy = load.formatted("TABLE a UNION ALL TABLE a");
+      ann.run("SET geoquilt.load_label = 'now'; " + copy);
+      String plain = load.formatted("SELECT n::numeric FROM a");
+      Catalog catalog = cluster.catalog();
+      commitAsEarlierBuild(catalog, ann, "copy", plain, digestOf(catalog, "now"));
+      ann.run("SET geoquilt.load_label = 'copy'; " + copy);
     }
   }
 
