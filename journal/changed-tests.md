@@ -179,3 +179,4 @@ Nothing in `faults/` has changed, and the other tests have only gained lines.
 ## A mend that was undone
 
 - `EarlierDefinitionsTest`, not yet judged: the retry that renames a column, which 94232e3c added, is now an expected failure of its own. In its place, another load with other declared modifiers must be refused.
+- `ResentScriptsTest.aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice`, not yet judged: no longer an expected failure, and otherwise the same.

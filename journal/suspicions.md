@@ -81,7 +81,6 @@ The review left no suspicion. Of what it had not done, or had only seen:
 
 Each was seen once, or only read. They have no test yet.
 
-- A restore of 1,201 tables with keys took 5.5 minutes. `LoadCommitter.searchKeys` applies all edits for each table, and so does each statement of the restore, by `TableEdit.applyAll`, which sorts all tables for each edit. Mending the first alone did not end it within 7 minutes on a busy machine.
 - `restart` does not refuse a running cluster of 2ac506ec; it restarts one worker and times out. And 2ac506ec opens a directory that this release has written.
 - After a pause of 12 s, a gateway's open transactions can get 58000 though no worker is down.
 - `ST_Covers` and `ST_ContainsProperly` of shapes with 1,025 vertices took 8 to 10 s of CPU, and PostGIS 0.7 s.

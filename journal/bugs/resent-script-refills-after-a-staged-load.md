@@ -9,4 +9,4 @@
 **Test** `ResentScriptsTest.whatFollowsItsLastLabelIsNotHalfDoneAgain` and `oneThatWasCutOffAfterMakingRoomFillsIt`.
 
 **Cost** A new optional field in a label's record, with two numbers for each table; not measured. The refusal also comes if the further rows are somebody else's, until `RESET geoquilt.load_label`. The records of earlier releases lack the field, and are judged by the old count alone.
-[A table that is emptied under another name](resent-script-refills-under-another-name.md) is still missed.
+[A table that is emptied under another name](resent-script-refills-under-another-name.md) had another cause.

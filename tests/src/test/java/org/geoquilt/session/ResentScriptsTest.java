@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -260,7 +259,6 @@ class ResentScriptsTest {
   }
 
   @Test
-  @KnownBug(name = "resent-script-refills-under-another-name", failsWith = "refilled")
   void aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice() throws SQLException {
     List<String> steps =
         List.of(

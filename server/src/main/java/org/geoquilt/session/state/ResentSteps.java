@@ -143,6 +143,15 @@ record ResentSteps(Catalog catalog, Settings settings) {
                 table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
   }
 
+  /** A table that was cleared, and then altered out of that name, may be any that was altered. */
+  Set<String> withAliases(Set<String> cleared, Set<String> altered) {
+    Snapshot latest = catalog.latest();
+    return Sets.intersection(cleared, altered).stream()
+            .anyMatch(name -> latest.table(name).isEmpty())
+        ? Sets.union(cleared, altered)
+        : cleared;
+  }
+
   private void noteUncleared(String label, Stream<Table> tables) {
     settings.noteMissed(
         new Missed(label, Optional.empty(), Set.of(), Long.MAX_VALUE, idsOf(tables)));

@@ -42,6 +42,7 @@ public final class TransactionLabel {
   private final Map<String, Optional<LoadRecord>> replayed = new HashMap<>();
   private final List<String> drops = new ArrayList<>();
   private final Set<String> cleared = new HashSet<>();
+  private final Set<String> altered = new HashSet<>();
   private final Set<String> updated = new HashSet<>();
   private final Set<String> rewritten = Sets.union(cleared, updated);
   private LoadSignature signature;
@@ -93,6 +94,7 @@ public final class TransactionLabel {
         deletes = true;
       }
       case Statement.Update update -> updated.add(update.table());
+      case Statement.AlterTable alter -> altered.add(alter.table());
       case null, default -> {}
     }
   }
@@ -397,7 +399,10 @@ public final class TransactionLabel {
         drop.noteRetry(label, tables());
         steps.noteRetry(label, tables(), Sets.union(sources, rewritten), copies, false);
         if (hasExcused()) {
-          steps.noteUncleared(earlier, tables(), Sets.union(cleared, Set.copyOf(drops)));
+          steps.noteUncleared(
+              earlier,
+              tables(),
+              Sets.union(steps.withAliases(cleared, altered), Set.copyOf(drops)));
         } else {
           steps.noteUncleared(label, load);
         }
