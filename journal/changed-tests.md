@@ -171,12 +171,16 @@ Not listed before:
 - `EarlierRecords`: as strict. It also clears the new field, which release 0.1 did not write.
 
 Nothing in `faults/` has changed, and the other tests have only gained lines.
-- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, not yet judged: no longer an expected failure, and it asserts more.
-- `CatalogForToolsTest.qgisCanStoreTheNumberThatItHasDrawnForAnyIdentity`, not yet judged: no longer an expected failure, and otherwise the same.
-- `UnsupportedSyntaxTest.refusesWhatOnlyPostgresqlReads`, not yet judged: `OVERRIDING USER VALUE` in place of `OVERRIDING SYSTEM VALUE`, which is now read.
-- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, not yet judged: no longer an expected failure, and otherwise the same.
+- `DefinitionsTest.aSequenceOutlivesATableThatDoesNotOwnIt`, judged at the end: no longer an expected failure, and it asserts more.
+- `CatalogForToolsTest.qgisCanStoreTheNumberThatItHasDrawnForAnyIdentity`, judged at the end: no longer an expected failure, and otherwise the same.
+- `UnsupportedSyntaxTest.refusesWhatOnlyPostgresqlReads`, judged at the end: `OVERRIDING USER VALUE` in place of `OVERRIDING SYSTEM VALUE`, which is now read.
+- `CatalogForToolsTest.qgisFindsTheDefaultOfAnIdentity`, judged at the end: no longer an expected failure, and otherwise the same.
 
 ## A mend that was undone
 
-- `EarlierDefinitionsTest`, not yet judged: the retry that renames a column, which 94232e3c added, is now an expected failure of its own. In its place, another load with other declared modifiers must be refused.
+- `EarlierDefinitionsTest`, judged at the end: the retry that renames a column, which 94232e3c added, is now an expected failure of its own. In its place, another load with other declared modifiers must be refused.
 - `ResentScriptsTest.aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice`, not yet judged: no longer an expected failure, and otherwise the same.
+- `EarlierDefinitionsTest`, not yet judged: the retry that renames a column must succeed again, the other load's column has the query's name, and the retry with `LIKE` is a new expected failure.
+
+A tester who changed none of them read the others at d1ba03a2. The tests that only lost their mark as expected failures are stricter, and `UnsupportedSyntaxTest` is as strict, since its removed case is now supported and tested.
+The first change of `EarlierDefinitionsTest` was right for the undoing of a fix, but missed a case, which the second has.

@@ -10,3 +10,5 @@ A feature was changed, adding one failed, and saving reported success. The chang
 **Test** `DefinitionsTest.overridingGivesAValueOnlyToAnIdentity` and `CatalogForToolsTest.qgisCanStoreTheNumberThatItHasDrawnForAnyIdentity`.
 
 **Cost** No format changes. Speed: not measured.
+
+**Attacked** by a tester who did not write the fix, at 8d1830c9. Sent `OVERRIDING SYSTEM VALUE` with lists, queries, `WITH` and `RETURNING`, under a label and from two sessions; keys stayed unique, the counter moved on, and plain inserts and alterations worked. QGIS itself was not run.

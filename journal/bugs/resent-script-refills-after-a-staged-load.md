@@ -10,3 +10,8 @@
 
 **Cost** A new optional field in a label's record, with two numbers for each table; not measured. The refusal also comes if the further rows are somebody else's, until `RESET geoquilt.load_label`. The records of earlier releases lack the field, and are judged by the old count alone.
 [A table that is emptied under another name](resent-script-refills-under-another-name.md) had another cause.
+
+**Attacked** by a tester who did not write the fix, at 8d1830c9. Sent eight scripts again, whole, cut off, after a second label and beside another's row, and five of them across upgrades from 0.1 and 2ac506ec; no cleared table was refilled, but once under a label of 2ac506ec, as documented. Two that were cut off before their rows get 55000, where 0e6dd529 went on (`cut-script-cannot-go-on-after-a-copy`).
+
+**Then** the old count was made to judge only tables whose rows the label has not recorded, so those scripts go on again, but under a label of an earlier release. `oneThatWasCutOffAfterMakingRoomFillsIt` has the case.
+The refusal also comes if the extra rows are those of a second label.

@@ -18,4 +18,8 @@ Found by the tester of [the fix](union-forgets-type-modifiers.md) that caused it
 **Attacked** by a tester who did not write the fix, at 66c424be. After real upgrades from 0.1 and 2ac506ec, four true retries succeeded, with renamed columns, a swap, a list of names and `LIKE`. Another load that differs only in a declared column's modifiers now passes too, if a query of it makes a column of that type (`earlier-label-takes-another-declared-type`).
 
 **Undone.** That second mend acknowledged a load that it did not store, which is worse than the error that it mended. Columns are known by name again, and the test above has that case.
-So the retry of such a load that also renames the column gets 55000. That is part of `some-true-retries-fail`; `EarlierDefinitionsTest.soMayOneThatItsLoadRenames` is its expected failure.
+
+**Attacked** by a tester who did not write the fix, at 8d1830c9. After real upgrades from 0.1 and 2ac506ec, the other loads of `earlier-label-takes-another-declared-type` get 55000 again; true retries with a list of names or `LIKE` succeed, and those that rename a column get 55000, as at 0e6dd529. Another load still passes if its declared column has the name of a query's (`earlier-label-takes-another-type-of-the-same-name`).
+
+**Then** the excuse was tied to the table that the query made, and no longer to names or types. That refuses the other load, and lets the retry that renames a column succeed (`soMayOneThatItsLoadRenames`).
+The retry of a load that adds a column to such a table, or makes another `LIKE` it, gets 55000, as at 0e6dd529. That is part of `some-true-retries-fail`; `soMayOneOfATableThatIsMadeLikeIt` is its expected failure.

@@ -24,3 +24,5 @@ These two, and the numbers that no backup has, are open as `sequences-without-a-
 
 **Attacked** by a tester who did not write the fix, at 66c424be. `setval` with quoted, qualified and temporary tables, and `ALTER TABLE` of a sequence with a rollback, did as in PostgreSQL. A sequence can be renamed to a table's name, which `regclass` then takes for the sequence (`earlier-label-takes-another-declared-type`).
 Only other sequences' names were checked. That rename now gets 42P07, also for a view or a list of PostGIS: `aSequenceCannotTakeTheNameOfARelation`. Cost: not measured.
+
+**Attacked** by a tester who did not write the fix, at 8d1830c9. A swap of tables that renames the sequence still works, and a rename to a table's name, even a temporary one's, gets 42P07. A table can still be created under a sequence's name, which `regclass` then takes for the sequence (`table-takes-a-renamed-sequences-name`).

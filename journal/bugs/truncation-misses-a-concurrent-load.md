@@ -22,3 +22,5 @@ Deletions now have a record of their own. Each of the two tests has one more cas
 **Attacked** by a tester who did not write the fix, at 9072ce14. Ran 24 transactions, most beside another session's insert. A retyping before the DELETE still lost that row (`truncation-then-alteration-misses-a-load`); at 9072ce14 that and six variants got 40001, and two without an insert committed.
 
 **Attacked** by a tester who did not write the fix, at 66c424be. Of 15 transactions beside another session's insert, four still lost its row, all with a `RENAME` before the alteration that copies the table (`truncation-rename-and-alteration-miss-a-load`). One whose `DELETE` was undone by `ROLLBACK TO` gets a needless 40001.
+
+**Attacked** by a tester who did not write the fix, at 8d1830c9. Ran 17 transactions that truncate, alter, copy and delete around savepoints, most beside another session's insert. No copy that stood lost that row, and an undone `DELETE` no longer gets 40001.

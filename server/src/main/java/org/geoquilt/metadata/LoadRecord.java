@@ -61,9 +61,9 @@ public record LoadRecord(
         .sum();
   }
 
-  /** Whether the table is known to have more rows than it left there. */
-  public boolean leftFewerRowsIn(Table table) {
-    return rowsLeft.getOrDefault(table.ancestry().first(), Long.MAX_VALUE) < table.rows();
+  /** How many rows it left in the table, if that is known. */
+  public Optional<Long> rowsLeftIn(Table table) {
+    return Optional.ofNullable(rowsLeft.get(table.ancestry().first()));
   }
 
   /** Whether it says what all its statements were, and which tables they wrote to. */

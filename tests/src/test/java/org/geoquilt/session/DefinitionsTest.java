@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.geoquilt.KnownBug;
@@ -242,6 +243,13 @@ class DefinitionsTest {
     assertThat(ann.run("INSERT INTO u DEFAULT VALUES RETURNING id"))
         .as("the number after the rename")
         .containsExactly("2");
+  }
+
+  @Test
+  @KnownBug(name = "table-takes-a-sequences-name", failsWith = "Expecting code to raise")
+  void aTableCannotTakeTheNameOfASequence() {
+    assertThatThrownBy(() -> ann.run("CREATE TABLE t_id_seq (n int); DROP TABLE t_id_seq"))
+        .hasFieldOrPropertyWithValue("SQLState", "42P07");
   }
 
   @Test

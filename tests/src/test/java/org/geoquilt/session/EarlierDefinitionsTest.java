@@ -60,7 +60,7 @@ class EarlierDefinitionsTest {
 
       String staged =
           "DROP TABLE t; CREATE TABLE t AS TABLE a; DROP TABLE t;"
-              + " CREATE TABLE t (p numeric%s); INSERT INTO t TABLE a";
+              + " CREATE TABLE t (n numeric%s); INSERT INTO t TABLE a";
       String other = staged.formatted("(6, 2)");
       ann.run("SET geoquilt.load_label = 'other now'; " + other);
       String first = staged.formatted("");
@@ -75,15 +75,24 @@ class EarlierDefinitionsTest {
   }
 
   @Test
-  @KnownBug(name = "some-true-retries-fail", failsWith = "label")
   void soMayOneThatItsLoadRenames() throws SQLException {
+    retryACopy("RENAME n TO m");
+  }
+
+  @Test
+  @KnownBug(name = "some-true-retries-fail", failsWith = "has another definition")
+  void soMayOneOfATableThatIsMadeLikeIt() throws SQLException {
+    retryACopy("RENAME TO s; CREATE TABLE t (LIKE s); INSERT INTO t TABLE s; DROP TABLE s");
+  }
+
+  private static void retryACopy(String alteration) throws SQLException {
     try (TestCluster cluster = new TestCluster(1);
         SqlClient ann = new SqlClient(cluster.connect())) {
       ann.run("CREATE TABLE a AS SELECT 1.25::numeric(6, 2) AS n");
-      String load = "DROP TABLE IF EXISTS t; CREATE TABLE t AS %s; ALTER TABLE t RENAME n TO m";
-      String copy = load.formatted("TABLE a UNION ALL TABLE a");
+      String load = "DROP TABLE IF EXISTS t; CREATE TABLE t AS %s; ALTER TABLE t %s";
+      String copy = load.formatted("TABLE a UNION ALL TABLE a", alteration);
       ann.run("SET geoquilt.load_label = 'now'; " + copy);
-      String plain = load.formatted("SELECT n::numeric FROM a");
+      String plain = load.formatted("SELECT n::numeric FROM a", alteration);
       Catalog catalog = cluster.catalog();
       commitAsEarlierBuild(catalog, ann, "copy", plain, digestOf(catalog, "now"));
       ann.run("SET geoquilt.load_label = 'copy'; " + copy);

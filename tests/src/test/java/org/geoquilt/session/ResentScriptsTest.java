@@ -250,6 +250,7 @@ class ResentScriptsTest {
         STAGED_RELOAD,
         STAGE + "DROP TABLE a; CREATE TABLE a AS TABLE c",
         STAGE + "DELETE FROM a; INSERT INTO a TABLE c; UPDATE a SET n = n + 1",
+        "CREATE TABLE c AS TABLE a; DELETE FROM a WHERE n < 0",
         "DROP TABLE a; CREATE TABLE a AS SELECT 3 n; CREATE TABLE c (n int)"
       })
   void oneThatWasCutOffAfterMakingRoomFillsIt(String clearing) throws SQLException {

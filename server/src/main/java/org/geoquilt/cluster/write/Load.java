@@ -63,8 +63,8 @@ public final class Load implements AutoCloseable {
   /** The tables that it has made to take the place, and the rows, of others. */
   private final Set<Long> copies = new HashSet<>();
 
-  /** The columns that it has made from queries. */
-  private final Set<Column> derived = new HashSet<>();
+  /** Those that it has made from queries. */
+  private final Set<Long> derived = new HashSet<>();
 
   private Sample expected = Sample.NONE;
   private boolean hasAbandonedRows;
@@ -163,9 +163,9 @@ public final class Load implements AutoCloseable {
     return creation.table();
   }
 
-  /** Says that a new table has these columns from a query, and not from the client's words. */
-  public void noteDerived(List<Column> columns) {
-    derived.addAll(columns);
+  /** Says that a new table has its columns from a query, and not from the client's words. */
+  public void noteDerived(long table) {
+    derived.add(table);
   }
 
   /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
@@ -413,7 +413,7 @@ public final class Load implements AutoCloseable {
         writes.edits(),
         hasAbandonedRows,
         copies::contains,
-        derived,
+        derived::contains,
         table -> noteGivenSerials(table, GivenSerials.NONE).greatest() > 0);
   }
 

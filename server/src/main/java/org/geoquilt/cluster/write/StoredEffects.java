@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -41,14 +40,14 @@ record StoredEffects(
   /**
    * @param abandons whether the load has dropped or truncated rows of its own
    * @param isCopy whether a new table is one that ALTER TABLE has made
-   * @param derived the columns that queries have made
+   * @param isDerived whether a new table has its columns from a query
    * @param hasGivenSerials whether the load gives values to a table's serial column
    */
   void require(
       Collection<TableEdit> edits,
       boolean abandons,
       LongPredicate isCopy,
-      Set<Column> derived,
+      LongPredicate isDerived,
       LongPredicate hasGivenSerials) {
     boolean found = false;
     // The first part, by which its rows are known, may have gone to a staging table.
@@ -59,6 +58,7 @@ record StoredEffects(
       if (edit.removes() || stored == null || !RetryCheck.lasts(stored)) {
         continue;
       }
+      boolean derived = isDerived.test(edit.table().id());
       requireThat(isDefinedAs(stored, edit.defined(), derived), stored, "has another definition");
       requireThat(!removesMore(edit, stored), stored, "has rows that this load would remove");
       if (edit.addedRows() > 0 && isCopy.test(edit.table().id())) {
@@ -82,7 +82,7 @@ record StoredEffects(
   }
 
   /** Earlier releases gave fewer of a query's columns their modifiers, and none a collation. */
-  private static boolean isDefinedAs(Table stored, Table defined, Set<Column> derived) {
+  private static boolean isDefinedAs(Table stored, Table defined, boolean derived) {
     return stored
             .withUsualSequence()
             .bindingRules()
@@ -94,7 +94,7 @@ record StoredEffects(
                 (old, column) ->
                     old.withCollation(column.collated()).equals(column)
                         || (old.withCollation(column.collated()).equals(unmodified(column))
-                            && isAmong(column, derived)))
+                            && derived))
             .allMatch(same -> same);
   }
 
@@ -107,14 +107,6 @@ record StoredEffects(
         column.serial(),
         column.tiling(),
         column.collated());
-  }
-
-  /** Whatever rules it has been given since. */
-  private static boolean isAmong(Column column, Set<Column> columns) {
-    return columns.stream()
-        .anyMatch(
-            other ->
-                other.name().equals(column.name()) && other.modifiers().equals(column.modifiers()));
   }
 
   private static boolean replaces(TableEdit edit, long rowsLeft) {

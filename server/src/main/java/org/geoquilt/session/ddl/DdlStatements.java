@@ -160,8 +160,9 @@ public final class DdlStatements {
 
   /** Creates a table or view with the columns of a query. */
   private Table derive(Load load, String name, List<Column> columns, List<TableRule> rules) {
-    load.noteDerived(columns);
-    return create(load, name, columns, rules);
+    Table table = create(load, name, columns, rules);
+    load.noteDerived(table.id());
+    return table;
   }
 
   private String storedName(String name) {

@@ -129,8 +129,8 @@ record ResentSteps(Catalog catalog, Settings settings) {
 
   /**
    * The same, if a failure has discarded what it would do. It may have made room in the tables that
-   * it clears or has made: in one that has more rows than it left there, and in any if its tables
-   * together have more than it stored.
+   * it clears or has made: in one that has more rows than it left there, and where that is not
+   * known, in any if its tables together have more than it stored.
    */
   void noteUncleared(LoadRecord load, Set<String> named, Set<String> cleared) {
     List<Table> tables = lasting(Sets.union(named, cleared), catalog.latest());
@@ -138,7 +138,8 @@ record ResentSteps(Catalog catalog, Settings settings) {
     noteUncleared(
         load.label(),
         tables.stream()
-            .filter(table -> exceed ? table.rows() > 0 : load.leftFewerRowsIn(table))
+            .filter(
+                table -> table.rows() > load.rowsLeftIn(table).orElse(exceed ? 0 : Long.MAX_VALUE))
             .filter(
                 table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
   }
