@@ -71,8 +71,9 @@ public final class RecordCodec<T> {
       }
       return value;
     } catch (RuntimeException e) {
-      if (e instanceof SqlException noRoom && noRoom.state() == SqlState.OUT_OF_MEMORY) {
-        throw noRoom;
+      // A checkpoint may stop any loop: for lack of resources, on request, or for a failed node.
+      if (e instanceof SqlException stop && stop.state().code().matches("5[378].*")) {
+        throw stop;
       }
       throw new SqlException(
           SqlState.DATA_CORRUPTED, "a " + type.getSimpleName() + " is damaged: " + e, null, e);

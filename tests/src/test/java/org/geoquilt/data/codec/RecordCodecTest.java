@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Geometries;
@@ -23,10 +24,13 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.plan.Plan;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.locationtech.jts.geom.Geometry;
 
 class RecordCodecTest {
@@ -46,6 +50,28 @@ class RecordCodecTest {
       Instant instant) {}
 
   private record OtherLeaf(Object value, String type) {}
+
+  /** Its making fails, as any may at a checkpoint. */
+  private record Interrupted(String state) {
+    static final AtomicBoolean STOPS = new AtomicBoolean();
+
+    Interrupted {
+      if (STOPS.getAndSet(false)) {
+        throw new SqlException(SqlState.valueOf(state), "stopped");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"QUERY_CANCELED, 57014", "UNAVAILABLE, 58000", "FEATURE_NOT_SUPPORTED, XX001"})
+  void aStopIsNoDamage(String state, String reported) {
+    RecordCodec<Interrupted> codec = RecordCodec.of(Interrupted.class);
+    byte[] bytes = codec.encode(new Interrupted(state));
+    Interrupted.STOPS.set(true);
+    assertThatThrownBy(() -> codec.decode(bytes))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state().code()).isEqualTo(reported));
+  }
 
   private static <T> T roundTrip(Class<T> type, T value) {
     return RecordCodec.of(type).decode(RecordCodec.of(type).encode(value));
