@@ -7,6 +7,116 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 8d1830c9
+
+The same checks, unchanged, started by a developer on twelve cores of a busy machine, with the seeds from 9201. No run lost an acknowledged row or gave a wrong answer under a fault. None was repeated.
+
+| run | what | seconds | faults | answers | loads stored | verdict |
+|--:|---|--:|--:|--:|--:|---|
+| 84 | first | 626 | 30 | 1,026 | 566 | **failed** (P28, P33): [one cancelled query got XX001](bugs/cancel-is-taken-for-damage.md), which is mended since |
+| 85 | second, the workers' faults | 277 | 16 | 175 | 188 | passed |
+| 86 | second, the coordinators' faults | 308 | 16 | 108 | 152 | passed |
+| 87 | `fourth` | | 25 | | 69 commands | passed |
+| 88 | `try-directly`; a tile gone for good; killed upgrades from 0.1 and 2ac506ec; P7's 20,000 labels | | | | | passed |
+| 89 | `third wording races postgis scratch` | | | | | **failed**: `some-true-retries-fail` (P6), and (e) |
+| 90 | `third issues gaps` | | | | | **failed**: `label-of-release-0.1` (P8) and `csv-cut-inside-its-last-value` (P16) |
+| 91 | `third benches` | | | | | **failed** (P41, P37): a short join waited 2.8 s beside `large_cross_joins`, and 2.4 s beside `doubling_texts`, which also stopped late |
+
+- (e) PostGIS says that `LINESTRING(21.1 26.9,27.9 8.7)` touches `POLYGON((27.4 5.2,36.4 6.2,28.4 12.2,27.4 5.2))`, and Geoquilt that it crosses. In rational arithmetic 7e-18 of the line is inside, so Geoquilt is right. The check has that referee only for points.
+
+**Broken** are P6, P8, P16, P37 and P41, and by the README's other known issues P12, P29, P43, P55 and P76. P28 and P33 broke once. The other promises held as far as at 0e6dd529. Three small fixes came after this check.
+
+| commit | other runs | outcome |
+|---|---|---|
+| 0e6dd529 | `test` from a fresh clone, on two cores | passed, in 23 minutes |
+| 0e6dd529 | `faults/check --seed 4401 --upgrade-from` b587c5f, whole: 4,043 s and 222 faults on six cores | **failed** twice, but none of 15,069 answers and no load was wrong. In the last episode [space did not come back](bugs/forced-recovery-keeps-space.md), so its tables were never made again, and 132 queries got 42P01. And one spilling sort got 53100, since it took half of its gateway's 2 GiB. That limit is older than 2ac506ec, and the sort's table had grown for 39 minutes; this was not looked into further |
+| f51d6163 | the cases of `security`, `crashes-and-hangs` and `broken-promises` | 40 of 41 hold; not `two-coordinators-after-power-loss` |
+| 9072ce14 | the cases of `lost-data` and `wrong-answers` | all 57 hold |
+| 8d1830c9 | 200 workers on 16 cores, two of them killed | all answers of Atlas, and of Fieldwork and its relatives, were those on file |
+
+## At 0e6dd529
+
+No run lost an acknowledged row under a fault, or gave a wrong answer there. **Broken are P4, P6, P8, P12, P16, P29, P43 and P76**, by known issues and two new findings; only P43 needs a fault. **P41** missed its target: (d).
+
+| finding | state |
+|--:|---|
+| 21 | **new (P6):** a true retry gets 42710 if a *labelled* load has since swapped its table while that was empty, though it now has rows. 2ac506ec answers it. Nothing changes, but the hint asks for a new label, which would load the rows again. `retry-after-a-labelled-swap-of-an-empty-table` |
+| 22 | **new (P16):** a CSV file that is cut inside its last number is loaded with exit code 0, and a wrong coordinate. `files.md` now admits it; it is no known issue. `csv-cut-inside-its-last-value` |
+| 9, 18, 20 | **open** (P6), as `some-true-retries-fail` |
+
+All runs shared three cores, mostly two at a time, on a machine with a load of 90 to 140 when that was looked at. All but 79 to 81 and 83 had `-XX:TieredStopAtLevel=1`.
+
+| run | what, seed | episodes | seconds | faults | answers | loads stored | verdict |
+|--:|---|---|--:|--:|--:|--:|---|
+| 70 | first, 9101 | all 12 kinds | 832 | 22 | 709 | 240 | passed, also by the saved judge unchanged; all 25 spoilings were noticed |
+| 71 | second, 9102 | the workers' faults | 435 | 16 | 151 | 200 | passed; all 15 spoilings were noticed |
+| 72 | second, 9103 | the coordinators' faults | 500 | 16 | 132 | 141 | **failed**: 21, twice. The earlier judge passed it: (c) |
+| 73 | `fourth`, 9106 | 10 kinds | 637 | 17 | 1,311 requests | 18 commands | passed. It is new, and its checks were not tried on spoiled records |
+| 74 | `try-directly`, all but P7 | | | | | | passed |
+| 75 | `third wording races postgis scratch`, 9104 | | | | | | **failed**: 9 and 18 |
+| 76 | `third`, 9105 | a tile gone for good, host labels, killed upgrades from 0.1 and 2ac506ec | | | | | passed |
+| 77 | `third issues gaps`, 9107 and 9108 | | | | | | **failed** both times: 22 and the known issues. Three cases had missed their aim, and were mended between the two; that of sequences only afterwards, and it then showed by hand |
+| 78 | `two-coordinators-after-power-loss`; 21 and 22 alone | | | | | | **failed**. 21 and 22 passed without their triggers |
+| 79 | `third benches` | | | | | | **failed**: (d) |
+| 80 | six loads of `bench isolation abuse`, here and at bee94650 | | | | | | **failed** on both, beside run 81: (d) |
+| 81 | `third labels` | | | | | | given up at 993 of 19,993 labels after three minutes, but it ran on for 11 more, beside runs 80 and 82 |
+| 82 | first, 9109 | a worker joins; three faults of gateways | 347 | 3 | 122 | 31 | passed |
+| 83 | the six loads of run 80, alone | | | | | | **failed**: (d) |
+
+### Changes to the checks
+
+Both failures of run 59 are the saved check's. `first` runs that check with the same workload, faults, seeds and limits, and changes only this:
+
+- (a) P33. All 49 calls with 42704 began before worker-6 first logged `serving`, so it did not exist yet. `first` still sends such calls. It records when the added worker's status file first says `serving` (looking every 20 ms),
+  and excuses 42704 only for a drain or undrain that names that worker and began earlier. With that moment taken from the log, run 59's record loses those 49 violations and no other.
+- (b) P55 has no time limit, and `operations.md` said at 2ac506ec that shuffled rows stay "for five minutes if its gateway dies". `first` keeps the 180 s for all files but one kind: a worker's nameless spill file that was last written
+  between the start of a recorded request that a gateway's death cut off, and 10 s after that death. It must be gone 310 s after the death. For SIGTERM, the death counts from the kill that ends the fault.
+  A file of a `query` or `backup` command that was cut off may get no excuse. Run 59 did not record the files' times, so it cannot be judged again on this.
+- Seven new spoilings try the edges of both excuses, and are noticed; a file that goes after 302 s passes. Neither excuse was needed in runs 70 and 82, so the watching of files has met only a stand-in process.
+- (c) The second judge excused a retry's 42710 after any swap of its table. P8 does so only if the table is absent or empty. It now demands that too, and so found 21. Runs 60 and 71 still pass.
+
+Another tester judged `first` by reading: it is right, and as strict. Its one slack is that an unrelated query's spill file from the same seconds also gets 310 s. Run 59 stays a failed run.
+
+### Waits
+
+- (d) P41. In run 79 five of 26 loads made the short join wait over 2 s: `cursors` 8.4 s, `doubling_texts` 5.5, `unread_copies` 2.9, `unread_values` 2.7 and `tangles` 2.2; two also stopped late (P37). In run 53 the worst was 1.9 s.
+  Three minutes later the host was taking 26 to 30% of these cores. Run 80 was to tell the causes apart, but by mistake run 81 had not stopped, and shared its cores. Hence run 83. It missed too, on a cold cluster of eight JVMs on three cores, of which the host took 3%: `doubling_texts` 4.0 s, `tangles` 3.1, `unread_copies` 2.6 and `cursors` 2.4; the first two stopped after 1.1 and 1.4 s.
+  The documents admit those two, but the known issues do not. The other two are near the target, and may be the machine's. In run 80 both builds missed on all six loads alike (worst 5.6 s here, 7.1 s at bee94650), which shows no regression. A run on free cores should decide.
+- P35 (79): over 20 warm joins the busiest worker had 1.03 to 1.09 times the mean; single joins after a load reached 3.2. A giant was stored 2.09 times, and at most 0.025% of a blow-up was exchanged.
+- In run 73 a gateway took 88 s to log its start, and all requests were slow, for just as long as run 78's cluster shared the cores. Starvation is the likely cause.
+
+### The verdicts
+
+| promise | verdict | by |
+|---|---|---|
+| P1, P2, P3 | held | 70 to 74; P2 in 71 and 74 |
+| P4 | **broken** | `rolled-back-widening-exhausts-the-serial` (77): a transaction that was rolled back makes inserts fail. No row of a failed load was seen (70 to 73) |
+| P5 | held | 70 to 72, 74; as to atomicity, since `ROLLBACK TO` goes back to its savepoint |
+| P6 | **broken** | 21; `some-true-retries-fail`; `retry-of-a-union-copy-fails-after-upgrade` (72, 75, 77). No load was stored twice |
+| P7 | held | 70 to 72; the 20,000 labels were **not checked** |
+| P8 | **broken** | `label-of-release-0.1`, `resent-script-prunes-its-own-table`, and all three forms of `resent-script-removes-rows-past-the-guard` (77): rows are lost |
+| P9, P10, P11 | held | 70 to 75 |
+| P12 | **broken** | `setval-beside-an-alteration`, `sequences-go-with-their-tables` (77). Keys held (70, 73, 74) |
+| P13, P14, P15 | held | 70 to 74; P15 in 73 and 74 |
+| P16 | **broken** | 22 |
+| P17 to P28 | held | 70 to 74 |
+| P29 | **broken** | `letters-of-a-name`, `arrays-made-from-a-vector`, `grouping-keys-that-are-spelt-twice`, and the error of `zones-chosen-by-a-subquery` (77). A sample of joins held (75) |
+| P30 to P33 | held | 70 to 75 |
+| P34, P35 | held in small | 70 to 72; 79 |
+| P36, P38, P39 | held | 70, 74, 75, 77 |
+| P37 | held in 74 | but see (d) |
+| P40 | held | 74, 75; tables larger than memory and `some-questions-do-not-scale` were **not checked** |
+| P41 | **broken**, as measured | (d) |
+| P42 | held | 74 |
+| P43 | **broken** | `two-coordinators-after-power-loss` (78). It held for one fault at a time (70 to 72) |
+| P44 to P51 | held | 70 to 74; `start-that-hangs` was not seen |
+| P52 | held | 75; no worker's spool was hit |
+| P53 to P60 | held | 70 to 72, 74, 76 |
+| P61, P62 | held | 74, 76, 77, with the wait for nodes of 0.1; but for the labels under P6 and P8 |
+| P63 to P70 | held | 74; P65 also under faults (73) |
+| P71 to P75 | held | 74; `test` was **not checked** |
+| P76 | **broken** | `system-without-an-srid` (77). The rest held, now with pgJDBC (74, 75, 77); `qgis-cannot-save-some-edits` was **not checked** |
+
 ## At 5926286a
 
 No run lost an acknowledged row under a fault or gave a wrong answer there. **P6, P8 and P29 are broken** by known issues, and P6 by one new finding; none needs a fault. Run 59 failed for two other reasons, (a) and (b).
