@@ -179,8 +179,9 @@ Nothing in `faults/` has changed, and the other tests have only gained lines.
 ## A mend that was undone
 
 - `EarlierDefinitionsTest`, judged at the end: the retry that renames a column, which 94232e3c added, is now an expected failure of its own. In its place, another load with other declared modifiers must be refused.
-- `ResentScriptsTest.aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice`, not yet judged: no longer an expected failure, and otherwise the same.
-- `EarlierDefinitionsTest`, not yet judged: the retry that renames a column must succeed again, the other load's column has the query's name, and the retry with `LIKE` is a new expected failure.
+- `ResentScriptsTest.aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice`, judged at the end: no longer an expected failure, and otherwise the same.
+- `EarlierDefinitionsTest`, judged at the end: the retry that renames a column must succeed again, the other load's column has the query's name, and the retry with `LIKE` is a new expected failure.
 
 A tester who changed none of them read the others at d1ba03a2. The tests that only lost their mark as expected failures are stricter, and `UnsupportedSyntaxTest` is as strict, since its removed case is now supported and tested.
 The first change of `EarlierDefinitionsTest` was right for the undoing of a fix, but missed a case, which the second has.
+Another read the last two at 2ad77365, and found both stricter.

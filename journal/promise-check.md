@@ -24,7 +24,7 @@ The same checks, unchanged, started by a developer on twelve cores of a busy mac
 
 - (e) PostGIS says that `LINESTRING(21.1 26.9,27.9 8.7)` touches `POLYGON((27.4 5.2,36.4 6.2,28.4 12.2,27.4 5.2))`, and Geoquilt that it crosses. In rational arithmetic 7e-18 of the line is inside, so Geoquilt is right. The check has that referee only for points.
 
-**Broken** are P6, P8, P16, P37 and P41, and by the README's other known issues P12, P29, P43, P55 and P76. P28 and P33 broke once. The other promises held as far as at 0e6dd529. Three small fixes came after this check.
+**Broken** are P6, P8, P16, P37 and P41, and by the README's other known issues P12, P29, P43, P55 and P76. P28 and P33 broke once. The other promises held as far as at 0e6dd529. Four small fixes came after this check.
 
 | commit | other runs | outcome |
 |---|---|---|

@@ -15,3 +15,6 @@
 
 **Then** the old count was made to judge only tables whose rows the label has not recorded, so those scripts go on again, but under a label of an earlier release. `oneThatWasCutOffAfterMakingRoomFillsIt` has the case.
 The refusal also comes if the extra rows are those of a second label.
+
+**Then** its tester doubled a row again, by deleting another one before the retry (`resent-script-refills-after-a-trim-or-a-rename`). So the old count is passed over only while the load's tables are just as it left them.
+`norIsOneThatHasLostAsManyOtherRowsSince` has the case. Nobody has attacked that.

@@ -9,3 +9,9 @@
 **Test** `ResentScriptsTest.aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice`, which was an expected failure.
 
 **Cost** After such a retry, a load without a label gets 55000 for any of those tables that has grown. Speed was not measured.
+
+## Still open: `resent-script-refills-a-renamed-table`
+
+The tester of this fix found that it is not whole (`resent-script-refills-after-a-trim-or-a-rename`). After a labelled `TRUNCATE a; ALTER TABLE a RENAME TO c`, or a swap, an `INSERT` under the new name is still stored twice.
+The fix knows only the names that an `ALTER` begins with, and does nothing if the cleared name is there again. The label's record would have to say which tables the load emptied, and that was not built.
+`ResentScriptsTest.norOneThatWasEmptiedAndThenRenamed` is the expected failure.

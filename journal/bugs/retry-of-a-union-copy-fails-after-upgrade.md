@@ -23,3 +23,6 @@ Found by the tester of [the fix](union-forgets-type-modifiers.md) that caused it
 
 **Then** the excuse was tied to the table that the query made, and no longer to names or types. That refuses the other load, and lets the retry that renames a column succeed (`soMayOneThatItsLoadRenames`).
 The retry of a load that adds a column to such a table, or makes another `LIKE` it, gets 55000, as at 0e6dd529. That is part of `some-true-retries-fail`; `soMayOneOfATableThatIsMadeLikeIt` is its expected failure.
+
+**Attacked** by a tester who did not write the fix, at 2ad77365. After real upgrades, five other loads were refused, and true retries with a rename, swap, truncation or index succeeded. One with `SET NOT NULL` gets 55000, as before.
+Under a label of 0.1, one that updates the table which it has made gets XX000, as at 0e6dd529 (`retry-with-an-update-under-0.1-gets-xx000`); the rows are unharmed. That is not mended, and has no test.

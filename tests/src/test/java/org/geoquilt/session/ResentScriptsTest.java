@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -267,6 +268,28 @@ class ResentScriptsTest {
     List<String> once = runAfresh(steps);
     send(steps);
     assertThat(contents()).as("refilled").isEqualTo(once);
+  }
+
+  @Test
+  void norIsOneThatHasLostAsManyOtherRowsSince() throws SQLException {
+    List<String> steps = List.of("CREATE TABLE c AS TABLE a; DELETE FROM a WHERE n >= 7", LOAD);
+    runAfresh(steps);
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      other.run("DELETE FROM a WHERE n = (SELECT min(n) FROM a)");
+    }
+    assertThat(send(steps)).isEqualTo("55000");
+  }
+
+  @Test
+  @KnownBug(name = "resent-script-refills-a-renamed-table", failsWith = "refilled")
+  void norOneThatWasEmptiedAndThenRenamed() throws SQLException {
+    List<String> steps =
+        List.of("TRUNCATE a; ALTER TABLE a RENAME TO c", "INSERT INTO c VALUES (7)");
+    runAfresh(steps);
+    send(steps);
+    try (SqlClient other = new SqlClient(CLUSTER.connect())) {
+      assertThat(other.run("TABLE c")).as("refilled").containsExactly("7");
+    }
   }
 
   @Test

@@ -129,17 +129,21 @@ record ResentSteps(Catalog catalog, Settings settings) {
 
   /**
    * The same, if a failure has discarded what it would do. It may have made room in the tables that
-   * it clears or has made: in one that has more rows than it left there, and where that is not
-   * known, in any if its tables together have more than it stored.
+   * it clears or has made: in one that has more rows than it left there, and in any if its tables
+   * have changed since and together have more than it stored.
    */
   void noteUncleared(LoadRecord load, Set<String> named, Set<String> cleared) {
-    List<Table> tables = lasting(Sets.union(named, cleared), catalog.latest());
-    boolean exceed = tables.stream().mapToLong(Table::rows).sum() > load.rows();
+    Snapshot latest = catalog.latest();
+    List<Table> tables = lasting(Sets.union(named, cleared), latest);
+    boolean exceed =
+        load.tablesState() != LoadRecord.stateOf(load.tableIds(), latest)
+            && tables.stream().mapToLong(Table::rows).sum() > load.rows();
     noteUncleared(
         load.label(),
         tables.stream()
             .filter(
-                table -> table.rows() > load.rowsLeftIn(table).orElse(exceed ? 0 : Long.MAX_VALUE))
+                table ->
+                    table.rows() > (exceed ? 0 : load.rowsLeftIn(table).orElse(Long.MAX_VALUE)))
             .filter(
                 table -> cleared.contains(table.name()) || table.ancestry().first() > load.id()));
   }
