@@ -7,6 +7,23 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 2ad77365
+
+The same checks again, unchanged, started by a developer on twelve cores beside the test suite, with the seeds from 9301. No run lost an acknowledged row or gave a wrong answer under a fault. None was repeated. One fix of retries, d2437400, came after them.
+
+| run | what | seconds | faults | answers | loads stored | verdict |
+|--:|---|--:|--:|--:|--:|---|
+| 92 | first | 636 | 34 | 1,122 | 595 | passed. But its judge did not notice one of the 25 spoilings, a query that fails beside one fault, so it says little on P28; why was not looked into |
+| 93 | second, the workers' faults | 219 | 16 | 116 | 123 | passed |
+| 94 | second, the coordinators' faults | 242 | 16 | 105 | 127 | passed |
+| 95 | `fourth` | | | | | **failed** (P33, P65): [two logins got the wrong refusal](bugs/cut-off-gateway-refuses-a-new-user.md). Nobody was let in wrongly |
+| 96 | `try-directly`; a tile gone for good; killed upgrades from 0.1 and 2ac506ec; P7's 20,000 labels | | | | | passed |
+| 97 | `third wording races postgis scratch` | | | | | **failed**: `some-true-retries-fail` (P6) |
+| 98 | `third issues gaps` | | | | | **failed**, by five known issues: P6, P8, P16, P29 and P76 |
+| 99 | `third benches` | | | | | **failed** (P41, P37): 2.1 s beside `doubling_texts`, which also stopped late |
+
+**Broken** are P6, P8, P16, P29, P33, P37, P41 and P76, P65 as that check reads it, and by the README's other known issues P12, P43 and P55. The other promises held as far as at 0e6dd529.
+
 ## At 8d1830c9
 
 The same checks, unchanged, started by a developer on twelve cores of a busy machine, with the seeds from 9201. No run lost an acknowledged row or gave a wrong answer under a fault. None was repeated.
@@ -19,7 +36,7 @@ The same checks, unchanged, started by a developer on twelve cores of a busy mac
 | 87 | `fourth` | | 25 | | 69 commands | passed |
 | 88 | `try-directly`; a tile gone for good; killed upgrades from 0.1 and 2ac506ec; P7's 20,000 labels | | | | | passed |
 | 89 | `third wording races postgis scratch` | | | | | **failed**: `some-true-retries-fail` (P6), and (e) |
-| 90 | `third issues gaps` | | | | | **failed**: `label-of-release-0.1` (P8) and `csv-cut-inside-its-last-value` (P16) |
+| 90 | `third issues gaps` | | | | | **failed**: `label-of-release-0.1` (P8) and `csv-cut-inside-its-last-value` (P16). `issues` had no verdict, since its PostgreSQL did not start |
 | 91 | `third benches` | | | | | **failed** (P41, P37): a short join waited 2.8 s beside `large_cross_joins`, and 2.4 s beside `doubling_texts`, which also stopped late |
 
 - (e) PostGIS says that `LINESTRING(21.1 26.9,27.9 8.7)` touches `POLYGON((27.4 5.2,36.4 6.2,28.4 12.2,27.4 5.2))`, and Geoquilt that it crosses. In rational arithmetic 7e-18 of the line is inside, so Geoquilt is right. The check has that referee only for points.
