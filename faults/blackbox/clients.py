@@ -8,7 +8,7 @@ import threading
 
 from .files import load_files
 from .queries import FORCED, LEDGER, LOW_LIMITS, NAMED, STORED_VIEW, VIEW, limiting
-from .wire import Connection, Failure
+from .wire import ALREADY_COMMITTED, LABEL_FAILED, Connection, Failure
 from .world import COLUMNS, FIRST_LOAD, PLACES, TABLES, Load, padding
 
 PLAIN_TABLES = ["ledger (id serial, entry integer)", "claims (key integer PRIMARY KEY)", "scratch (n integer)"]
@@ -38,7 +38,8 @@ class Clients:
     def load(self, gateway, load, patience=None):
         """With `patience`, waits only so many seconds for the acknowledgement."""
         send = _sender(self.world.statements(load), patience, finish=load.spoiled != "hang up")
-        event = self.request("load", gateway, send, number=load.number)
+        with Connection(gateway, self.login) as connection:
+            event = self.labelled("load", connection, load.label, send, number=load.number)
         if not event["error"] and not load.spoiled:
             self.acknowledged.append(load)
         return event
@@ -50,7 +51,8 @@ class Clients:
     def share(self, gateway, load, writer, patience=None):
         """One writer's part of a load from many."""
         send = _sender(self.world.share(load, writer), patience)
-        return self.request("share", gateway, send, number=load.number, writer=writer)
+        with Connection(gateway, self.login) as connection:
+            return self.labelled("share", connection, load.share_label(writer), send, number=load.number, writer=writer)
 
     @contextlib.contextmanager
     def reservation(self, gateway, sample):
@@ -101,11 +103,26 @@ class Clients:
             self.request("query", other, lambda reader: [_numbers(reader.run("SELECT * FROM stored"))], **asked)
 
     def enter(self, gateway, entry):
-        """Adds an entry to the ledger, with no label: the one that the session set is used up by then."""
+        """Adds an entry to the ledger, with no label. Before every third, the session sends a labelled marker.
+
+        A marker that is stored clears the label. After one that is refused, the entry must be refused too until RESET;
+        if it is not, the ledger gets its rows twice.
+        """
         insert = "INSERT INTO ledger (entry) VALUES ({0}), ({0}), ({0})".format
         marker = -1 - entry // 100
-        steps = [f"SET geoquilt.load_label = 'marker{marker}'", insert(marker)] if entry % 3 == 0 else []
-        return self.request("entry", gateway, _sender([(sql, None) for sql in [*steps, insert(entry)]]), entry=entry)
+        marking = _sender([(f"SET geoquilt.load_label = 'marker{marker}'", None), (insert(marker), None)])
+
+        def send(connection):
+            if entry % 3 == 0:
+                marked = self.labelled("marker", connection, f"marker{marker}", marking)
+                if marked["error"]:
+                    raise Failure(*marked["error"])
+                if marked["result"] == ALREADY_COMMITTED:
+                    _run_unless_refused(connection, insert(entry))
+                    connection.run("RESET geoquilt.load_label")
+            connection.run(insert(entry))
+
+        return self.request("entry", gateway, send, entry=entry)
 
     def claim(self, gateway, key):
         return self.request("claim", gateway, _sender([(f"INSERT INTO claims VALUES ({key})", None)]), key=key)
@@ -153,6 +170,19 @@ class Clients:
         with Connection(gateway, self.login) as connection:
             return self.record(kind, connection, send, **fields)
 
+    def labelled(self, kind, connection, label, send, **fields):
+        """Takes 23G01 for an acknowledgement, as a client should. The event then has that code as its result."""
+
+        def send_once(_):
+            try:
+                return send(connection)
+            except Failure as failure:
+                if failure.code != ALREADY_COMMITTED:
+                    raise
+                return ALREADY_COMMITTED
+
+        return self.record(kind, connection, send_once, label=label, upgraded=self.world.is_upgraded, **fields)
+
     def record(self, kind, connection, send, **fields):
         begin, result, error = self.history.now(), None, None
         try:
@@ -171,6 +201,14 @@ def _sender(steps, patience=None, finish=True):
             connection.run(sql, data, finish)
 
     return send
+
+
+def _run_unless_refused(connection, sql):
+    try:
+        connection.run(sql)
+    except Failure as failure:
+        if failure.code not in (ALREADY_COMMITTED, LABEL_FAILED):
+            raise
 
 
 def _numbers(rows):

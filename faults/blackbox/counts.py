@@ -4,7 +4,7 @@ import collections
 
 from .queries import LARGE, SPILLING
 from .sickness import delays
-from .wire import UNDECIDED
+from .wire import ALREADY_COMMITTED, UNDECIDED
 
 
 def counts(verdict):
@@ -52,6 +52,7 @@ def counts(verdict):
         "tries of a right": outcomes("probe"),
         "backups": tally("restored" if event["answered"] else "failed" for event in events["backup"]),
         "load attempts": outcomes("load"),
+        "of them answered with 23G01": sum(event["result"] == ALREADY_COMMITTED for event in events["load"]),
         "committed, with an attempt in doubt": sum(
             any(attempt["error"] and attempt["error"][0] in UNDECIDED for attempt in verdict.attempts[number])
             for number in verdict.order

@@ -1,10 +1,12 @@
 """Labels that are used again by another user, or for other tables or rows: the episode, and the verdict on it.
 
-The second load may be stored or refused. It may not be acknowledged and left out.
+Under a label that has committed, every load is refused with 23G01 and changes nothing. Only the `load` command
+succeeds again, and only with the same user, files and table.
 """
 
 import collections
 import itertools
+import math
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -12,7 +14,7 @@ from . import faults
 from .commands import geoquilt
 from .director import Director
 from .files import raise_failure
-from .wire import UNAVAILABLE, UNDECIDED, Connection
+from .wire import ALREADY_COMMITTED, REFUSED, UNAVAILABLE, UNDECIDED, Connection
 from .world import COLUMNS, LANDMARK
 
 ROWS = 3
@@ -23,6 +25,7 @@ LEFT, RIGHT = TABLES[:1], TABLES[1:]
 REUSES = [(LEFT, "bob", LEFT), (LEFT, "ann", RIGHT), (LEFT, "ann", LEFT), (LEFT, "bob", RIGHT)]
 REUSES_IN_A_BLOCK = [*REUSES, (LEFT, "ann", TABLES), (TABLES, "ann", RIGHT)]
 WAYS = {"copy": REUSES, "append": REUSES, "block": REUSES_IN_A_BLOCK, "overlap": REUSES_IN_A_BLOCK}
+COMMANDS = ("command", "writers")
 WAYS |= {"command": REUSES[:3], "writers": REUSES[:3]}
 
 
@@ -75,7 +78,7 @@ class Labels(Director):
         """Sends it until it is acknowledged or refused."""
 
         def send(connection):
-            if use.way in ("command", "writers"):
+            if use.way in COMMANDS:
                 _run_command(use, connection, self.history.directory / f"reused-{use.marker}.csv")
             elif use.way == "append" and use in self.staged:  # A retry sends only the call.
                 _send(connection, _steps(use)[-2:])
@@ -132,6 +135,27 @@ def _is_passing(error):
 
 
 def label_violations(events):
+    yield from _reuse_violations(events)
+    attempts = collections.defaultdict(list)
+    for attempt in (event for kind in ("load", "share", "save", "marker") for event in events[kind] if "label" in event):
+        attempts[attempt["label"]].append(attempt)
+    for tries in attempts.values():
+        yield from _retry_violations(tries, bool(events["finished"]))
+
+
+def _retry_violations(tries, is_complete):
+    """Judges the attempts under one label. Before an upgrade, a retry succeeded like the first attempt."""
+    repeated = [attempt for attempt in tries if attempt["result"] == ALREADY_COMMITTED]
+    stored = [attempt for attempt in tries if not attempt["error"] and attempt not in repeated]
+    if len(stored) > 1 and any(attempt["upgraded"] for attempt in stored):
+        yield {"promise": "a load under a committed label is refused", "attempts": tries}
+    possible = stored + [attempt for attempt in tries if attempt["error"] and attempt["error"][0] in UNDECIDED]
+    first = min((attempt["begin"] for attempt in possible), default=math.inf)
+    if is_complete and any(attempt["end"] < first for attempt in repeated):
+        yield {"promise": "23G01 means that another attempt has committed", "attempts": tries}
+
+
+def _reuse_violations(events):
     for banks in (read for read in events["banks"] if not read["error"]):
         stored = {(table, int(marker)): int(count) for table, marker, count in banks["result"]}
         attempts = collections.defaultdict(list)
@@ -139,10 +163,20 @@ def label_violations(events):
             attempts[attempt["use"][0]].append(attempt)
         for tries in attempts.values():
             use, errors = Use(*tries[0]["use"]), [attempt["error"] for attempt in tries]
-            found = sorted({stored.get((table, use.marker), 0) for table in use.tables})
-            doubtful = any(error and error[0] in UNDECIDED for error in errors)
-            evidence = {"use": use, "errors": errors, "rows": found}
-            if found not in ([[ROWS]] if None in errors else [[0], [ROWS]] if doubtful else [[0]]):
-                yield {"promise": "a reused label never drops rows silently", **evidence}
-            if tries[0]["own"] and any(error and not _is_passing(error) for error in errors):
-                yield {"promise": "a load can be sent again under its own label", **evidence}
+            found = {stored.get((table, use.marker), 0) for table in use.tables}
+            evidence = {"use": use, "errors": errors, "rows": sorted(found)}
+            answers = {error and error[0] for error in errors if not error or not _is_passing(error)}
+            if not tries[0]["own"]:
+                if found != {0} or answers != {REFUSED if use.way in COMMANDS else ALREADY_COMMITTED}:
+                    yield {"promise": "another load under a used label is refused, and changes nothing", **evidence}
+            elif found != {ROWS} or not answers <= {None, None if use.way in COMMANDS else ALREADY_COMMITTED}:
+                yield {"promise": "a load that is sent again under its own label is stored once", **evidence}
+            elif use.way not in COMMANDS:
+                yield from _retry_violations([_as_retry(attempt) for attempt in tries], is_complete=True)
+
+
+def _as_retry(attempt):
+    """A use in the form that Clients.labelled records."""
+    if attempt["error"] and attempt["error"][0] == ALREADY_COMMITTED:
+        return attempt | {"error": None, "result": ALREADY_COMMITTED, "upgraded": True}
+    return attempt | {"upgraded": True}

@@ -6,7 +6,7 @@ After every attempt the table is read at another gateway. It must be as it was b
 import itertools
 
 from .queries import limiting
-from .wire import UNDECIDED, Failure
+from .wire import UNDECIDED, Connection, Failure
 
 NO_TABLE = "42P01"
 PARALLEL = "SET geoquilt.small_write_rows = 0"
@@ -86,7 +86,8 @@ class Saver:
                     connection.hang_up_after(patience)
                 connection.run(sql)
 
-        return self.clients.request("save", self._gateway(), send, label=label, limit=limit)["error"]
+        with Connection(self._gateway(), self.clients.login) as connection:
+            return self.clients.labelled("save", connection, label, send, limit=limit)["error"]
 
     def _answered(self, name, rows, read, begin, end):
         about = {"names": [name], "door": "saved", "gateway": read["gateway"], "begin": begin, "end": end}

@@ -21,10 +21,10 @@ from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, L
 from .wire import CORRUPTED, SILENT, UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
-LOADS_REMEMBERED = 20000
 MORE_ERRORS = {
     "share": [IN_DOUBT],
     "entry": [IN_DOUBT],
+    "marker": [IN_DOUBT],
     "grant": [IN_DOUBT],
     "claim": [IN_DOUBT, DUPLICATE],
     "increment": [IN_DOUBT, CONFLICT],
@@ -72,7 +72,7 @@ class Verdict:
             for number, version in listed:
                 if versions.setdefault(number, version) != version:
                     self._violated("a label loads once", load=number, versions=[versions[number], version])
-        if self.listings and self.listings[-1]["after"] < 0 and len(self.listings[-1]["result"]) < LOADS_REMEMBERED:
+        if self.listings and self.listings[-1]["after"] < 0:
             for number in versions.keys() - dict(listed).keys():
                 self._violated("a committed load never vanishes", load=number)
         return sorted(versions, key=versions.get)
@@ -144,7 +144,7 @@ class Verdict:
             return True
         if code == CORRUPTED and overlapping(event, self.events["rot"]):
             return True
-        if event["kind"] == "use":  # How a label is refused is not laid down.
+        if event["kind"] == "use":  # label_violations says which refusals are right.
             return code not in (INTERNAL, SILENT)
         if event["kind"] == "administer":  # It may wait for long, or name a worker that has just changed.
             return code != INTERNAL

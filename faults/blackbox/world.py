@@ -45,6 +45,9 @@ class Load(NamedTuple):
     def label(self):
         return f"load-{self.number}"
 
+    def share_label(self, writer):
+        return f"share-{self.number}-{writer}"
+
     @property
     def staging(self):
         return f"incoming_{self.number}"
@@ -95,7 +98,7 @@ class World:
 
     def share(self, load, writer):
         rows = self._values(load, min(load.adds))[writer :: load.writers]
-        return [_labelling(f"share-{load.number}-{writer}"), _copying(load.staging, rows)]
+        return [_labelling(load.share_label(writer)), _copying(load.staging, rows)]
 
     def files(self, load, machine):
         rows = self._values(load, min(load.adds))[machine - 1 :: load.machines or 1]
