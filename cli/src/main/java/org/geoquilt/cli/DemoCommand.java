@@ -37,7 +37,7 @@ final class DemoCommand implements Callable<Integer> {
     LocalCluster cluster = target.cluster();
     ClusterTopology shape =
         cluster.up(
-            new LocalCluster.Request(null, null, port, null, null, false, null, null, false));
+            new LocalCluster.Request(null, null, null, port, null, null, false, null, null, false));
     System.out.printf(
         "%d coordinators and %d workers are up.%n%n",
         shape.coordinators().size(), shape.workers().size());

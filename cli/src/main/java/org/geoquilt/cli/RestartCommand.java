@@ -55,7 +55,8 @@ final class RestartCommand implements Callable<Integer> {
       System.out.println("Restarting " + node);
       cluster.processes().stop(List.of(running.get(node)), NodeCommand.LONGEST_USUAL_STOP);
       cluster.up(
-          new LocalCluster.Request(null, null, null, null, node, false, memory, threads, false));
+          new LocalCluster.Request(
+              null, null, null, null, null, node, false, memory, threads, false));
       settling.await(Duration.ofSeconds(timeout));
     }
     System.out.println("Restarted " + running.size() + " nodes.");

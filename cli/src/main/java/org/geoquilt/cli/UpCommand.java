@@ -20,6 +20,12 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--workers", description = "At least so many workers. Default: 4, or as before.")
   Integer workers;
 
+  @Option(
+      names = "--zones",
+      description =
+          "Deal the workers among so many values of --host-label. Default: 1, or as before.")
+  Integer zones;
+
   @Option(names = "--coordinators", description = "How many; fixed at creation. Default: 3.")
   Integer coordinators;
 
@@ -66,7 +72,16 @@ final class UpCommand implements Callable<Integer> {
     ClusterTopology shape =
         cluster.up(
             new LocalCluster.Request(
-                workers, coordinators, port, minTiles, only, forceRecover, memory, threads, tls));
+                workers,
+                zones,
+                coordinators,
+                port,
+                minTiles,
+                only,
+                forceRecover,
+                memory,
+                threads,
+                tls));
     if (only == null) {
       System.out.printf(
           "Geoquilt is up, with %d workers. To connect:  . %s && psql%n" + "The console: %s  %n",

@@ -27,15 +27,22 @@ import org.geoquilt.security.Accounts;
  *
  * @param port where the first gateway takes clients
  * @param gatewayPorts where the gateways take calls; none yet in a directory of release 0.1
+ * @param zones among how many host labels the workers are dealt, by turns
  */
 public record ClusterTopology(
-    int port, Ensemble ensemble, List<Integer> workerPorts, List<Integer> gatewayPorts) {
+    int port, Ensemble ensemble, List<Integer> workerPorts, List<Integer> gatewayPorts, int zones) {
   static final String LOOPBACK = "127.0.0.1";
 
   private static final String SECOND_LOOPBACK = "127.0.0.2";
   private static final int MAX_COORDINATORS = 9;
 
   private static final int LAST_PORT = 65_535;
+
+  public ClusterTopology {
+    if (zones < 1) {
+      throw new IllegalArgumentException("--zones must be at least 1");
+    }
+  }
 
   static ClusterTopology create(int port, int coordinators, IntPredicate free) {
     if (coordinators < 1 || coordinators > MAX_COORDINATORS || coordinators % 2 == 0) {
@@ -53,7 +60,7 @@ public record ClusterTopology(
       addresses.add(HostAndPort.fromParts(LOOPBACK, first));
       next = first + Ensemble.PORTS;
     }
-    return new ClusterTopology(port, new Ensemble(addresses), List.of(), List.of());
+    return new ClusterTopology(port, new Ensemble(addresses), List.of(), List.of(), 1);
   }
 
   private static int consoleOffset(int coordinators) {
@@ -92,7 +99,11 @@ public record ClusterTopology(
                       && !gateways.contains(each)
                       && free.test(each)));
     }
-    return new ClusterTopology(port, ensemble, ports, gateways);
+    return new ClusterTopology(port, ensemble, ports, gateways, zones);
+  }
+
+  ClusterTopology withZones(int count) {
+    return new ClusterTopology(port, ensemble, workerPorts, gatewayPorts, count);
   }
 
   private boolean isUnassigned(int other) {
@@ -147,9 +158,11 @@ public record ClusterTopology(
                   port + gateway,
                   consolePort() + gateway);
     } else {
-      own =
-          "worker --name %s --bind %s:%d"
-              .formatted(node, LOOPBACK, workerPorts.get(workers().indexOf(node)));
+      int worker = workers().indexOf(node);
+      own = "worker --name %s --bind %s:%d".formatted(node, LOOPBACK, workerPorts.get(worker));
+      if (zones > 1) {
+        own += " --host-label zone-" + (worker % zones + 1);
+      }
     }
     return List.of(
         (own + " --monitor " + monitor(node) + " --coordinators " + ensemble).split(" "));
@@ -180,8 +193,8 @@ public record ClusterTopology(
   }
 
   String toProperties() {
-    return "format=1%nport=%d%ncoordinators=%s%nworkers=%s%ngateways=%s%n"
-        .formatted(port, ensemble, commas(workerPorts), commas(gatewayPorts));
+    return "format=1%nport=%d%ncoordinators=%s%nworkers=%s%ngateways=%s%nzones=%d%n"
+        .formatted(port, ensemble, commas(workerPorts), commas(gatewayPorts), zones);
   }
 
   private static String commas(List<Integer> numbers) {
@@ -205,7 +218,8 @@ public record ClusterTopology(
             Integer.parseInt(saved.getProperty("port")),
             Ensemble.parse(saved.getProperty("coordinators")),
             numbers(saved.getProperty("workers")),
-            numbers(saved.getProperty("gateways", ""))));
+            numbers(saved.getProperty("gateways", "")),
+            Integer.parseInt(saved.getProperty("zones", "1"))));
   }
 
   private static List<Integer> numbers(String commas) {

@@ -52,6 +52,7 @@ public final class LocalCluster {
    */
   public record Request(
       Integer workers,
+      Integer zones,
       Integer coordinators,
       Integer port,
       Integer minTiles,
@@ -131,6 +132,13 @@ public final class LocalCluster {
       throw new IllegalStateException(objection.get());
     }
     ClusterTopology shape = base.grownTo(workers, LocalCluster::isFree);
+    if (request.zones != null && request.zones != shape.zones()) {
+      shape = shape.withZones(request.zones);
+      if (shape.workers().stream().anyMatch(processes.running()::containsKey)) {
+        throw new IllegalStateException(
+            "stop the cluster first: all workers must change their zones together");
+      }
+    }
     if (request.only != null && !shape.nodes().contains(request.only)) {
       throw new IllegalArgumentException("the cluster has no node called " + request.only);
     }

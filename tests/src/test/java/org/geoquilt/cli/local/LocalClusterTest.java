@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.metadata.Catalog;
@@ -29,7 +30,11 @@ class LocalClusterTest {
   private final int port = FreePorts.take(20);
 
   private LocalCluster.Request request(int workers, String only) {
-    return new LocalCluster.Request(workers, 1, port, null, only, false, null, null, false);
+    return new LocalCluster.Request(workers, null, 1, port, null, only, false, null, null, false);
+  }
+
+  private LocalCluster.Request requestZones(int workers, int zones) {
+    return new LocalCluster.Request(workers, zones, 1, port, null, null, false, null, null, false);
   }
 
   private SqlClient connect() throws SQLException, IOException {
@@ -88,6 +93,26 @@ class LocalClusterTest {
       }
       assertThat(cluster.down()).isEqualTo(6);
       assertThat(cluster.processes().running()).isEmpty();
+    } finally {
+      cluster.down();
+    }
+  }
+
+  @Test
+  void testZonesAreKeptForRestartedAndAddedWorkers() throws Exception {
+    LocalCluster cluster = new LocalCluster(directory, System.out);
+    try {
+      assertThatThrownBy(() -> cluster.up(requestZones(2, 0))).hasMessageContaining("at least 1");
+      cluster.up(requestZones(2, 2));
+      assertThatThrownBy(() -> cluster.up(requestZones(2, 3)))
+          .hasMessageContaining("stop the cluster first");
+      cluster.processes().stop(List.of(cluster.processes().running().get("worker-2")));
+      cluster.up(request(3, null));
+
+      try (SqlClient analyst = connect()) {
+        assertThat(analyst.run("SELECT host FROM system.workers ORDER BY name"))
+            .containsExactly("zone-1", "zone-2", "zone-1");
+      }
     } finally {
       cluster.down();
     }

@@ -33,7 +33,8 @@ class SmallHeapsTest {
     LocalCluster cluster = new LocalCluster(directory, System.out);
     try {
       cluster.up(
-          new LocalCluster.Request(2, 1, port, null, null, false, new MemorySize(256), 1, false));
+          new LocalCluster.Request(
+              2, null, 1, port, null, null, false, new MemorySize(256), 1, false));
       String password = Files.readString(directory.resolve("password")).strip();
       BenchServer server =
           new BenchServer(List.of("127.0.0.1:" + port), "geoquilt", "geoquilt", password);

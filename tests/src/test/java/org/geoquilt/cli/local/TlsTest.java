@@ -61,7 +61,8 @@ class TlsTest {
   @BeforeAll
   static void start() throws Exception {
     cluster = new LocalCluster(directory, System.out);
-    shape = cluster.up(new LocalCluster.Request(2, 3, PORT, null, null, false, null, null, true));
+    shape =
+        cluster.up(new LocalCluster.Request(2, null, 3, PORT, null, null, false, null, null, true));
     member = cluster.keys().certificates().orElseThrow();
     stranger =
         new CertificateAuthority(directory.resolve("other"))
