@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import threading
 
+from .commands import LAUNCHER
 from .files import load_files
 from .queries import FORCED, LEDGER, LOW_LIMITS, NAMED, STORED_VIEW, VIEW, limiting
 from .wire import ALREADY_COMMITTED, LABEL_FAILED, Connection, Failure
@@ -23,6 +24,7 @@ class Clients:
         self.history = history
         self.gateways = gateways
         self.login = login
+        self.launcher = LAUNCHER  # Of the release that the cluster runs, whose `load` it understands.
         self.atlas = {}  # name -> statement
         self.questions = {}  # name -> statements
         self.acknowledged = []  # loads

@@ -9,13 +9,13 @@ LAUNCHER = Path(os.environ.get("GEOQUILT", ROOT / "geoquilt")).resolve()
 PATIENCE_SECONDS = 600
 
 
-def geoquilt(*arguments, gateways=(), login=None, patience=PATIENCE_SECONDS):
+def geoquilt(*arguments, gateways=(), login=None, patience=PATIENCE_SECONDS, launcher=LAUNCHER):
     """Returns the finished process, with what it printed as text."""
     environment = {name: value for name, value in os.environ.items() if not name.startswith("PG")}
     if gateways:
         hosts, ports = zip(*(gateway.split(":") for gateway in gateways))
         environment |= {"PGHOST": ",".join(hosts), "PGPORT": ",".join(ports), **login.environment()}
-    command = ["timeout", "--signal=KILL", str(patience), LAUNCHER, *map(str, arguments)]
+    command = ["timeout", "--signal=KILL", str(patience), launcher, *map(str, arguments)]
     return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
 

@@ -17,7 +17,7 @@ def load_files(clients, gateway, load, machine, patience):
     directory = clients.history.directory / f"{load.label}-{machine}"
     paths = _write(directory, clients.world.files(load, machine))
     how = {"gateways": gateways, "login": clients.login, "patience": patience or PATIENCE_SECONDS}
-    process = geoquilt("load", min(load.adds), *paths, *arguments, **how)
+    process = geoquilt("load", min(load.adds), *paths, *arguments, **how, launcher=clients.launcher)
     shutil.rmtree(directory)
     raise_failure(process, patience)
 

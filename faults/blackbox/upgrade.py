@@ -21,10 +21,11 @@ class Upgrade(Director):
         self._require(self.cluster.launcher != LAUNCHER, "--upgrade-from, and only once")
         time.sleep(EARLIER_SECONDS)
         earlier = [load for load in self.clients.acknowledged if load.adds]
-        self.history.tell("fault", name="upgrade", node="all")
-        self._kill_all(self.cluster.hosts)
-        self.cluster.launcher = LAUNCHER
-        self.clients.world.is_upgraded = True
+        with self.clients.roaming:  # A `load` of an earlier release stores no digest, so this one cannot resume it.
+            self.history.tell("fault", name="upgrade", node="all")
+            self._kill_all(self.cluster.hosts)
+            self.cluster.launcher = self.clients.launcher = LAUNCHER
+            self.clients.world.is_upgraded = True
         for kill in range(KILLS):
             self._revive()
             changed = self._await_changes(self.draw.randint(1, 1 + kill))
