@@ -1,6 +1,5 @@
 package org.geoquilt.expression;
 
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.RowValue;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.expression.eval.AdaptiveBatchSize;
@@ -76,12 +76,14 @@ public final class ExpressionCompiler {
     };
   }
 
-  /** A plan's zone is its own, whatever that of the thread which runs it. */
+  /** A plan's time settings are its own, whatever those of the thread which runs it. */
   private Evaluator call(Expr.Call call) {
     if (call.function().equals(InZone.NAME)) {
-      return new InZone(InZone.zoneOf(call), plain(InZone.callOf(call)));
+      return new InZone(InZone.settingsOf(call), plain(InZone.callOf(call)));
     }
-    return InZone.dependsOnZone(call) ? new InZone(ZoneOffset.UTC, plain(call)) : plain(call);
+    return InZone.dependsOnSettings(call)
+        ? new InZone(TimeSettings.DEFAULT, plain(call))
+        : plain(call);
   }
 
   private Evaluator plain(Expr.Call call) {

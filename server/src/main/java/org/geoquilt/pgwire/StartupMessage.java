@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.session.state.DateStyleSetting;
 
 /** What a new connection is for. */
 sealed interface StartupMessage {
@@ -53,7 +54,15 @@ sealed interface StartupMessage {
       }
     }
     Map<String, String> parameters = StartupOptions.parse(options);
-    parameters.putAll(given);
+    // pgJDBC always sends DateStyle=ISO, which keeps an order that the options gave.
+    given.forEach(
+        (name, value) ->
+            parameters.merge(
+                name,
+                value,
+                name.equalsIgnoreCase(DateStyleSetting.NAME)
+                    ? DateStyleSetting::combine
+                    : (_, last) -> last));
     if (version != VERSION || !extensions.isEmpty()) {
       writer.negotiateProtocol(VERSION, extensions);
     }

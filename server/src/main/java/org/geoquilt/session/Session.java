@@ -223,10 +223,12 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   /**
-   * Does work in the session's time zone. It gives way, and can be cancelled, wherever it computes.
+   * Does work with the session's time settings. It gives way, and can be cancelled, wherever it
+   * computes.
    */
   public <T> T interruptibly(Supplier<T> work) {
-    return SessionZone.during(settings.zone(), () -> Checkpoint.during(this::giveWay, work));
+    return SessionZone.during(
+        settings.timeSettings(), () -> Checkpoint.during(this::giveWay, work));
   }
 
   public List<Command> parse(String sql) {

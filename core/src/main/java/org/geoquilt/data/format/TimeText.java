@@ -4,15 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
-import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
@@ -23,12 +21,9 @@ import org.geoquilt.error.SqlState;
 final class TimeText {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
-          """
-          (?: (?<year>\\d{4,7}) [-/.] (?<month>\\d\\d?) [-/.] (?<day>\\d\\d?)
-            | (?<packed>\\d{8})
-            | (?<usMonth>\\d\\d?|[a-z]{3,9}) [-/\\s] (?<usDay>\\d\\d?) [-/,\\s]\\s* (?<usYear>\\d{4})
-            | (?<namedDay>\\d\\d?) [-\\s] (?<namedMonth>[a-z]{3,9}) [-\\s] (?<namedYear>\\d{4}) )
-          (?: (?:\\s+|T) (?<hour>\\d\\d?) : (?<minute>\\d\\d?) (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d+)? )?
+          DateText.PATTERN
+              + """
+          (?: (?:[\\s,]+|T) (?<hour>\\d\\d?) : (?<minute>\\d\\d?) (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d+)? )?
               (?: \\s* (?<half>[ap]m)\\b )? )?
           (?<earlyEra>\\s+bc)?
           \\s* (?: (?<offset>[+-]\\d\\d?(?::?\\d\\d){0,2}) | (?!bc$|ad$)(?<zone>[a-z][a-z_/]*) )?
@@ -69,6 +64,9 @@ final class TimeText {
       throw InputErrors.invalid(Type.TIME, text, from, to);
     }
     try {
+      if (date(fields).isEmpty()) {
+        throw InputErrors.invalid(Type.TIME, text, from, to);
+      }
       return time(fields);
     } catch (DateTimeException e) {
       throw outOfRange(text, from, to);
@@ -125,7 +123,8 @@ final class TimeText {
     if (!fields.matches()) {
       throw InputErrors.invalid(type, text, from, to);
     }
-    long days = date(fields).toEpochDay();
+    long days =
+        date(fields).orElseThrow(() -> InputErrors.invalid(type, text, from, to)).toEpochDay();
     long time = time(fields);
     ZoneId zone = zone(fields);
     if (type == Type.DATE) {
@@ -135,44 +134,22 @@ final class TimeText {
     return type == Type.TIMESTAMPTZ ? Times.instant(timestamp, zone) : timestamp;
   }
 
-  private static LocalDate date(Matcher fields) {
-    String packed = fields.group("packed");
-    String[] parts =
-        packed != null
-            ? new String[] {packed.substring(0, 4), packed.substring(4, 6), packed.substring(6)}
-            : new String[] {
-              first(fields, "year", "usYear", "namedYear"),
-              first(fields, "month", "usMonth", "namedMonth"),
-              first(fields, "day", "usDay", "namedDay")
-            };
-    int year = Integer.parseInt(parts[0]);
-    if (year == 0) {
-      throw new DateTimeException("there is no year 0");
-    }
+  private static Optional<LocalDate> date(Matcher fields) {
     boolean early = fields.group("earlyEra") != null || "bc".equalsIgnoreCase(fields.group("era"));
-    return LocalDate.of(early ? 1 - year : year, month(parts[1]), Integer.parseInt(parts[2]));
-  }
-
-  private static int month(String text) {
-    for (Month month : Month.values()) {
-      if (month.name().startsWith(text.toUpperCase(Locale.ROOT))) {
-        return month.getValue();
-      }
-    }
-    return Ascii.isDigit(text.charAt(0)) ? Integer.parseInt(text) : 0;
+    return DateText.read(fields.group("date"), SessionZone.settings().dateOrder(), early);
   }
 
   private static long time(Matcher fields) {
-    int hour = Integer.parseInt(first(fields, "hour"));
+    int hour = Integer.parseInt(orZero(fields, "hour"));
     if (fields.group("half") != null) {
       ChronoField.CLOCK_HOUR_OF_AMPM.checkValidValue(Math.max(hour, 1));
       hour = hour % 12 + (fields.group("half").equalsIgnoreCase("pm") ? 12 : 0);
     }
-    double fraction = Double.parseDouble(first(fields, "fraction"));
+    double fraction = Double.parseDouble(orZero(fields, "fraction"));
     return time(
         hour,
-        Integer.parseInt(first(fields, "minute")),
-        Integer.parseInt(first(fields, "second")),
+        Integer.parseInt(orZero(fields, "minute")),
+        Integer.parseInt(orZero(fields, "second")),
         (long) Math.rint(fraction * Times.MICROS_PER_SECOND));
   }
 
@@ -192,9 +169,8 @@ final class TimeText {
     return fields.group("zone") == null ? SessionZone.current() : Times.zone(fields.group("zone"));
   }
 
-  /** The first of the groups that matched, or "0". */
-  private static String first(Matcher fields, String... groups) {
-    return Stream.of(groups).map(fields::group).filter(Objects::nonNull).findFirst().orElse("0");
+  private static String orZero(Matcher fields, String group) {
+    return Objects.requireNonNullElse(fields.group(group), "0");
   }
 
   static String print(Type type, long value) {

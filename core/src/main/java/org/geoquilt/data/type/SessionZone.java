@@ -6,37 +6,49 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
- * The time zone in which a {@code timestamptz} is read, printed and taken apart: a dynamically
- * scoped {@code TimeZone} setting, which is UTC wherever none is bound.
+ * The time zone in which a {@code timestamptz} is read, printed and taken apart, and the order in
+ * which a date's fields are read: dynamically scoped {@link TimeSettings}, which are the default
+ * ones wherever none are bound.
  *
- * <p>A session binds its zone while it plans, reads a client's values and prints rows. Plans do not
- * rely on the thread that runs them: a call that depends on the zone names it.
+ * <p>A session binds its own while it plans, reads a client's values and prints rows. Plans do not
+ * rely on the thread that runs them: a call that depends on the settings names them.
  */
 public final class SessionZone {
   /** The listener is told of each quoted literal, and of the type that it is read as. */
-  private record Scope(ZoneId zone, ZoneId ofLiterals, BiConsumer<String, Type> listener) {}
+  private record Scope(
+      TimeSettings settings, TimeSettings ofLiterals, BiConsumer<String, Type> listener) {}
 
-  private static final Scope UTC = new Scope(ZoneOffset.UTC, ZoneOffset.UTC, (_, _) -> {});
+  private static final Scope DEFAULT =
+      new Scope(TimeSettings.DEFAULT, TimeSettings.DEFAULT, (_, _) -> {});
   private static final ScopedValue<Scope> CURRENT = ScopedValue.newInstance();
 
   private SessionZone() {}
 
+  public static TimeSettings settings() {
+    return CURRENT.orElse(DEFAULT).settings();
+  }
+
   public static ZoneId current() {
-    return CURRENT.orElse(UTC).zone();
+    return settings().zone();
   }
 
   public static boolean isUtc() {
     return current().equals(ZoneOffset.UTC);
   }
 
-  public static <T> T during(ZoneId zone, Supplier<T> work) {
-    return zone.equals(ZoneOffset.UTC) && !CURRENT.isBound()
+  public static <T> T during(TimeSettings settings, Supplier<T> work) {
+    return settings.isDefault() && !CURRENT.isBound()
         ? work.get()
-        : within(new Scope(zone, zone, UTC.listener()), work);
+        : within(new Scope(settings, settings, DEFAULT.listener()), work);
   }
 
+  public static <T> T during(ZoneId zone, Supplier<T> work) {
+    return during(new TimeSettings(zone, settings().dateOrder()), work);
+  }
+
+  /** Does work with the default settings: in UTC, and with the month first. */
   public static <T> T inUtc(Supplier<T> work) {
-    return during(ZoneOffset.UTC, work);
+    return during(TimeSettings.DEFAULT, work);
   }
 
   /**
@@ -44,20 +56,20 @@ public final class SessionZone {
    * follow the session that uses it, but its literals mean the same to all.
    */
   public static <T> T withUtcLiterals(Supplier<T> work) {
-    return isUtc()
+    return settings().isDefault()
         ? work.get()
-        : within(new Scope(current(), ZoneOffset.UTC, UTC.listener()), work);
+        : withLiterals(TimeSettings.DEFAULT, DEFAULT.listener(), work);
   }
 
-  /** Plans with literals that are read in some zone, and shown to a listener. */
+  /** Plans with literals that are read with some settings, and shown to a listener. */
   public static <T> T withLiterals(
-      ZoneId zone, BiConsumer<String, Type> listener, Supplier<T> work) {
-    return within(new Scope(current(), zone, listener), work);
+      TimeSettings ofLiterals, BiConsumer<String, Type> listener, Supplier<T> work) {
+    return within(new Scope(settings(), ofLiterals, listener), work);
   }
 
   /** Does the reading of a quoted literal. */
   public static <T> T readLiteral(String text, Type type, Supplier<T> reading) {
-    Scope scope = CURRENT.orElse(UTC);
+    Scope scope = CURRENT.orElse(DEFAULT);
     scope.listener().accept(text, type);
     return during(scope.ofLiterals(), reading);
   }

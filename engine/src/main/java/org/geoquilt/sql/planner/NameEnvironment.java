@@ -3,6 +3,7 @@ package org.geoquilt.sql.planner;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
@@ -38,8 +39,8 @@ public interface NameEnvironment {
     return false;
   }
 
-  /** Says that the statement has a {@code timestamptz}, for which the present zone is planned. */
-  default void noteInstant() {}
+  /** Tells of the type of one of the statement's expressions, which may depend on a setting. */
+  default void noteType(Type type) {}
 
   /**
    * Runs a plan at {@link #snapshot}. A recursive query needs the rows of each step for the next.

@@ -245,9 +245,7 @@ final class StatementBindings implements Bindings {
   @Override
   public void note(Expr expression) {
     parameters.inferFrom(expression);
-    if (expression.type() == Type.TIMESTAMPTZ || expression.type() == Type.TIMESTAMPTZ_ARRAY) {
-      environment.noteInstant();
-    }
+    environment.noteType(expression.type());
   }
 
   @Override

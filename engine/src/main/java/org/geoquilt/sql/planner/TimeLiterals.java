@@ -1,7 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Expressions;
@@ -24,27 +23,38 @@ import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
 
 /**
- * Fixes the instants that a definition names. PostgreSQL reads {@code '2020-01-01'} once, in the
- * zone of the session that defines a view or a rule. Here a definition is kept as text, whose
- * literals are read in UTC, so a session in another zone writes its offset into them.
+ * Fixes the dates and instants that a definition names. PostgreSQL reads {@code '01/02/2020'} once,
+ * with the zone and the date order of the session that defines a view or a rule. Here a definition
+ * is kept as text, whose literals are read with the default settings, so a session with others
+ * writes them in ISO's form, with its offset.
  */
 public final class TimeLiterals {
-  private static final List<Type> INSTANTS = List.of(Type.TIMESTAMPTZ, Type.TIMESTAMPTZ_ARRAY);
+  /** Of the types that a literal is read as, the first in this list keeps most of its text. */
+  private static final List<Type> TIMES =
+      List.of(
+          Type.TIMESTAMPTZ,
+          Type.TIMESTAMPTZ_ARRAY,
+          Type.TIMESTAMP,
+          Type.TIMESTAMP_ARRAY,
+          Type.DATE,
+          Type.DATE_ARRAY,
+          Type.TIME);
 
   private TimeLiterals() {}
 
   /** The text to keep for the query of a view that this session defines. */
   public static String ofView(Statement.Query query, NameEnvironment environment) {
     return Token.written(
-        withOffsets(
+        unambiguous(
             query.tokens(),
-            SessionZone.current(),
+            SessionZone.settings(),
+            TimeSettings.DEFAULT,
             () -> Planner.describe(query, environment, List.of())));
   }
 
   /** The table as it is to be kept, if this session has stated these of its rules. */
   public static Table ofRules(Table table, List<TableRule> stated, NameEnvironment environment) {
-    if (SessionZone.isUtc()) {
+    if (SessionZone.settings().isDefault()) {
       return table;
     }
     return table.withRules(
@@ -54,28 +64,28 @@ public final class TimeLiterals {
   }
 
   private static TableRule ofRule(TableRule rule, Table table, NameEnvironment environment) {
-    ZoneId zone = SessionZone.current();
     if (rule instanceof TableRule.Default(String column, String sql)) {
       Supplier<Expr> value = () -> value(table, column, sql, environment);
-      return new TableRule.Default(column, written(sql, zone, value));
+      return new TableRule.Default(column, written(sql, value));
     } else if (rule instanceof TableRule.Check(String name, String sql)) {
       Supplier<Expr> condition = () -> QueryPlanner.expression(sql, table.columns(), environment);
-      return new TableRule.Check(name, written(sql, zone, condition));
+      return new TableRule.Check(name, written(sql, condition));
     } else if (rule instanceof TableRule.Generated(String column, String sql)) {
       Supplier<Expr> formula = () -> value(table, column, sql, environment);
       if (InZone.occursIn(formula.get())) {
         throw RowRules.notImmutable();
       }
-      return new TableRule.Generated(column, written(sql, zone, formula));
+      return new TableRule.Generated(column, written(sql, formula));
     }
     return rule;
   }
 
   /** A default that is kept, as it may be put among the tokens of this session's statement. */
   static List<Token> ofDefault(Table table, TableRule.Default rule, NameEnvironment environment) {
-    return withOffsets(
+    return unambiguous(
         Lexer.tokens(rule.value()),
-        ZoneOffset.UTC,
+        TimeSettings.DEFAULT,
+        SessionZone.settings(),
         () -> value(table, rule.column(), rule.value(), environment));
   }
 
@@ -86,20 +96,24 @@ public final class TimeLiterals {
         columns.get(Column.positions(columns, List.of(column)).getFirst()));
   }
 
-  private static String written(String sql, ZoneId zone, Supplier<?> planning) {
+  private static String written(String sql, Supplier<?> planning) {
     List<Token> tokens = Lexer.tokens(sql);
-    List<Token> fixed = withOffsets(tokens, zone, planning);
+    List<Token> fixed = unambiguous(tokens, SessionZone.settings(), TimeSettings.DEFAULT, planning);
     return fixed.equals(tokens) ? sql : Token.written(fixed);
   }
 
-  /** Only planning can tell which literals are instants. They are meant in the given zone. */
-  private static List<Token> withOffsets(List<Token> tokens, ZoneId zone, Supplier<?> planning) {
-    if (SessionZone.isUtc() || tokens.stream().noneMatch(TimeLiterals::mayBeInstant)) {
+  /**
+   * Rewrites the literals that their reader would take for other times than their author meant.
+   * Only planning can tell which literals are times.
+   */
+  private static List<Token> unambiguous(
+      List<Token> tokens, TimeSettings author, TimeSettings reader, Supplier<?> planning) {
+    if (author.equals(reader) || tokens.stream().noneMatch(TimeLiterals::mayBeTime)) {
       return tokens;
     }
     Map<String, Set<Type>> uses = new HashMap<>();
     SessionZone.withLiterals(
-        zone,
+        author,
         (text, type) -> uses.computeIfAbsent(text, _ -> EnumSet.noneOf(Type.class)).add(type),
         planning);
     return tokens.stream()
@@ -108,30 +122,44 @@ public final class TimeLiterals {
                 token.kind() == Token.Kind.STRING && uses.containsKey(token.text())
                     ? new Token(
                         token.kind(),
-                        SessionZone.during(
-                            zone, () -> withOffset(token.text(), uses.get(token.text()))))
+                        unambiguous(token.text(), uses.get(token.text()), author, reader))
                     : token)
         .toList();
   }
 
-  private static boolean mayBeInstant(Token token) {
+  private static boolean mayBeTime(Token token) {
     return token.kind() == Token.Kind.STRING && token.text().chars().anyMatch(Character::isDigit);
   }
 
-  private static String withOffset(String literal, Set<Type> uses) {
-    Type instant = INSTANTS.stream().filter(uses::contains).findFirst().orElse(null);
-    if (instant == null) {
+  private static String unambiguous(
+      String literal, Set<Type> uses, TimeSettings author, TimeSettings reader) {
+    List<Type> times = TIMES.stream().filter(uses::contains).toList();
+    if (times.stream().allMatch(type -> meanSame(type, literal, author, literal, reader))) {
       return literal;
     }
-    String fixed = TextFormat.print(instant, TextFormat.parse(instant, literal));
+    Type widest = times.getFirst();
+    String fixed =
+        SessionZone.during(
+            author, () -> TextFormat.print(widest, TextFormat.parse(widest, literal)));
     for (Type type : uses) {
-      if (!Objects.deepEquals(TextFormat.parse(type, fixed), TextFormat.parse(type, literal))) {
+      if (!meanSame(type, literal, author, fixed, reader)) {
         throw SqlException.unsupported(
-            "a definition in which '%s' is both an instant and of type %s"
-                .formatted(literal, type.sqlName()),
-            "Write the instant as '" + fixed + "'.");
+            "a definition in which '%s' is both of type %s and of type %s"
+                .formatted(literal, widest.sqlName(), type.sqlName()),
+            "Write the former as '" + fixed + "'.");
       }
     }
     return fixed;
+  }
+
+  private static boolean meanSame(
+      Type type, String written, TimeSettings author, String read, TimeSettings reader) {
+    try {
+      return Objects.deepEquals(
+          SessionZone.during(author, () -> TextFormat.parse(type, written)),
+          SessionZone.during(reader, () -> TextFormat.parse(type, read)));
+    } catch (SqlException unreadable) {
+      return false;
+    }
   }
 }

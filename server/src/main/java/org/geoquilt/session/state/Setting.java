@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -94,7 +95,7 @@ public record Setting(
               reported("server_version", SERVER_VERSION, ""),
               reported("server_encoding", "UTF8", ""),
               reported("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii"),
-              reported("DateStyle", "ISO, MDY", "iso(, *(mdy|ymd))?"),
+              new Setting(DateStyleSetting.NAME, DateStyleSetting.INITIAL, true, _ -> true, false),
               reported("IntervalStyle", "postgres", "postgres"),
               new Setting(ZoneSetting.NAME, "UTC", true, _ -> true, false),
               reported("integer_datetimes", "on", ""),
@@ -176,8 +177,20 @@ public record Setting(
         SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
   }
 
-  /** The value to keep when this one is asked for. */
+  /** The value to keep when a session starts with this one. */
   String accept(String value) {
+    return accept(value, this::initial, initial);
+  }
+
+  /**
+   * The value to keep when this one is asked for in place of the current one.
+   *
+   * @param original the value that the session started with
+   */
+  String accept(String value, Supplier<String> current, String original) {
+    if (name.equals(DateStyleSetting.NAME)) {
+      return DateStyleSetting.accept(value, current.get(), original);
+    }
     if (name.equals(ZoneSetting.NAME)) {
       return ZoneSetting.parse(value).shown();
     }

@@ -1,7 +1,6 @@
 package org.geoquilt.session.state;
 
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.security.Ceiling;
@@ -96,8 +96,10 @@ public final class Settings {
     return Setting.duration(get(name));
   }
 
-  public ZoneId zone() {
-    return ZoneSetting.parse(get(ZoneSetting.NAME)).zone();
+  public TimeSettings timeSettings() {
+    return new TimeSettings(
+        ZoneSetting.parse(get(ZoneSetting.NAME)).zone(),
+        DateStyleSetting.order(get(DateStyleSetting.NAME)));
   }
 
   /** A null value resets it. A local one lasts until the transaction ends. */
@@ -116,7 +118,8 @@ public final class Settings {
         && !local.containsKey(key)) {
       requireFew(current.size() + local.size() + 1);
     }
-    String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
+    String original = initial.getOrDefault(key, "");
+    String accepted = value == null ? original : setting.accept(value, () -> get(name), original);
     if (key.equals(Setting.LOAD_LABEL) && accepted.equals(labelOfDrop)) {
       labelOfDrop = null;
     } else if (key.equals(Setting.LOAD_LABEL) && accepted.isEmpty()) {

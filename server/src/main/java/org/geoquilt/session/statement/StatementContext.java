@@ -14,6 +14,7 @@ import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.SessionZone;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -206,8 +207,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   @Override
-  public void noteInstant() {
-    config.noteInstant();
+  public void noteType(Type type) {
+    config.noteType(type);
   }
 
   @Override

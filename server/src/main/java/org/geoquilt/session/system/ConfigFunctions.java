@@ -1,17 +1,18 @@
 package org.geoquilt.session.system;
 
-import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.session.activity.Callbacks;
@@ -34,6 +35,7 @@ public final class ConfigFunctions {
   private final Set<Expr> setToConstants = new HashSet<>();
   private boolean sets;
   private boolean hasInstants;
+  private boolean hasDates;
   private boolean formats;
   private long calls;
 
@@ -43,8 +45,10 @@ public final class ConfigFunctions {
     this.query = query;
   }
 
-  public void noteInstant() {
-    hasInstants = true;
+  public void noteType(Type type) {
+    Type element = type.element() == null ? type : type.element();
+    hasInstants |= element == Type.TIMESTAMPTZ;
+    hasDates |= Casts.TIMES.contains(element);
   }
 
   /** Whether the statement has any such call. */
@@ -127,11 +131,16 @@ public final class ConfigFunctions {
           "changing lc_numeric in a statement that has to_char",
           "Change it in a statement of its own.");
     }
-    ZoneId planned = settings.zone();
+    TimeSettings planned = settings.timeSettings();
     settings.set(name, (String) arguments.get(VALUE), isTrue(arguments.get(OPTION)));
-    if (hasInstants && !settings.zone().equals(planned)) {
+    if (hasInstants && !settings.timeSettings().zone().equals(planned.zone())) {
       throw SqlException.unsupported(
           "changing the time zone in a statement that has a timestamp with time zone",
+          "Change it in a statement of its own.");
+    }
+    if (hasDates && settings.timeSettings().dateOrder() != planned.dateOrder()) {
+      throw SqlException.unsupported(
+          "changing DateStyle in a statement that has a date or a timestamp",
           "Change it in a statement of its own.");
     }
     return settings.get(name);
