@@ -21,6 +21,9 @@ final class SessionGrammar {
     if (tokens.accept("session", "characteristics", "as", "transaction")) {
       return new Statement.SetModes(modes("default_transaction_", tokens));
     }
+    if (tokens.accept("session", "authorization", "default")) {
+      return new Statement.NoOp("SET", List.of());
+    }
     tokens.refuse("session", "authorization");
     boolean local = !tokens.accept("session") && tokens.accept("local");
     if (tokens.accept("transaction", "snapshot")) {
@@ -186,7 +189,7 @@ final class SessionGrammar {
     return new Statement.Fetch(tokens.name(), all ? Long.MAX_VALUE : count, false, move);
   }
 
-  /** CLOSE, DEALLOCATE or DISCARD. */
+  /** CLOSE, DEALLOCATE, DISCARD or UNLISTEN. */
   static Statement release(Tokens tokens) {
     if (tokens.accept("close")) {
       return new Statement.Close(tokens.accept("all") ? null : tokens.name());
@@ -194,6 +197,13 @@ final class SessionGrammar {
     if (tokens.accept("deallocate")) {
       tokens.accept("prepare");
       return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
+    }
+    if (tokens.accept("unlisten")) {
+      // No session can listen, so there is nothing to stop. Pools send it when they reset one.
+      if (!tokens.accept("*")) {
+        tokens.name();
+      }
+      return new Statement.NoOp("UNLISTEN", List.of());
     }
     tokens.expect("discard");
     if (tokens.atAny("temp", "temporary")) {

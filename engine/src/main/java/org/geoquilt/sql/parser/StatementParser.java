@@ -31,7 +31,6 @@ public final class StatementParser {
           "lock",
           "listen",
           "notify",
-          "unlisten",
           "load",
           "import",
           "reassign",
@@ -114,7 +113,7 @@ public final class StatementParser {
       case "call" -> SessionGrammar.call(tokens);
       case "declare" -> SessionGrammar.declare(tokens);
       case "fetch", "move" -> SessionGrammar.fetch(tokens);
-      case "close", "deallocate", "discard" -> SessionGrammar.release(tokens);
+      case "close", "deallocate", "discard", "unlisten" -> SessionGrammar.release(tokens);
       default ->
           throw ONLY_IN_POSTGRESQL.contains(verb)
               ? SqlException.unsupported(verb.toUpperCase(Locale.ROOT))

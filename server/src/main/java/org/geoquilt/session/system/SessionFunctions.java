@@ -78,6 +78,8 @@ public record SessionFunctions(
       case "current_schema" -> new Constant("public", Type.NAME);
       case "pg_export_snapshot" -> new Constant(transaction.exportSnapshot(), Type.TEXT);
       case "pg_client_encoding" -> new Constant("UTF8", Type.NAME);
+      // No session can hold such a lock. Pools call it when they reset one; void prints as ''.
+      case "pg_advisory_unlock_all" -> new Constant("", Type.TEXT);
       case "pg_is_in_recovery" -> new Constant(0L, Type.BOOLEAN);
       case "version" ->
           new Constant("PostgreSQL " + Setting.SERVER_VERSION + " (Geoquilt)", Type.TEXT);

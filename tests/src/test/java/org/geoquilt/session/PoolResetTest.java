@@ -1,0 +1,42 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * What pools send when they take a connection back. Some pass its error on to the caller, who would
+ * take it for the failure of a write that has committed.
+ */
+class PoolResetTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          asyncpg       | SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL
+          pgbouncer     | DISCARD ALL
+          pgbouncer_old | RESET ALL; SET SESSION AUTHORIZATION DEFAULT; UNLISTEN *; DEALLOCATE ALL
+          hikari        | ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED; SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE; SET SESSION search_path TO DEFAULT
+          """)
+  void testResetSucceedsAfterWrite(String pool, String reset) throws SQLException {
+    try (SqlClient client =
+        new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"))) {
+      client.run("CREATE TABLE " + pool + " AS SELECT 1 AS n");
+      client.run(reset);
+      assertThat(client.run("TABLE " + pool)).containsExactly("1");
+    }
+  }
+}
