@@ -185,17 +185,16 @@ class CatalogForToolsTest {
   }
 
   @Test
-  @KnownBug(name = "qgis-cannot-save-some-edits", failsWith = "\"oid\" does not exist")
-  void qgisCanChangeARowByTheKeyThatItIsOffered() throws SQLException {
-    client.run("CREATE TABLE t AS SELECT 1 AS n");
-    // Where there is none, as in PostgreSQL, it offers no such change.
-    for (String key :
-        client.run(
-            "SELECT attname FROM pg_attribute WHERE attname = 'oid' AND attrelid = regclass('t')")) {
-      String row = client.run("SELECT " + key + " FROM t").getFirst();
-      client.run("UPDATE t SET n = 2 WHERE " + key + " = " + row);
-      assertThat(client.run("TABLE t")).containsExactly("2");
-    }
+  void testRowIdIsOfferedAsCtid() throws SQLException {
+    client.run("CREATE TABLE t AS SELECT generate_series(1, 3) AS n");
+    assertThat(
+            client.run(
+                "SELECT attname FROM pg_attribute WHERE attnum < 0 AND attrelid = regclass('t')"))
+        .containsExactly("ctid");
+    long id = Long.parseLong(client.run("SELECT ctid FROM t WHERE n = 2").getFirst());
+    assertThat(client.run("SELECT n FROM t WHERE ctid='(%d,%d)'".formatted(id >> 16, id & 0xffff)))
+        .containsExactly("2");
+    assertThat(client.run("SELECT n FROM t WHERE oid = " + id)).containsExactly("2");
   }
 
   @Test

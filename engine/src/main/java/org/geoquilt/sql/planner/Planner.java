@@ -2,9 +2,7 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.BiFunction;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -31,12 +29,6 @@ import org.geoquilt.sql.tree.TableName;
  * Any number of threads may use it.
  */
 public final class Planner {
-  /**
-   * A stored table's row id, under the name that PostgreSQL used to give it. QGIS needs it as the
-   * key of a table that has no other. It is never preferred to anything else of that name.
-   */
-  public static final String OID_COLUMN = "oid";
-
   private static final Set<SqlState> UNRESOLVED_CALL =
       Set.of(SqlState.UNDEFINED_FUNCTION, SqlState.AMBIGUOUS_FUNCTION);
 
@@ -101,7 +93,7 @@ public final class Planner {
   /** A table's rows as they are stored: the id, and then every column. */
   public static PlannedQuery planStoredRows(Table table) {
     List<Column> columns =
-        PlanBuilder.concat(table.columns(), List.of(new Column(OID_COLUMN, Type.BIGINT)));
+        PlanBuilder.concat(table.columns(), List.of(new Column("oid", Type.BIGINT)));
     int width = table.columns().size();
     Plan scan =
         new Scan(
@@ -177,18 +169,19 @@ public final class Planner {
       NameEnvironment environment,
       Parameters parameters,
       boolean withRows) {
-    Function<String, PlannedQuery> withRowIdAs =
-        rowId ->
+    BiFunction<Statement.Plannable, String, PlannedQuery> withRowIdAs =
+        (planned, rowId) ->
             new StatementBindings(environment, parameters, withRows, rowId)
-                .plan(bindings -> dispatch(statement, new QueryPlanner(environment, bindings)));
+                .plan(bindings -> dispatch(planned, new QueryPlanner(environment, bindings)));
     try (HeapGuard guard = new HeapGuard()) {
       guard.expect(StatementParser.BYTES_PER_TOKEN * statement.query().tokens().size());
-      return withRowIdAs.apply(ColumnNames.ROW_ID);
+      return withRowIdAs.apply(statement, ColumnNames.ROW_ID);
     } catch (SqlException error) {
-      if (error.state() == SqlState.UNDEFINED_COLUMN && mayMeanRowId(statement.query().tokens())) {
-        return withRowIdAs.apply(OID_COLUMN);
-      }
-      throw error;
+      String rowId =
+          RowIdColumn.nameIn(statement.query().tokens())
+              .filter(_ -> error.state() == SqlState.UNDEFINED_COLUMN)
+              .orElseThrow(() -> error);
+      return withRowIdAs.apply(RowIdColumn.withPlacesAsIds(statement), rowId);
     }
   }
 
@@ -206,20 +199,5 @@ public final class Planner {
           Statement.NextVal _ ->
           queries.shown(statement);
     };
-  }
-
-  /** Not beside a star, which would expand to it too, nor where columns are matched by name. */
-  private static boolean mayMeanRowId(List<Token> tokens) {
-    return tokens.stream().anyMatch(token -> token.is(OID_COLUMN))
-        && tokens.stream().noneMatch(token -> token.is("table") || token.is("natural"))
-        && IntStream.range(1, tokens.size()).noneMatch(at -> isAllColumns(tokens, at));
-  }
-
-  /** As opposed to a multiplication, or the star of {@code count(*)}. */
-  private static boolean isAllColumns(List<Token> tokens, int at) {
-    return tokens.get(at).is("*")
-        && (tokens.get(at - 1).is(".")
-            || at + 1 == tokens.size()
-            || Stream.of(",", "from", "into").anyMatch(tokens.get(at + 1)::is));
   }
 }

@@ -9,7 +9,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.session.system.PgRelation.Attribute;
-import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.RowIdColumn;
 
 /** The tables of {@code pg_catalog} that have rows, with the columns that tools read. */
 record PgCatalog(SystemCatalog database) {
@@ -117,11 +117,11 @@ record PgCatalog(SystemCatalog database) {
 
   /** A system column, which tools skip by its negative number unless they ask for it by name. */
   private Stream<Attribute> rowIds() {
-    Column rowId = new Column(Planner.OID_COLUMN, Type.BIGINT);
+    Column rowId = new Column(RowIdColumn.CTID, Type.BIGINT);
     return database.tables().stream()
         .filter(table -> !table.kind().equals("v"))
         .filter(table -> table.columns().stream().noneMatch(c -> c.name().equals(rowId.name())))
-        .map(table -> new Attribute(table, -2, rowId));
+        .map(table -> new Attribute(table, -1, rowId));
   }
 
   private static SystemView view(String name, String layout, Supplier<Stream<Object[]>> rows) {
