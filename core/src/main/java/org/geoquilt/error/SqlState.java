@@ -30,6 +30,8 @@ public enum SqlState {
   NOT_NULL_VIOLATION("23502"),
   UNIQUE_VIOLATION("23505"),
   CHECK_VIOLATION("23514"),
+  /** This code is Geoquilt's own: the label of a write belongs to a load that has committed. */
+  LOAD_ALREADY_COMMITTED("23G01"),
   ACTIVE_TRANSACTION("25001"),
   READ_ONLY_TRANSACTION("25006"),
   NO_ACTIVE_TRANSACTION("25P01"),

@@ -70,7 +70,6 @@ final class AccountMessages {
                 .setStoredKey(verifier.storedKey())
                 .setServerKey(verifier.serverKey()))
         .setLoginStamp(user.loginStamp())
-        .setIsRecent(!user.inherited())
         .setMayLogIn(user.mayLogIn())
         .addAllRoles(Lists.transform(user.roles(), AccountMessages::message))
         .build();
@@ -88,8 +87,7 @@ final class AccountMessages {
         user.getMayLogIn(),
         Lists.transform(user.getRolesList(), AccountMessages::role),
         user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT,
-        user.getLoginStamp(),
-        !user.getIsRecent());
+        user.getLoginStamp());
   }
 
   private static CatalogProto.User.Role message(Role role) {

@@ -287,9 +287,10 @@ public final class Catalog implements AutoCloseable {
   }
 
   /**
-   * Like {@link #update}, but it also records the load and ends its lease. If a load with this
-   * label was committed before, nothing changes and the result is that load, with its own id. It is
-   * for the caller to see that it is the same load.
+   * Like {@link #update}, but it also records the load and ends its lease.
+   *
+   * @throws SqlException 23G01 if another load has committed the request's label. Every commit
+   *     replaces the head, so none can come between that check and the compare-and-set
    */
   public LoadRecord commit(
       Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
@@ -298,15 +299,17 @@ public final class Catalog implements AutoCloseable {
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          return loads
-              .labelled(request.label())
-              .or(
-                  () -> {
-                    Snapshot base = versions.load(head.value()).snapshot();
-                    return space
-                        .admit(base, decide.apply(base), deadline)
-                        .flatMap(change -> tryCommit(head, load, request, change));
-                  });
+          Optional<LoadRecord> earlier = loads.labelled(request.label());
+          if (earlier.isPresent() && earlier.get().id() != load.id()) {
+            throw earlier.get().alreadyCommitted();
+          }
+          return earlier.or(
+              () -> {
+                Snapshot base = versions.load(head.value()).snapshot();
+                return space
+                    .admit(base, decide.apply(base), deadline)
+                    .flatMap(change -> tryCommit(head, load, request, change));
+              });
         });
   }
 
@@ -345,6 +348,14 @@ public final class Catalog implements AutoCloseable {
   /** The committed load with this label, as of this node's last pin or write. */
   public Optional<LoadRecord> load(String label) {
     return loads.labelled(label);
+  }
+
+  /** Fails with 23G01 if the label, which may be null, has committed; as fresh as {@link #load}. */
+  public void checkNotCommitted(String label) {
+    Optional<LoadRecord> earlier = load(label);
+    if (earlier.isPresent()) {
+      throw earlier.get().alreadyCommitted();
+    }
   }
 
   /** The recent loads in the order of their commits, then the running ones; as fresh as that. */

@@ -60,72 +60,30 @@ final class LoadRecords {
   private static CatalogProto.Load message(LoadRecord load) {
     CatalogProto.Load.Builder message = CatalogProto.Load.newBuilder().setId(load.id());
     Optional.ofNullable(load.label()).ifPresent(message::setLabel);
-    load.signature().map(LoadRecords::message).ifPresent(message::setSignature);
+    Optional.ofNullable(load.user()).ifPresent(user -> message.getAuthorBuilder().setUser(user));
+    Optional.ofNullable(load.digest()).ifPresent(message::setDigest);
     return message
         .setVersion(load.version())
         .setRows(load.rows())
-        .addAllTableIds(load.tableIds())
-        .setTablesState(load.tablesState())
-        .putAllRowsLeft(load.rowsLeft())
+        .addAllTables(load.tables())
         .build();
-  }
-
-  private static CatalogProto.Load.Signature message(LoadSignature signature) {
-    CatalogProto.Load.Signature.Builder message = CatalogProto.Load.Signature.newBuilder();
-    signature
-        .script()
-        .ifPresent(
-            script ->
-                message
-                    .getScriptBuilder()
-                    .setCreations(script.creations())
-                    .setStatements(script.statements())
-                    .addAllTables(script.tables())
-                    .putAllFailures(script.failures()));
-    return message
-        .setUser(signature.user())
-        .addAllTables(signature.tables())
-        .setDigest(signature.digest())
-        .build();
-  }
-
-  private static LoadSignature signature(CatalogProto.Load.Signature stored) {
-    Optional<LoadScript> script =
-        Optional.of(stored.getScript())
-            .filter(_ -> stored.hasScript())
-            .map(
-                each ->
-                    new LoadScript(
-                        each.getCreations(),
-                        each.getStatements(),
-                        Set.copyOf(each.getTablesList()),
-                        each.getFailuresMap()));
-    return new LoadSignature(
-        stored.getUser(), Set.copyOf(stored.getTablesList()), stored.getDigest(), script);
   }
 
   private static LoadRecord committed(CatalogProto.Load load) {
-    String label = load.hasLabel() ? load.getLabel() : null;
-    Optional<LoadSignature> signature =
-        Optional.of(load.getSignature())
-            .filter(_ -> load.hasSignature())
-            .map(LoadRecords::signature);
     return new LoadRecord(
         load.getId(),
-        label,
+        load.hasLabel() ? load.getLabel() : null,
         LoadRecord.State.COMMITTED,
         load.getVersion(),
         load.getRows(),
-        signature,
-        Set.copyOf(load.getTableIdsList()),
-        load.getTablesState(),
-        Map.copyOf(load.getRowsLeftMap()));
+        load.getAuthor().getUser().isEmpty() ? null : load.getAuthor().getUser(),
+        load.hasDigest() ? load.getDigest() : null,
+        load.getTablesList());
   }
 
   private static LoadRecord running(long id, CatalogProto.Lease lease) {
     String label = lease.hasName() ? lease.getName() : null;
-    return new LoadRecord(
-        id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of(), 0, Map.of());
+    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, null, null, List.of());
   }
 
   /**

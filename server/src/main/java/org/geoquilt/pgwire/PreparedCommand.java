@@ -96,7 +96,6 @@ final class PreparedCommand {
 
   /** Reads the values and formats that make up the rest of a Bind message. */
   Portal bind(FrontendMessage message) {
-    session.pendingLabel().note(command);
     session.expect(command);
     FormatCodes formats = FormatCodes.read(message);
     int count = message.unsignedShort();

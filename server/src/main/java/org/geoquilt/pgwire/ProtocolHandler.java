@@ -146,7 +146,6 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private void answer(int type, int length) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
-    boolean unread = type == 'Q' || type == 'P' || type == 'B';
     skipping = false;
     try (HeapGuard guard = new HeapGuard()) {
       FrontendMessage message = receive(length);
@@ -156,7 +155,6 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
         bePatient();
       }
       guard.expect(COPIES * message.size());
-      unread = false;
       dispatch(type, message);
     } catch (UncheckedIOException broken) {
       throw broken.getCause();
@@ -172,11 +170,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       if (error.state() == SqlState.INVALID_AUTHORIZATION) {
         throw error;
       }
-      if (unread) {
-        session.pendingLabel().noteUnread();
-      }
-      session.fail(error);
-      writer.error(error);
+      writer.error(session.fail(error));
       skipping = !endsCycle;
       writer.flush();
     } finally {

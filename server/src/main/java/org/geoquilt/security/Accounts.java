@@ -103,8 +103,7 @@ public record Accounts(String secret, List<User> users, RoleSettings settings) {
                     true,
                     List.of(Role.ADMINISTRATOR),
                     User.NO_LIMIT,
-                    Secrets.random(),
-                    user.inherited()));
+                    Secrets.random()));
   }
 
   public boolean hasAdministrator() {

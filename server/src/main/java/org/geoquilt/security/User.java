@@ -11,8 +11,6 @@ import org.geoquilt.catalog.Role;
  * @param connectionLimit at all gateways together
  * @param loginStamp what sessions and tokens are bound to. It is drawn anew to end them, so none
  *     comes back with an earlier password or right
- * @param inherited whether an earlier release created it, so that loads which recorded no user may
- *     be its own
  */
 public record User(
     String name,
@@ -20,8 +18,7 @@ public record User(
     boolean mayLogIn,
     List<Role> roles,
     int connectionLimit,
-    String loginStamp,
-    boolean inherited) {
+    String loginStamp) {
   public static final int NO_LIMIT = -1;
 
   public User {
@@ -29,11 +26,11 @@ public record User(
   }
 
   public User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
-    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random(), false);
+    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random());
   }
 
   public User withConnectionLimit(int limit) {
-    return new User(name, verifier, mayLogIn, roles, limit, loginStamp, inherited);
+    return new User(name, verifier, mayLogIn, roles, limit, loginStamp);
   }
 
   public boolean holds(Role role) {
@@ -43,18 +40,12 @@ public record User(
   public User withVerifier(ScramVerifier other) {
     return other.equals(verifier)
         ? this
-        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random(), inherited);
+        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random());
   }
 
   public User withLogin(boolean allowed) {
     return new User(
-        name,
-        verifier,
-        allowed,
-        roles,
-        connectionLimit,
-        allowed ? loginStamp : Secrets.random(),
-        inherited);
+        name, verifier, allowed, roles, connectionLimit, allowed ? loginStamp : Secrets.random());
   }
 
   public User granted(List<Role> more) {
@@ -64,8 +55,7 @@ public record User(
         mayLogIn,
         Stream.concat(roles.stream(), more.stream()).toList(),
         connectionLimit,
-        loginStamp,
-        inherited);
+        loginStamp);
   }
 
   public User revoked(List<Role> lost) {
@@ -75,7 +65,6 @@ public record User(
         mayLogIn,
         roles.stream().filter(role -> !lost.contains(role)).toList(),
         connectionLimit,
-        loginStamp,
-        inherited);
+        loginStamp);
   }
 }

@@ -18,25 +18,21 @@ import org.geoquilt.sql.tree.TableName;
  * @param statement null for the empty query
  * @param text what the client sent, which may hold other statements too; cut if it is very long. It
  *     never holds a password
- * @param wording null for a statement that needs none
  * @param inPublic the names that the statement has after {@code public.}
  */
-public record Command(Statement statement, String text, Wording wording, Set<String> inPublic) {
+public record Command(Statement statement, String text, Set<String> inPublic) {
   private static final int MAX_TEXT = 16_384;
 
-  /** For a statement that needs no {@link Wording}. */
+  /** For a statement that names no schema. */
   public Command(Statement statement, String text) {
-    this(statement, text, null, Set.of());
+    this(statement, text, Set.of());
   }
 
   /** At least one command. */
   public static List<Command> parse(String sql) {
     List<Command> commands =
         StatementParser.parse(
-            sql,
-            (statement, tokens) ->
-                new Command(
-                    statement, "", Wording.of(statement, tokens), inPublic(statement, tokens)));
+            sql, (statement, tokens) -> new Command(statement, "", inPublic(statement, tokens)));
     // What it discards could not be brought back if a later statement failed.
     if (commands.reversed().stream()
         .skip(1)
@@ -50,9 +46,7 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
             : sql.substring(0, Math.min(sql.length(), MAX_TEXT));
     return commands.isEmpty()
         ? List.of(new Command(null, text))
-        : commands.stream()
-            .map(each -> new Command(each.statement, text, each.wording, each.inPublic))
-            .toList();
+        : commands.stream().map(each -> new Command(each.statement, text, each.inPublic)).toList();
   }
 
   private static Set<String> inPublic(Statement statement, List<Token> tokens) {
@@ -72,29 +66,6 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
         .collect(ImmutableSet.toImmutableSet());
   }
 
-  /** Whether it would make its transaction a load, in the sense of {@code geoquilt.load_label}. */
-  boolean isLoad() {
-    return isLoad(statement);
-  }
-
-  private boolean isLoad(Statement part) {
-    return switch (part) {
-      case Statement.Insert _,
-          Statement.Update _,
-          Statement.Delete _,
-          Statement.Truncate _,
-          Statement.CopyFrom _,
-          Statement.CreateTableAs _,
-          Statement.Refresh _ ->
-          true;
-      case Statement.CreateView view -> view.materialised();
-      case Statement.Temporary temporary -> isLoad(temporary.creation());
-      case Statement.AlterTable _ -> wording.retypes();
-      case Statement.Call call -> call.procedure().equals("system.append");
-      case null, default -> false;
-    };
-  }
-
   /** The number of each {@code $n}, as often as it occurs. */
   public List<Integer> parameterUses() {
     return tokensOf(statement).stream()
@@ -112,17 +83,6 @@ public record Command(Statement statement, String text, Wording wording, Set<Str
         && query.tokens().stream().noneMatch(token -> token.names("set_config"))
         && (query.tokens().stream().noneMatch(token -> token.is("recursive"))
             || query.tokens().stream().noneMatch(token -> SignalFunctions.isOne(token.text())));
-  }
-
-  /** Words among which are the names of the tables that a load's query reads. */
-  List<String> possibleSources() {
-    return isLoad()
-        ? tokensOf(statement).stream()
-            .dropWhile(token -> !token.is("from") && !token.is("table"))
-            .filter(token -> token.names(token.text()))
-            .map(Token::text)
-            .toList()
-        : List.of();
   }
 
   private static List<Token> tokensOf(Statement statement) {

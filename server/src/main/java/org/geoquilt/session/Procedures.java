@@ -3,7 +3,6 @@ package org.geoquilt.session;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
-import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
@@ -11,16 +10,12 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.LabelledAppend;
-import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.Transaction;
-import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.statement.Statement;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
-record Procedures(
-    GatewayServices services, Settings settings, Runnable checkpoint, Consumer<Notice> notices) {
+record Procedures(GatewayServices services, Runnable checkpoint) {
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
 
@@ -45,14 +40,10 @@ record Procedures(
         transaction.requireUnused("system.append", inBlock);
         control.awaitMerged(
             Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
-        String label = settings.takeLoadLabel();
         transaction.commitBy(
             "system.append",
-            () ->
-                new LabelledAppend(services, settings, arguments, label)
-                    .commit(transaction.access().name(), checkpoint)
-                    .map(earlier -> Notice.ofRepeatedLoad(label, earlier.signature().isPresent()))
-                    .ifPresent(notices));
+            arguments,
+            request -> services.loader().append(arguments, request, checkpoint));
       }
       case "system.advance/2" -> {
         Load load = transaction.load("CALL");

@@ -54,7 +54,6 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final SessionListener client;
   private final Settings settings;
   private final Procedures procedures;
-  private final PendingLabel pendingLabel;
   private final Cancellation cancellation = new Cancellation();
   private final SessionMemory memory;
   private final Cursors cursors;
@@ -81,18 +80,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.cursors = new Cursors(memory);
     this.temporaryTables = new TemporaryTables(services.sweeper());
     this.settings = new Settings(startup, access);
-    this.pendingLabel = new PendingLabel(settings);
     this.control =
         new TransactionControl(
-            services,
-            settings,
-            cancellation,
-            memory,
-            cursors,
-            pendingLabel,
-            client,
-            this::commitQueries);
-    this.procedures = new Procedures(services, settings, cancellation::check, client::notice);
+            services, settings, cancellation, memory, cursors, client, this::commitQueries);
+    this.procedures = new Procedures(services, cancellation::check);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
         services.backends().add(access.name(), settings.database(), application, peer, this);
@@ -153,10 +144,6 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public SessionMemory memory() {
     return memory;
-  }
-
-  public PendingLabel pendingLabel() {
-    return pendingLabel;
   }
 
   public TransactionStatus status() {
@@ -233,8 +220,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public List<Command> parse(String sql) {
     try {
-      List<Command> commands =
-          pendingLabel.parse(sql, () -> interruptibly(() -> Command.parse(sql)));
+      List<Command> commands = interruptibly(() -> Command.parse(sql));
       commands.forEach(this::expect);
       return commands;
     } catch (SqlException refused) {
@@ -256,10 +242,8 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
     try (StatementContext context = context(command, List.of())) {
-      RetriedStatements retried = new RetriedStatements(context.transaction(), command);
       Descriptions descriptions = new Descriptions(context, settings, cursors);
-      return interruptibly(
-          () -> retried.describe(() -> descriptions.of(command.statement(), declared), declared));
+      return interruptibly(() -> descriptions.of(command.statement(), declared));
     }
   }
 
@@ -288,7 +272,6 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Throws unless the user may run the command, or go on with it. */
   public void authorize(Command command) {
-    pendingLabel.note(command);
     backend.running(command.text());
     access.require(RequiredRoles.neededFor(command.statement(), access.name()));
   }
@@ -305,20 +288,15 @@ public final class Session implements Backend.Target, AutoCloseable {
       return switch (statement) {
         case null -> new StatementResult.Done("");
         // Nothing may stop a commit halfway, or fail it once it is made.
-        case Statement.Commit _ -> run(command, context);
-        case Statement step when StatementKinds.tidiesUp(step) -> run(command, context);
-        default -> interruptibly(() -> run(command, context));
+        case Statement.Commit _ -> run(statement, context);
+        case Statement step when StatementKinds.tidiesUp(step) -> run(statement, context);
+        default -> interruptibly(() -> run(statement, context));
       };
     }
   }
 
-  private StatementResult run(Command command, StatementContext context) {
+  private StatementResult run(Statement statement, StatementContext context) {
     DmlStatements writes = new DmlStatements(context, this::checkpoint);
-    return new RetriedStatements(context.transaction(), command)
-        .run(() -> run(command.statement(), context, writes), writes);
-  }
-
-  private StatementResult run(Statement statement, StatementContext context, DmlStatements writes) {
     var sequences = new NamedSequences(context, services.catalog().sequences().kept());
     return switch (statement) {
       case Statement.Query query -> QueryStatements.query(query, context);
@@ -427,9 +405,11 @@ public final class Session implements Backend.Target, AutoCloseable {
   /**
    * Aborts the transaction after an error, unless it has a savepoint. A block stays open, and
    * failed.
+   *
+   * @return the error to report, which is 23G01 if a retry has met its first attempt's effects
    */
-  public void fail(SqlException error) {
-    control.fail(error);
+  public SqlException fail(SqlException error) {
+    return control.fail(error);
   }
 
   private CommitQueries commitQueries() {

@@ -5,10 +5,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
-import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.dml.CommitQueries;
@@ -27,14 +25,10 @@ import org.geoquilt.sql.statement.Statement;
  * A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions.
  */
 final class TransactionControl {
-  private static final Notice REPEATED_DROP =
-      Notice.of("this definition is already committed under its label, and was not repeated");
-
   private final GatewayServices services;
   private final Settings settings;
   private final Cancellation cancellation;
   private final Cursors cursors;
-  private final PendingLabel pendingLabel;
   private final SessionListener client;
   private final Supplier<CommitQueries> queries;
   private final Savepoints savepoints;
@@ -56,7 +50,6 @@ final class TransactionControl {
       Cancellation cancellation,
       SessionMemory memory,
       Cursors cursors,
-      PendingLabel pendingLabel,
       SessionListener client,
       Supplier<CommitQueries> queries) {
     this.services = services;
@@ -65,7 +58,6 @@ final class TransactionControl {
     this.memory = memory;
     this.savepoints = new Savepoints(memory);
     this.cursors = cursors;
-    this.pendingLabel = pendingLabel;
     this.client = client;
     this.queries = queries;
   }
@@ -219,17 +211,18 @@ final class TransactionControl {
     }
   }
 
-  void fail(SqlException error) {
+  /** Returns the error to report. */
+  SqlException fail(SqlException cause) {
+    SqlException error = transaction == null ? cause : transaction.explain(cause);
     failure.noteError(error);
     refusedSystem.noteError(error);
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
-    pendingLabel.noteFailure();
     if (savepoints.isEmpty()) {
-      pendingLabel.end();
       abort();
     } else {
       client.transactionEnded();
     }
+    return error;
   }
 
   private void commit() {
@@ -239,41 +232,26 @@ final class TransactionControl {
     try (Transaction ending = transaction) {
       transaction = null;
       if (ending != null) {
-        String label = ending.takeLabel();
         if (ending.changesRows()) {
           cancellation.check();
         }
         cursors.materialise(cancellation::check);
-        CommitQueries own = queries.get();
-        ending
-            .commit(label, own.keySearch(), own)
-            .filter(Load.Outcome::repeated)
-            .ifPresent(_ -> client.notice(label == null ? REPEATED_DROP : ofRepeat(label)));
+        ending.commit(queries.get().keySearch());
       }
       cursors.endTransaction(true);
       settings.commit();
-      pendingLabel.end();
     }
   }
 
   void abort() {
     savepoints.clear();
     failure = status == TransactionStatus.IDLE ? new BlockFailure() : failure;
-    try (Transaction ending = transaction) {
+    try (Transaction _ = transaction) {
       transaction = null;
       client.transactionEnded();
       cursors.endTransaction(false);
       settings.rollback();
-      pendingLabel.end();
-      if (ending != null && ending.changesRows()) {
-        settings.takeLoadLabel();
-      }
     }
-  }
-
-  private Notice ofRepeat(String label) {
-    boolean signed = services.catalog().load(label).flatMap(LoadRecord::signature).isPresent();
-    return Notice.ofRepeatedLoad(label, signed);
   }
 
   private void warn(SqlState state, String message) {

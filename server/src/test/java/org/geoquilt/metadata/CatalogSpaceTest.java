@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -30,10 +29,7 @@ class CatalogSpaceTest {
 
   private void commit(UnaryOperator<Snapshot> change) {
     try (Lease lease = gateway.openLoad(null)) {
-      gateway.commit(
-          lease,
-          new LoadRequest(null, LoadSignature.of("ann"), Set.of(0L), 1),
-          base -> new CatalogChange(change.apply(base)));
+      gateway.commit(lease, LoadRequest.UNLABELLED, base -> new CatalogChange(change.apply(base)));
     }
   }
 
@@ -67,24 +63,15 @@ class CatalogSpaceTest {
   }
 
   @Test
-  void theRecordOfALabelDoesNotGrowWithTheNamesOfItsTables() {
-    List<String> names = IntStream.range(0, 100).mapToObj(n -> "x".repeat(60) + n).toList();
-    LoadSignature signature =
-        LoadSignature.of("ann").plusTables(names).scripted(script -> script.then(names));
-    LoadRequest request = new LoadRequest("nightly", signature, Set.of(0L), 1);
+  void testRecordOfLabelDoesNotGrowWithItsTables() {
+    LoadRequest request =
+        LoadRequest.of("nightly").withTables(LongStream.range(0, 10_000).boxed().toList());
     load(table -> table);
     long before = ensemble.bytes();
     try (Lease lease = gateway.openLoad(request.label())) {
       gateway.commit(lease, request, base -> new CatalogChange(CatalogTest.withPart(base, 99)));
     }
     assertThat(ensemble.bytes() - before).isLessThan(2000);
-
-    LoadRecord stored = coordinator.load("nightly").orElseThrow();
-    request.requireRetryOf(stored);
-    LoadRequest other =
-        new LoadRequest("nightly", signature.scripted(script -> script.then(names)), Set.of(0L), 1);
-    assertThatThrownBy(() -> other.requireRetryOf(stored))
-        .hasMessageContaining("with other rows or statements");
   }
 
   @Test
@@ -152,7 +139,7 @@ class CatalogSpaceTest {
     try (Lease lease = writer.openLoad(null)) {
       writer.commit(
           lease,
-          new LoadRequest(null, LoadSignature.of("ann"), Set.of(), 0),
+          LoadRequest.UNLABELLED,
           base -> {
             Snapshot next = base;
             for (int id = 100; id < 114; id++) {

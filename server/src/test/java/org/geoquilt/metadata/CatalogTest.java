@@ -44,9 +44,7 @@ class CatalogTest {
 
   private static LoadRecord commit(Catalog catalog, Lease lease, String label) {
     return catalog.commit(
-        lease,
-        new LoadRequest(label, LoadSignature.of("ann"), Set.of(0L), 1),
-        base -> new CatalogChange(withPart(base, lease.id())));
+        lease, LoadRequest.of(label), base -> new CatalogChange(withPart(base, lease.id())));
   }
 
   private static LoadRecord load(Catalog catalog, String label) {
@@ -95,7 +93,7 @@ class CatalogTest {
     LoadRecord first = load(other, "a/b");
     assertThat(other.loads()).containsExactly(first);
 
-    assertThat(commit(writer, slow, "a/b")).isEqualTo(first);
+    assertThatThrownBy(() -> commit(writer, slow, "a/b")).hasMessageContaining("already committed");
     slow.close();
     assertThat(partsOf(writer.latest())).containsExactly(first.id());
     assertThat(writer.loads()).containsExactly(first);

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -16,7 +15,6 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
@@ -109,9 +107,7 @@ record CatalogCopies(TestCluster cluster) {
         try (Lease lease = catalog.openLoad(null)) {
           Table table = new Table(lease.id(), name, List.of(), List.of());
           catalog.commit(
-              lease,
-              new LoadRequest(null, LoadSignature.of(""), Set.of(), 0),
-              base -> new CatalogChange(base.withTable(table)));
+              lease, LoadRequest.UNLABELLED, base -> new CatalogChange(base.withTable(table)));
         }
       }
     }

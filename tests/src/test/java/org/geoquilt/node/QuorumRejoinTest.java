@@ -14,7 +14,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +22,6 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
@@ -51,9 +49,7 @@ class QuorumRejoinTest {
     try (Lease lease = catalog.openLoad(null)) {
       Table table = new Table(lease.id(), "acknowledged", List.of(), List.of());
       catalog.commit(
-          lease,
-          new LoadRequest(null, LoadSignature.of(""), Set.of(), 0),
-          base -> new CatalogChange(base.withTable(table)));
+          lease, LoadRequest.UNLABELLED, base -> new CatalogChange(base.withTable(table)));
     }
   }
 

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,7 +98,7 @@ class SharedModifiersTest {
 
   private static void forgetModifiers(String name) {
     try (Lease lease = CLUSTER.catalog().openLoad(null)) {
-      LoadRequest request = new LoadRequest(null, LoadSignature.of(""), Set.of(), 0);
+      LoadRequest request = LoadRequest.UNLABELLED;
       CLUSTER.catalog().commit(lease, request, head -> withoutModifiers(head, name));
     }
   }

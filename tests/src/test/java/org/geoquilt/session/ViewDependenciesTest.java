@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -74,7 +72,7 @@ class ViewDependenciesTest {
   void norIsOneThatAnEarlierReleaseListed() throws SQLException {
     ann.run("CREATE MATERIALIZED VIEW kept AS WITH tables AS (SELECT 1 AS n) TABLE tables");
     try (Lease lease = CLUSTER.catalog().openLoad(null)) {
-      LoadRequest request = new LoadRequest(null, LoadSignature.of(""), Set.of(), 0);
+      LoadRequest request = LoadRequest.UNLABELLED;
       CLUSTER.catalog().commit(lease, request, ViewDependenciesTest::listTheNamesake);
     }
     ann.run("DROP TABLE tables CASCADE");

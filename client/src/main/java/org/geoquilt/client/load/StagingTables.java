@@ -73,10 +73,17 @@ record StagingTables(String label, List<String> targets) {
   void publish(Connection connection) throws SQLException {
     Statements statements = new Statements(connection);
     statements.label(label);
-    statements.execute(
-        targets.stream()
-            .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
-            .collect(joining(", ", "CALL system.append(", ")")));
+    try {
+      statements.execute(
+          targets.stream()
+              .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
+              .collect(joining(", ", "CALL system.append(", ")")));
+    } catch (SQLException e) {
+      if (!SqlState.LOAD_ALREADY_COMMITTED.code().equals(e.getSQLState())) {
+        throw e;
+      }
+      statements.execute("RESET geoquilt.load_label");
+    }
   }
 
   String dropping() {

@@ -3,7 +3,6 @@ package org.geoquilt.sql.parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -94,7 +93,7 @@ final class DmlGrammar {
     String table = storedTable(tokens);
     String alias = tokens.accept("as") || tokens.atName() ? tokens.name() : null;
     List<Token> select = selectRows(table, alias);
-    select.addAll(Lexer.tokens(from(table, alias, tokens)));
+    select.addAll(Lexer.tokens(from(table, alias)));
     boolean using = tokens.accept("using");
     List<Token> rest = remainder(tokens, using);
     List<Token> start = PlanBuilder.concat(with, select);
@@ -119,7 +118,7 @@ final class DmlGrammar {
     String table = storedTable(tokens);
     String alias = tokens.accept("as") || !tokens.at("set") ? tokens.name() : null;
     tokens.expect("set");
-    String from = from(table, alias, tokens);
+    String from = from(table, alias);
     List<Token> select = selectRows(table, alias);
     List<String> columns = new ArrayList<>();
     int values = 0;
@@ -154,21 +153,11 @@ final class DmlGrammar {
   }
 
   /**
-   * The FROM for the table that is changed. An alias would hide it from a column that is written
-   * with its schema. Other statements keep theirs, since the signatures of stored labels have it.
+   * The FROM for the table that is changed. It has an alias only if the client wrote one, since an
+   * alias hides the table from a column that is written with its schema.
    */
-  private static String from(String table, String alias, Tokens rest) {
-    boolean withSchema =
-        IntStream.range(0, rest.rest().size())
-            .anyMatch(
-                i ->
-                    rest.peek(i).is(".")
-                        && rest.peek(i + 1).names(table)
-                        && rest.peek(i + 2).is("."));
-    String from = "FROM public." + Quoting.name(table);
-    return alias == null && withSchema
-        ? from
-        : from + " " + Quoting.name(Objects.requireNonNullElse(alias, table));
+  private static String from(String table, String alias) {
+    return "FROM public." + Quoting.name(table) + (alias == null ? "" : " " + Quoting.name(alias));
   }
 
   /** The start of a query for each row's id and columns. The written alias may be null. */

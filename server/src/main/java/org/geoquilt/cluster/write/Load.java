@@ -1,14 +1,11 @@
 package org.geoquilt.cluster.write;
 
 import com.google.common.collect.Sets;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -20,7 +17,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRecord;
-import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.storage.SegmentSchema;
@@ -35,17 +32,9 @@ import org.geoquilt.tiling.sampling.Sample;
  * #savepoint}.
  */
 public final class Load implements AutoCloseable {
-  /** How a load ended well; {@code repeated} if its label had been committed before. */
-  public record Outcome(long version, long rows, boolean repeated) {}
-
   /** Looks for duplicate keys in a table of a snapshot, and throws if it finds one. */
   public interface KeySearch {
     void run(Table table, Snapshot snapshot);
-  }
-
-  /** Answers SQL that gives one integer, from the tables of a snapshot. */
-  public interface Counter {
-    long count(String sql, Snapshot snapshot);
   }
 
   private final Catalog catalog;
@@ -60,14 +49,7 @@ public final class Load implements AutoCloseable {
   /** Opened before any part takes its id, which keeps garbage collection away from them. */
   private final Lease lease;
 
-  /** The tables that it has made to take the place, and the rows, of others. */
-  private final Set<Long> copies = new HashSet<>();
-
-  /** Those that it has made from queries. */
-  private final Set<Long> derived = new HashSet<>();
-
   private Sample expected = Sample.NONE;
-  private boolean hasAbandonedRows;
   private boolean closed;
 
   Load(
@@ -163,11 +145,6 @@ public final class Load implements AutoCloseable {
     return creation.table();
   }
 
-  /** Says that a new table has its columns from a query, and not from the client's words. */
-  public void noteDerived(long table) {
-    derived.add(table);
-  }
-
   /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
   public void redefine(Table table) {
     writes.redefine(table);
@@ -183,7 +160,6 @@ public final class Load implements AutoCloseable {
    */
   public void dropCopied(long table, long copy) {
     writes.put(writes.edit(copy).succeeding(writes.edit(table).table().ancestry()));
-    copies.add(copy);
     remove(table, TableEdit.Kind.REPLACE);
   }
 
@@ -195,32 +171,6 @@ public final class Load implements AutoCloseable {
   /** The first of so many serial numbers, after the one that {@code skip} gives for the last. */
   public long takeSerials(long table, long count, LongUnaryOperator skip) {
     return committer.counters().take(table, count, skip);
-  }
-
-  /** What it takes away from the committed tables. */
-  public Removals removals() {
-    completeEdits();
-    return new Removals(this, writes);
-  }
-
-  /** The committed tables that it drops. */
-  public List<Table> dropped() {
-    return writes.edits().stream().filter(TableEdit::removes).map(TableEdit::table).toList();
-  }
-
-  /** The committed tables that it keeps, as themselves or as copies, with another such aspect. */
-  public List<Table> altered(Function<Table, ?> aspect) {
-    Map<Long, Object> next = new HashMap<>();
-    tables().forEach(table -> next.put(RetryCheck.first(table), aspect.apply(table)));
-    return writes.base().tables().stream()
-        .filter(old -> next.containsKey(RetryCheck.first(old)))
-        .filter(old -> !next.get(RetryCheck.first(old)).equals(aspect.apply(old)))
-        .toList();
-  }
-
-  /** Whether it changes any table that is not temporary. */
-  public boolean changesLastingTables() {
-    return writes.edits().stream().map(TableEdit::defined).anyMatch(RetryCheck::lasts);
   }
 
   /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */
@@ -251,7 +201,6 @@ public final class Load implements AutoCloseable {
   }
 
   private void abandonRows(long table) {
-    hasAbandonedRows |= sorters.openTables().contains(table) || writes.edit(table).addedRows() > 0;
     sorters.abandon(table);
     writes.statistics().forget(table);
   }
@@ -383,14 +332,14 @@ public final class Load implements AutoCloseable {
   }
 
   /**
-   * Makes it all visible at once. The label may be null.
+   * Makes it all visible at once.
    *
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed.
-   *     42710 if another load has the label
+   *     23G01 if another load has committed the label
    */
-  public Outcome commit(String label, LoadSignature signature, KeySearch search) {
+  public LoadRecord commit(LoadRequest request, KeySearch search) {
     try {
-      return committer.commit(label, signature, search);
+      return committer.commit(request, search);
     } catch (RuntimeException | OutOfMemoryError failure) {
       if (failure instanceof SqlException || !committer.mayBeVisible()) {
         throw failure;
@@ -403,25 +352,10 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /**
-   * For a load that {@link #commit} has taken for a retry of an earlier release's, whose record
-   * cannot prove that. See {@link StoredEffects}.
-   */
-  public void requireEffectsOf(LoadRecord earlier, Counter counter) {
-    StoredEffects effects = new StoredEffects(earlier, writes.base(), snapshot(), id(), counter);
-    effects.require(
-        writes.edits(),
-        hasAbandonedRows,
-        copies::contains,
-        derived::contains,
-        table -> noteGivenSerials(table, GivenSerials.NONE).greatest() > 0);
-  }
-
   /** For a load of no user's, whose tables have no keys. */
-  public Outcome commit(String label) {
+  public LoadRecord commit(String label) {
     return commit(
-        label,
-        LoadSignature.of(""),
+        LoadRequest.of(label),
         (table, _) -> {
           throw new IllegalStateException(table.name() + " has a key");
         });

@@ -2,14 +2,12 @@ package org.geoquilt.cluster.write;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load.KeySearch;
-import org.geoquilt.cluster.write.Load.Outcome;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
@@ -17,7 +15,6 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
@@ -29,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Commits a {@link Load}, by quorum writes and optimistic concurrency control:
  *
  * <ol>
- *   <li>A label that has been committed before ends it: the load is a retry, or is refused.
+ *   <li>A label that has been committed before ends it with 23G01. The last step checks that again.
  *   <li>{@link QuorumWriter} gets the parts synced on two replicas of every tile that they touch.
  *   <li>Keys are searched for duplicates, where {@link UniqueKeyCheck} says that there may be any.
  *   <li>{@link #publish} applies the write set to the latest version, by one compare-and-set in the
@@ -116,25 +113,18 @@ final class LoadCommitter {
     keys.noteChosenValues(table);
   }
 
-  /** See {@link Load#commit(String, LoadSignature, KeySearch)}. */
-  Outcome commit(String label, LoadSignature signature, KeySearch search) {
+  /** See {@link Load#commit(LoadRequest, KeySearch)}. */
+  LoadRecord commit(LoadRequest asked, KeySearch search) {
+    catalog.checkNotCommitted(asked.label());
     sorters.sealAll();
-    if (label != null && !signature.tables().isEmpty()) {
-      writes.succeedNamesakes();
-    }
-    LoadRequest request = RetryCheck.request(writes, label, signature);
-    Optional<LoadRecord> earlier = catalog.load(label);
-    if (earlier.isPresent()) {
-      return outcome(earlier.get(), request);
-    }
+    LoadRequest request =
+        asked.withRows(writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
     counters.separateOverflows();
     List<StagedPart> staged = seal();
     for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
-      earlier = searchKeys(staged, label, search);
+      searchKeys(staged, request.label(), search);
       try {
-        return earlier.isPresent()
-            ? outcome(earlier.get(), request)
-            : replicateAndPublish(staged, request);
+        return replicateAndPublish(staged, request);
       } catch (StaleKeySearchException _) {
         LOG.debug("load {} searches its keys again", lease.id());
       }
@@ -161,21 +151,20 @@ final class LoadCommitter {
     return writer.layout();
   }
 
-  /** Returns the load that has committed this label meanwhile: its rows are no duplicates. */
-  private Optional<LoadRecord> searchKeys(List<StagedPart> staged, String label, KeySearch search) {
+  private void searchKeys(List<StagedPart> staged, String label, KeySearch search) {
     if (writes.edits().stream().noneMatch(UniqueKeyCheck::concerns)) {
-      return Optional.empty();
+      return;
     }
     try (SnapshotPin pin = replicateAndPin(staged)) {
-      Optional<LoadRecord> earlier = catalog.load(label);
+      // If an earlier attempt has committed meanwhile, its rows are no duplicates.
+      catalog.checkNotCommitted(label);
       for (TableEdit edit : writes.edits()) {
-        if (earlier.isEmpty() && keys.needsSearch(edit, pin.snapshot())) {
+        if (keys.needsSearch(edit, pin.snapshot())) {
           Snapshot next = writes.applyTo(pin.snapshot());
           search.run(next.table(edit.table().id()).orElseThrow(), next);
           keys.noteSearch(edit, pin.snapshot());
         }
       }
-      return earlier;
     }
   }
 
@@ -192,16 +181,16 @@ final class LoadCommitter {
     throw overtaken();
   }
 
-  private Outcome replicateAndPublish(List<StagedPart> staged, LoadRequest request) {
+  private LoadRecord replicateAndPublish(List<StagedPart> staged, LoadRequest request) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       replicate(staged);
       writer.confirm(staged, writes::keptParts);
       preparation.yieldToCutover();
       try {
-        Outcome outcome = outcome(publish(staged, request), request);
+        LoadRecord committed = publish(staged, request);
         List<Part> added = staged.stream().map(StagedPart::part).toList();
         preparation.awaitMerging(added, writes.base(), Duration.ofNanos(System.nanoTime() - began));
-        return outcome;
+        return committed;
       } catch (QuorumLostException _) {
         LOG.debug("load {} was overtaken by a move or a restart", lease.id());
       }
@@ -215,15 +204,6 @@ final class LoadCommitter {
         "tiles moved or workers restarted " + MAX_COMMIT_ROUNDS + " times under this load",
         "Nothing was changed. Try again.",
         null);
-  }
-
-  private Outcome outcome(LoadRecord load, LoadRequest request) {
-    boolean repeated = load.id() != lease.id();
-    mayBeVisible = !repeated;
-    if (repeated) {
-      new RetryCheck(load, catalog).requireLoad(request, writes.edits());
-    }
-    return new Outcome(load.version(), load.rows(), repeated);
   }
 
   private List<StagedPart> seal() {

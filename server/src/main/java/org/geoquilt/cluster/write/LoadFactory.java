@@ -3,18 +3,13 @@ package org.geoquilt.cluster.write;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
-import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.storage.disk.Volume;
@@ -44,57 +39,31 @@ public final class LoadFactory {
   }
 
   /**
-   * Commits {@link TableAppend}s as one load, unless its label, which may be null, has been
-   * committed before. It fails with 42710 if that was by another load. It is how many writers make
-   * one atomic load.
+   * Commits {@link TableAppend}s as one load. It is how many writers make one atomic load.
    *
    * @param tables each source, followed by its target
    * @param checkpoint called while the workers are asked; it throws to stop waiting
-   * @return the earlier load, if this was its retry
+   * @throws SqlException 23G01 if the request's label has committed
    */
-  public Optional<LoadRecord> append(
-      List<String> tables, String label, String user, Runnable checkpoint) {
+  public void append(List<String> tables, LoadRequest request, Runnable checkpoint) {
     List<TableAppend> appends = TableAppend.pairs(tables);
-    LoadSignature signature = signatureOfAppend(tables, user);
     try (SnapshotPin pin = catalog.pin();
-        Lease lease = catalog.openLoad(label)) {
+        Lease lease = catalog.openLoad(request.label())) {
+      catalog.checkNotCommitted(request.label());
       Snapshot seen = pin.snapshot();
       List<Table> sources =
           appends.stream().flatMap(append -> seen.table(append.source()).stream()).toList();
-      List<String> targets = appends.stream().map(TableAppend::target).toList();
-      Set<Long> firstIds =
-          targets.stream()
-              .flatMap(name -> seen.table(name).stream())
-              .map(RetryCheck::first)
-              .collect(toSet());
-      LoadRequest request =
-          new LoadRequest(
-              label,
-              signature,
-              Stream.concat(sources.stream().map(Table::id), firstIds.stream()).collect(toSet()),
-              sources.stream().mapToLong(Table::rows).sum(),
-              LoadRecord.stateOf(firstIds, seen),
-              Map.of());
-      if (catalog.load(label).isEmpty()) {
-        requireStored(sources, checkpoint);
-      }
-      LoadRecord load =
-          catalog.commit(
-              lease, request, head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
-      if (load.id() != lease.id()) {
-        new RetryCheck(load, catalog).requireAppend(request, sources, targets);
-        return Optional.of(load);
-      }
-      return Optional.empty();
+      List<Long> targets =
+          appends.stream()
+              .flatMap(append -> seen.table(append.target()).stream())
+              .map(target -> target.ancestry().first())
+              .toList();
+      requireStored(sources, checkpoint);
+      catalog.commit(
+          lease,
+          request.withTables(targets).withRows(sources.stream().mapToLong(Table::rows).sum()),
+          head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
     }
-  }
-
-  /** What a retry of {@link #append} must send too. */
-  public static LoadSignature signatureOfAppend(List<String> tables, String user) {
-    return LoadSignature.of(user)
-        .plusTables(tables)
-        .plusStatement(tables)
-        .scripted(script -> script.then(tables));
   }
 
   private void requireStored(List<Table> sources, Runnable checkpoint) {
@@ -102,13 +71,5 @@ public final class LoadFactory {
       new QuorumWriter(catalog, transport)
           .requireStored(sources.stream().map(Table::id).collect(toSet()), checkpoint);
     }
-  }
-
-  /**
-   * Fails with 42710 unless statements that could not all be run are a retry of this load, which
-   * has a signature.
-   */
-  public void requireRetry(LoadRecord earlier, LoadSignature signature) {
-    new RetryCheck(earlier, catalog).requireStatements(signature);
   }
 }

@@ -87,29 +87,11 @@ final class WriteSet {
     edits.remove(table);
   }
 
-  /**
-   * Lets each new table succeed the one that is dropped to free its name, unless only that has
-   * rows. The copy that ALTER TABLE makes has done so already, and is no replacement.
-   */
-  void succeedNamesakes() {
-    List<TableEdit> all = List.copyOf(edits.values());
-    for (TableEdit old : all) {
-      for (TableEdit edit : old.removes() ? all : List.<TableEdit>of()) {
-        if (edit.kind() == TableEdit.Kind.CREATE
-            && (edit.addedRows() > 0 || old.table().rows() == 0)
-            && edit.defined().name().equals(old.table().name())
-            && RetryCheck.first(edit.table()) != RetryCheck.first(old.table())) {
-          put(edit.succeeding(old.table().ancestry().replacingAfter(base.version())));
-        }
-      }
-    }
-  }
-
   /** See {@link Load#guardIfRenamed}. The table, or its altered copy, may have the new name. */
   void guardIfRenamed(Table earlier) {
-    long first = RetryCheck.first(base.table(earlier.name()).orElse(earlier));
+    long first = base.table(earlier.name()).orElse(earlier).ancestry().first();
     if (edits.values().stream()
-        .filter(edit -> !edit.removes() && RetryCheck.first(edit.table()) == first)
+        .filter(edit -> !edit.removes() && edit.table().ancestry().first() == first)
         .anyMatch(edit -> !edit.defined().name().equals(earlier.name()))) {
       guard(earlier);
     }

@@ -158,13 +158,6 @@ public final class DdlStatements {
         storedName(name), storesRows ? PlannedQuery.lasting(columns) : columns, rules);
   }
 
-  /** Creates a table or view with the columns of a query. */
-  private Table derive(Load load, String name, List<Column> columns, List<TableRule> rules) {
-    Table table = create(load, name, columns, rules);
-    load.noteDerived(table.id());
-    return table;
-  }
-
   private String storedName(String name) {
     if (name.startsWith(Table.TEMPORARY)) {
       throw SqlException.unsupported("a name that starts with " + Table.TEMPORARY);
@@ -205,17 +198,17 @@ public final class DdlStatements {
   }
 
   private StatementResult createAs(Statement.CreateTableAs create, String tag, boolean isView) {
-    Load load = context.loadOfRows(tag, create.table(), create);
+    Load load = context.transaction().loadOfRows(tag, create.table());
     if (!isFree(create.table(), create.ifNotExists())) {
       return new StatementResult.Done(tag);
     }
     List<TableRule> rules = isView ? viewOf(create, true) : List.of();
     if (!create.withData()) {
-      derive(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
+      create(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
       return new StatementResult.Done(tag);
     }
     PlannedQuery query = context.plan(create).lasting();
-    Table table = derive(load, create.table(), query.columns(), rules);
+    Table table = create(load, create.table(), query.columns(), rules);
     return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query));
   }
 
@@ -251,7 +244,7 @@ public final class DdlStatements {
       load.drop(old.id());
     }
     if (isFree(name, false)) {
-      derive(load, name, columns, rules);
+      create(load, name, columns, rules);
     }
     // This fails if the view now reads itself, or is nested too deeply to be read.
     Statement.Query read = new Statement.Query(Lexer.tokens("TABLE public." + Quoting.name(name)));
@@ -306,7 +299,7 @@ public final class DdlStatements {
     return answer(alter);
   }
 
-  public static StatementResult answer(Statement.AlterTable alter) {
+  private static StatementResult answer(Statement.AlterTable alter) {
     if (alter.answer() == null) {
       return new StatementResult.Done(alter.tag());
     }

@@ -63,7 +63,6 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
 
   private void forget(String name, String command) {
     if (kept.last(name) > 0) {
-      // It begins no load, which a script that is sent again would take for a new step.
       context.transaction().requireWritable(command);
       kept.keep(name, 0);
     }

@@ -3,7 +3,6 @@ package org.geoquilt.session.dml;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import org.geoquilt.data.format.copy.CopyLines;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.session.state.SessionMemory;
 
@@ -42,13 +41,6 @@ final class CountedInput extends FilterInputStream {
   Batch endOf(Batch batch) {
     ofBatch = 0;
     return batch;
-  }
-
-  /** Reads the rest of the lines that come from this input, and keeps none. */
-  void skip(CopyLines lines) {
-    while (lines.skip()) {
-      ofBatch = 0;
-    }
   }
 
   /** The client's stream stays open. */

@@ -45,7 +45,7 @@ public final class DmlStatements {
   }
 
   public StatementResult insert(Statement.Insert insert) {
-    Load load = context.loadOfRows("INSERT", insert.table(), insert);
+    Load load = context.transaction().loadOfRows("INSERT", insert.table());
     Table table = context.writable(insert.table());
     PlannedQuery query = context.plan(insert);
     if (insert.returning().isEmpty()) {
@@ -55,7 +55,6 @@ public final class DmlStatements {
     BatchSource rows =
         new LazySource(
             () -> {
-              context.transaction().label().promiseStoredRows();
               execution(load, insertion(table, query)).throughGateway(returning::keep);
               return context.memory().holding(returning.rows());
             },
@@ -64,7 +63,7 @@ public final class DmlStatements {
   }
 
   public StatementResult delete(Statement.Delete delete) {
-    Load load = context.loadOfRows("DELETE", delete.table(), delete);
+    Load load = context.transaction().loadOfRows("DELETE", delete.table());
     Table table = context.writable(delete.table());
     context.transaction().noteDeletionFrom(table);
     RowChanges changes =
@@ -74,7 +73,7 @@ public final class DmlStatements {
 
   /** Each row is deleted, and added again with its new values. */
   public StatementResult update(Statement.Update update) {
-    Load load = context.loadOfRows("UPDATE", update.table(), update);
+    Load load = context.transaction().loadOfRows("UPDATE", update.table());
     Table table = context.writable(update.table());
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.UPDATE, context.plan(update).plan(), false);
@@ -103,11 +102,7 @@ public final class DmlStatements {
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
     RowSink sink = new RowSink(load, table, rules.checker());
     return copyIn(
-        reader,
-        written(copy),
-        context,
-        checkpoint,
-        rows -> sink.append(rules.complete(rows), unchecked));
+        reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
   }
 
   /** Every dump of a whole PostGIS database has this COPY, mostly without a line. */
@@ -126,75 +121,14 @@ public final class DmlStatements {
 
   static StatementResult copyIn(
       CopyReader reader, StatementContext context, Runnable checkpoint, Consumer<Batch> append) {
-    return copyIn(reader, reader.settings(), context, checkpoint, append);
-  }
-
-  private static StatementResult copyIn(
-      CopyReader reader,
-      List<String> written,
-      StatementContext context,
-      Runnable checkpoint,
-      Consumer<Batch> append) {
     return new StatementResult.CopyIn(
         reader.columnCount(),
         data -> {
           try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
-            CopyLines lines = reader.lines(input);
-            try {
-              BatchSource batches = reader.read(lines);
-              drain(() -> input.endOf(batches.next()), checkpoint, append);
-            } catch (SqlException failure) {
-              if (context.transaction().label().recordsLinesOf(failure)) {
-                skipAfter(failure, input, lines);
-                context.transaction().label().noteBadLines(failure, written, lines.sumOfHashes());
-              }
-              context.transaction().excuse(failure, null);
-              input.skip(lines);
-            }
-            return sign(context, reader.settings(), written, lines);
+            BatchSource batches = reader.read(input);
+            return drain(() -> input.endOf(batches.next()), checkpoint, append);
           }
         });
-  }
-
-  /** The client is told of the first failure. */
-  private static void skipAfter(SqlException failure, CountedInput input, CopyLines lines) {
-    try {
-      input.skip(lines);
-    } catch (SqlException later) {
-      throw failure;
-    }
-  }
-
-  /** Takes the lines of a retry that cannot be run, only to compare them. */
-  public StatementResult skip(Statement.CopyFrom copy) {
-    return new StatementResult.CopyIn(
-        copy.columns().size(),
-        data -> {
-          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
-            CopyLines lines = new CopyLines(input, copy.options());
-            input.skip(lines);
-            return sign(context, written(copy), written(copy), lines);
-          }
-        });
-  }
-
-  /** Its settings, with only the columns that it names itself. */
-  private static List<String> written(Statement.CopyFrom copy) {
-    return CopyLines.settings(copy.table(), copy.columns(), copy.options());
-  }
-
-  /** Returns the number of lines. */
-  private static long sign(
-      StatementContext context, List<String> meant, List<String> written, CopyLines lines) {
-    long sum = lines.sumOfHashes();
-    context.transaction().label().noteLines(written, sum);
-    context
-        .transaction()
-        .label()
-        .sign(
-            signed ->
-                signed.plusLines(meant, sum).scripted(script -> script.plusLines(written, sum)));
-    return lines.count();
   }
 
   /** Lets a materialised view be read from now on. */

@@ -43,6 +43,9 @@ public record Setting(
    */
   static final String LOAD_LABEL = "geoquilt.load_label";
 
+  /** Any text, which is stored with the label and shown in {@code system.loads}. */
+  static final String LOAD_DIGEST = "geoquilt.load_digest";
+
   /** A write of at most so many rows passes through the gateway; the workers write a larger one. */
   public static final String SMALL_WRITE = "geoquilt.small_write_rows";
 
@@ -82,6 +85,7 @@ public record Setting(
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
+              free(LOAD_DIGEST, "", "(?s).{0,200}"),
               free(RESULT_SHARD, "", "|[1-9]\\d{0,3}/[1-9]\\d{0,3}"),
               free(SMALL_WRITE, "32768", "\\d{1,6}"),
               // Off, as in PostgreSQL. Turn it on in a session that must not write. There is no

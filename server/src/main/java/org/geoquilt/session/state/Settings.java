@@ -1,7 +1,9 @@
 package org.geoquilt.session.state;
 
+import com.google.common.base.Strings;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -35,20 +37,7 @@ public final class Settings {
   private boolean modesAreSettled;
   private boolean hasSavepoint;
 
-  /** The label, if it has named a drop since it was last set. */
-  private String labelOfDrop;
-
-  private ScriptProgress scriptProgress;
-
-  /** Any one that a {@link LabelledDrop} has spared since the label was last reset, or null. */
-  private String sparedTable;
-
-  /** The loads since the last reset that were not repeated, and may be missed; or null. */
-  private ResentSteps.Missed missedLoad;
-
-  /** The label that was set at the last definition without a key, or null. */
-  private String preparedLabel;
-
+  private final LabelFailure labelFailure = new LabelFailure();
   private final AccessControl access;
 
   public Settings(Map<String, String> startup, AccessControl access) {
@@ -120,11 +109,8 @@ public final class Settings {
     }
     String original = initial.getOrDefault(key, "");
     String accepted = value == null ? original : setting.accept(value, () -> get(name), original);
-    if (key.equals(Setting.LOAD_LABEL) && accepted.equals(labelOfDrop)) {
-      labelOfDrop = null;
-    } else if (key.equals(Setting.LOAD_LABEL) && accepted.isEmpty()) {
-      sparedTable = null;
-      missedLoad = null;
+    if (key.equals(Setting.LOAD_LABEL) && !isLocal) {
+      labelFailure.noteSet(sessionLabel(), accepted);
     }
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
@@ -182,8 +168,7 @@ public final class Settings {
   }
 
   public void resetAll() {
-    sparedTable = null;
-    missedLoad = null;
+    labelFailure.noteSet(sessionLabel(), initial.get(Setting.LOAD_LABEL));
     local.keySet().removeIf(key -> !Setting.isMode(key));
     current = Map.copyOf(initial);
   }
@@ -194,52 +179,29 @@ public final class Settings {
     return label.isEmpty() ? null : label;
   }
 
-  /** Present if the label has named a drop since it was set. It still names the next load. */
-  Optional<ScriptProgress> scriptProgress() {
-    return Optional.ofNullable(labelOfDrop)
-        .filter(label -> label.equals(loadLabel()))
-        .map(_ -> scriptProgress);
+  /** The digest to store with that label, or null. */
+  String loadDigest() {
+    return Strings.emptyToNull(get(Setting.LOAD_DIGEST));
   }
 
-  Optional<String> sparedTable() {
-    return Optional.ofNullable(sparedTable);
+  private String sessionLabel() {
+    return current.get(Setting.LOAD_LABEL);
   }
 
-  void noteSpared(String table) {
-    sparedTable = table;
+  /** The label under which the session has had an error or a rollback, unless it was set since. */
+  Optional<String> failedLoadLabel() {
+    return labelFailure.label().filter(_ -> !local.containsKey(Setting.LOAD_LABEL));
   }
 
-  Optional<ResentSteps.Missed> missedLoad() {
-    return Optional.ofNullable(missedLoad);
-  }
-
-  void noteMissed(ResentSteps.Missed load) {
-    missedLoad = missedLoad == null ? load : missedLoad.and(load);
-  }
-
-  void notePreparation(String label) {
-    preparedLabel = label;
-  }
-
-  boolean hasPrepared(String label) {
-    return label.equals(preparedLabel);
-  }
-
-  void noteLabelledDrop(ScriptProgress progress) {
-    labelOfDrop = loadLabel();
-    scriptProgress = progress;
-  }
-
-  /**
-   * Uses the label up. A load does that however it ends, so no other load can be mistaken for it.
-   */
-  public String takeLoadLabel() {
-    String label = loadLabel();
-    local.remove(Setting.LOAD_LABEL);
-    initial.put(Setting.LOAD_LABEL, "");
-    current = with(current, Setting.LOAD_LABEL, "");
-    committed = with(committed, Setting.LOAD_LABEL, "");
-    return label;
+  /** Clears the label and the digest, which the session's own load has just committed. */
+  void clearLoadLabel() {
+    for (String key : List.of(Setting.LOAD_LABEL, Setting.LOAD_DIGEST)) {
+      local.remove(key);
+      initial.put(key, "");
+      current = with(current, key, "");
+      committed = with(committed, key, "");
+    }
+    labelFailure.clear();
   }
 
   /** What the next savepoint would keep that the last does not. */
@@ -253,7 +215,9 @@ public final class Settings {
     Map<String, String> earlier = current;
     lastSaved = current;
     Map<String, String> earlierLocal = Map.copyOf(local);
+    Runnable ofLabel = labelFailure.savepoint();
     return () -> {
+      ofLabel.run();
       current = earlier;
       local.clear();
       local.putAll(earlierLocal);
@@ -267,13 +231,22 @@ public final class Settings {
   }
 
   public void commit() {
-    local.clear();
+    endTransaction(true);
     committed = current;
   }
 
   public void rollback() {
-    local.clear();
+    endTransaction(false);
     current = committed;
+  }
+
+  private void endTransaction(boolean commits) {
+    local.clear();
+    labelFailure.endTransaction(commits, sessionLabel());
+    if (labelFailure.label().isPresent()) {
+      // RESET must not bring back a label from the startup packet for some later write to commit.
+      initial.put(Setting.LOAD_LABEL, "");
+    }
   }
 
   /** Every parameter by its name. */

@@ -1,6 +1,8 @@
 package org.geoquilt.session.state;
 
 import java.util.Optional;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.sql.statement.Statement;
 
 /** What a transaction must know of a statement before it runs. Null is the empty query. */
@@ -16,6 +18,15 @@ public final class StatementKinds {
     return statement instanceof Statement.RollbackTo
         || statement instanceof Statement.Release
         || statement instanceof Statement.Deallocate;
+  }
+
+  /**
+   * Whether a load label refuses it even before it is described. These statements may fail on a
+   * missing table, or do nothing, before they ask for the transaction's load.
+   */
+  static boolean writes(Statement statement) {
+    return !(statement instanceof Statement.Explain)
+        && RequiredRoles.neededFor(statement, "").equals(Optional.of(Role.LOADER));
   }
 
   public static boolean storesQuery(Statement statement) {

@@ -15,6 +15,8 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.UserChanges;
@@ -40,7 +42,7 @@ public final class Transaction implements AutoCloseable {
   private final Settings settings;
   private final AccessControl access;
   private final SessionMemory memory;
-  private final TransactionLabel ownLabel;
+  private final TransactionLabel label;
   private Instant started = Instant.now();
   private boolean hadStatement;
 
@@ -48,7 +50,6 @@ public final class Transaction implements AutoCloseable {
 
   private final CopiedTables copied = new CopiedTables();
   private final Set<String> appendedTo = new HashSet<>();
-  private final Set<String> sources = new HashSet<>();
   private int statements;
 
   /** Whether the statement at hand goes by the snapshot of the one before it. */
@@ -58,7 +59,7 @@ public final class Transaction implements AutoCloseable {
   private boolean readsNoRows;
 
   private String soleCommand;
-  private Runnable soleCommit;
+  private Consumer<LoadRequest> soleCommit;
   private boolean committed;
   private Load load;
   private UserChanges userChanges;
@@ -69,7 +70,7 @@ public final class Transaction implements AutoCloseable {
     this.memory = memory;
     this.services = services;
     this.settings = settings;
-    ownLabel = new TransactionLabel(services, settings, access.name());
+    label = new TransactionLabel(services.catalog(), settings);
     snapshots =
         new TransactionSnapshots(
             access::pin,
@@ -97,6 +98,9 @@ public final class Transaction implements AutoCloseable {
   public void beginStatement(Statement statement) {
     if (soleCommand != null && !StatementKinds.endsTransaction(statement)) {
       throw notAlone(soleCommand);
+    }
+    if (StatementKinds.writes(statement)) {
+      label.checkCanWrite();
     }
     // A pin is a write to the catalog, which would cost a stream of small inserts most of its
     // time. They read no rows, and the commit finds out if their table has changed.
@@ -235,8 +239,12 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** The commit is made when the transaction ends well. No other statement may come before that. */
-  public void commitBy(String command, Runnable commit) {
+  /**
+   * Makes the command this transaction's load, which changes the rows of these tables. Its commit
+   * is made when the transaction ends well. No other statement may come before that.
+   */
+  public void commitBy(String command, List<String> tables, Consumer<LoadRequest> commit) {
+    label.noteRowsOf(tables);
     soleCommand = command;
     soleCommit = commit;
   }
@@ -247,6 +255,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public void requireWritable(String command) {
+    label.checkCanWrite();
     if (Setting.isOn(settings.get(Setting.READ_ONLY))) {
       throw new SqlException(
           SqlState.READ_ONLY_TRANSACTION,
@@ -257,19 +266,13 @@ public final class Transaction implements AutoCloseable {
   /** The load, for a statement that adds rows to these tables or removes some. */
   public Load loadOfRows(String command, String... tables) {
     Load begun = load(command);
-    ownLabel.noteRowsOf(List.of(tables));
+    label.noteRowsOf(List.of(tables));
     return begun;
   }
 
-  /**
-   * Throws a write's failure, unless the label has been committed, so that this may be a retry that
-   * fails on its first attempt's effects. Then it goes on without its changes, and stores nothing.
-   *
-   * @param write null if the lines of a COPY, or a query, have failed
-   */
-  public void excuse(SqlException failure, Statement write) {
-    ownLabel.excuse(failure, write);
-    discardLoad();
+  /** Returns the error to report for a failed statement; see {@link TransactionLabel#explain}. */
+  public SqlException explain(SqlException failure) {
+    return label.explain(failure);
   }
 
   private void discardLoad() {
@@ -279,22 +282,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public boolean hasWritten() {
-    return load != null || ownLabel.hasExcused();
-  }
-
-  public TransactionLabel label() {
-    return ownLabel;
-  }
-
-  /** Names by which a write may read tables. They are known even if it cannot be run. */
-  public void noteSources(List<String> names) {
-    long more = names.stream().filter(name -> !sources.contains(name)).distinct().count();
-    memory.resize(sources, SessionMemory.ofItems(sources.size() + more));
-    sources.addAll(names);
-  }
-
-  public boolean mayHaveRead(String table) {
-    return sources.contains(table);
+    return load != null;
   }
 
   /** Says that the statement at hand stores what it reads of this table in another. */
@@ -351,23 +339,22 @@ public final class Transaction implements AutoCloseable {
 
   /** Says whether the client can go back to a savepoint after an error. */
   public void setRecoverable(boolean hasSavepoint) {
-    ownLabel.setRecoverable(hasSavepoint);
     settings.setHasSavepoint(hasSavepoint);
   }
 
-  /** Returns what undoes all that follows. A load that is undone still uses its label up. */
+  /** Returns what undoes all that follows. */
   public Runnable savepoint() {
     Load loadThen = load;
     UserChanges usersThen = userChanges;
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
-    Runnable ofLabel = ownLabel.savepoint();
+    Runnable ofLabel = label.savepoint();
     Runnable ofCopied = copied.savepoint();
     return () -> {
       if (Objects.equals(load, loadThen)) {
         ofLoad.run();
       } else {
-        // It began later; or a failure was excused, and nothing can be stored.
+        // The load began after the savepoint.
         discardLoad();
       }
       userChanges = usersThen;
@@ -386,42 +373,30 @@ public final class Transaction implements AutoCloseable {
 
   /** Whether it is a load in the sense of {@code geoquilt.load_label}. */
   public boolean changesRows() {
-    return ownLabel.isLoad();
+    return label.changesRows();
   }
 
-  /** Uses the label up, if this is a load. Null if it is not, or has none. */
-  public String takeLabel() {
-    return changesRows() ? ownLabel.take() : null;
-  }
-
-  /** Empty if there was nothing to commit. The label may be null. */
-  public Optional<Load.Outcome> commit(String label, Load.KeySearch keys, Load.Counter counter) {
-    if (ownLabel.hasExcused()) {
-      requireOneKind(userChanges);
-    } else if (userChanges != null) {
-      userChanges.commit();
-    } else if (soleCommit != null) {
-      soleCommit.run();
-    }
-    if (!hasWritten()) {
-      return Optional.empty();
-    }
-    if (changesRows() && label == null && load != null) {
-      ownLabel.guard(load, counter);
-    }
-    Load.Outcome outcome =
-        changesRows()
-            ? ownLabel.endLoad(
-                load, label, sources, !copied.isEmpty(), key -> commitLoad(key, keys, counter))
-            : ownLabel.endDefinitions(load, key -> commitLoad(key, keys, counter));
-    if (outcome.repeated()) {
-      ownLabel.requireNoRowsPromised();
+  /** Commits its changes, if it has any. A load that succeeds clears the session's label. */
+  public void commit(Load.KeySearch keys) {
+    try {
+      if (userChanges != null) {
+        services.catalog().checkNotCommitted(label.name());
+        userChanges.commit();
+      } else if (soleCommit != null) {
+        soleCommit.accept(label.request(access.name(), List.of()));
+      } else if (load != null) {
+        commitLoad(keys);
+      }
+    } catch (SqlException failure) {
+      throw label.explain(failure);
     }
     committed = true;
-    return Optional.of(outcome);
+    if (changesRows() && label.name() != null) {
+      settings.clearLoadLabel();
+    }
   }
 
-  private Load.Outcome commitLoad(String label, Load.KeySearch keys, Load.Counter counter) {
+  private void commitLoad(Load.KeySearch keys) {
     access.require(Optional.of(Role.LOADER));
     access.confirm();
     // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
@@ -430,21 +405,16 @@ public final class Transaction implements AutoCloseable {
       load.guardDrops();
       copied.guard(load);
     }
-    String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
+    LoadRequest request =
+        label.request(access.name(), label.name() == null ? List.of() : load.tables());
+    String name =
+        "load "
+            + load.id()
+            + (request.label() == null ? "" : " " + Quoting.forLog(request.label()));
     try {
-      Load.Outcome outcome = load.commit(label, ownLabel.signature(), keys);
-      if (outcome.repeated()) {
-        services
-            .catalog()
-            .load(label)
-            .filter(earlier -> !earlier.isTraced())
-            .ifPresent(earlier -> load.requireEffectsOf(earlier, counter));
-        LOG.info("{} was not repeated: it is version {}", name, outcome.version());
-      } else {
-        LOG.info("{} is version {}, with {} rows", name, outcome.version(), outcome.rows());
-        services.activity().loaded(outcome.rows());
-      }
-      return outcome;
+      LoadRecord stored = load.commit(request, keys);
+      LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
+      services.activity().loaded(stored.rows());
     } catch (SqlException e) {
       LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
       throw e;
@@ -455,7 +425,6 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     memory.release(this);
-    memory.release(sources);
     try (snapshots;
         Load _ = load) {
       load = null;

@@ -13,15 +13,4 @@ public record Notice(Severity severity, SqlState state, String message) {
   public static Notice of(String message) {
     return new Notice(Severity.NOTICE, SqlState.SUCCESS, message);
   }
-
-  /** For a label that is already committed. Only a signed load is known to have been the same. */
-  public static Notice ofRepeatedLoad(String label, boolean signed) {
-    String repeat = "load \"" + label + "\" is already committed, and was not repeated";
-    return signed
-        ? of(repeat)
-        : new Notice(
-            Severity.WARNING,
-            SqlState.SUCCESS,
-            repeat + ". Release 0.1 recorded only that it had as many rows as this one");
-  }
 }

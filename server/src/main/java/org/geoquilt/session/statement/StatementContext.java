@@ -11,9 +11,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.cluster.write.Load;
-import org.geoquilt.data.format.TextFormat;
-import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -44,7 +41,6 @@ import org.geoquilt.session.system.SessionFunctions;
 import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.session.system.SystemTables;
 import org.geoquilt.session.system.SystemView;
-import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
@@ -269,46 +265,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   public PlannedQuery plan(Statement.Plannable statement) {
     return Planner.plan(statement, this, parameters);
-  }
-
-  /** The load, for a statement that changes a table's rows as its query says. */
-  public Load loadOfRows(String command, String table, Statement.Plannable statement) {
-    List<String> words =
-        new ArrayList<>(List.of(command, table, Token.written(statement.query().tokens())));
-    for (Expr.Constant parameter : parameters) {
-      words.add(
-          parameter.value() == null
-              ? null
-              : SessionZone.inUtc(() -> TextFormat.print(parameter.type(), parameter.value())));
-    }
-    transaction
-        .label()
-        .sign(
-            switch (statement) {
-              case Statement.Insert insert -> {
-                words.addAll(insert.columns());
-                yield signature -> signature.plusStatement(words);
-              }
-              case Statement.CreateTableAs create -> {
-                words.addAll(create.columns());
-                yield signature -> signature.plusStatement(words);
-              }
-              case Statement.Update update -> {
-                words.addAll(update.columns());
-                yield signature -> signature.thenStatement(words);
-              }
-              default -> signature -> signature.thenStatement(words);
-            });
-    boolean commutes =
-        statement instanceof Statement.Insert
-            && statement.query().tokens().stream()
-                .noneMatch(each -> each.is("from") || each.is("table"));
-    transaction
-        .label()
-        .sign(
-            signed ->
-                signed.scripted(script -> commutes ? script.plus(words) : script.then(words)));
-    return transaction.loadOfRows(command, table);
   }
 
   /** Anybody may have written the view, so it must not store what only this user may see. */

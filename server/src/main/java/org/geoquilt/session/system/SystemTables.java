@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
@@ -41,7 +42,10 @@ public record SystemTables(GatewayServices services, AccessControl access) {
         new SystemView(
             "system", "coordinators", "name text, state text, leader bool", this::coordinators),
         new SystemView(
-            "system", "loads", "label text, state text, version int8, rows int8", this::loads),
+            "system",
+            "loads",
+            "label text, state text, version int8, rows int8, user_name text, digest text, tables _text",
+            this::loads),
         new SystemView(
             "system",
             "tiles",
@@ -110,15 +114,27 @@ public record SystemTables(GatewayServices services, AccessControl access) {
 
   /** Read after a pin, so that a label that is absent had not been committed when it was asked. */
   private Stream<Object[]> loads() {
-    try (SnapshotPin _ = services.catalog().pin()) {
-      return services.catalog().loads().stream().map(SystemTables::load);
+    try (SnapshotPin pin = services.catalog().pin()) {
+      Map<Long, String> names = new HashMap<>();
+      pin.snapshot().tables().forEach(table -> names.put(table.ancestry().first(), table.name()));
+      return services.catalog().loads().stream().map(load -> load(load, names));
     }
   }
 
-  private static Object[] load(LoadRecord load) {
-    return load.state() == LoadRecord.State.COMMITTED
-        ? row(load.label(), word(load.state()), load.version(), load.rows())
-        : row(load.label(), word(load.state()), null, null);
+  /** A load's tables are shown by their present names, without those that have been dropped. */
+  private static Object[] load(LoadRecord load, Map<Long, String> names) {
+    if (load.state() == LoadRecord.State.RUNNING) {
+      return row(load.label(), word(load.state()), null, null, null, null, null);
+    }
+    List<String> tables = load.tables().stream().map(names::get).filter(Objects::nonNull).toList();
+    return row(
+        load.label(),
+        word(load.state()),
+        load.version(),
+        load.rows(),
+        load.user(),
+        load.digest(),
+        tables);
   }
 
   private Stream<Object[]> tiles() {

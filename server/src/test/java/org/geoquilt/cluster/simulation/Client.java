@@ -67,6 +67,10 @@ final class Client implements LoadPreparation {
         attempt(pin.snapshot(), values);
         return true;
       } catch (SqlException e) {
+        if (e.state() == SqlState.LOAD_ALREADY_COMMITTED) {
+          referee.alreadyCommitted(values.toString(), load);
+          return true;
+        }
         referee.failed(load, e);
         world.time().sleep(random.nextLong(500));
       } finally {

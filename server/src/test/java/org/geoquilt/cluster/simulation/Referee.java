@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -74,12 +73,21 @@ final class Referee {
     undecided.put(load, intent);
   }
 
-  void acknowledged(String label, Load.Outcome outcome) {
+  void acknowledged(String label, LoadRecord outcome) {
     require(
         Long.valueOf(outcome.version()).equals(committedAt.get(label)),
         "a load was acknowledged that did not commit at that version");
     acknowledged = Math.max(acknowledged, outcome.version());
-    count(outcome.repeated() ? "loads repeated" : "loads acknowledged");
+    count("loads acknowledged");
+  }
+
+  /** A client takes 23G01 for an acknowledgement of its earlier attempt. */
+  void alreadyCommitted(String label, long load) {
+    require(committedAt.containsKey(label), "a label was called committed that is not");
+    require(load == 0 || undecided.containsKey(load), "the attempt that committed got 23G01");
+    failed.add(load);
+    acknowledged = Math.max(acknowledged, committedAt.get(label));
+    count("loads repeated");
   }
 
   void failed(long load, SqlException error) {

@@ -37,7 +37,8 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
-import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
@@ -215,7 +216,7 @@ class LoadTest {
 
   private void append(String source) {
     new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(directory))
-        .append(List.of(source, "places"), source, "ann", () -> {});
+        .append(List.of(source, "places"), LoadRequest.of(source), () -> {});
   }
 
   @Test
@@ -235,8 +236,7 @@ class LoadTest {
       load.noteChosenKeys(keyed);
       load.append(keyed, points(0, 100));
       load.commit(
-          null,
-          LoadSignature.of("ann"),
+          LoadRequest.UNLABELLED,
           (found, snapshot) -> {
             for (String name : snapshot.layout().workers()) {
               List<PartRef> parts = found.parts().stream().map(Part::ref).toList();
@@ -315,16 +315,14 @@ class LoadTest {
 
   @Test
   void aLabelLoadsOnce() {
-    List<Load.Outcome> outcomes = new ArrayList<>();
     try (Load first = begin();
         Load second = begin()) {
-      for (Load load : List.of(first, second)) {
-        load.append(table, points(0, 10));
-        outcomes.add(load.commit("monday"));
-      }
+      first.append(table, points(0, 10));
+      second.append(table, points(0, 10));
+      long version = first.commit("monday").version();
+      assertThatThrownBy(() -> second.commit("monday"))
+          .hasMessageContaining("already committed: version " + version + ", 10 rows");
     }
-    assertThat(outcomes.getLast())
-        .isEqualTo(new Load.Outcome(outcomes.getFirst().version(), 10, true));
     assertThat(idsIn(catalog.latest())).isEqualTo(range(0, 10));
   }
 
@@ -381,7 +379,7 @@ class LoadTest {
         .begin(catalog.latest(), null);
   }
 
-  private Load.Outcome commit(Consumer<Load> writes) {
+  private LoadRecord commit(Consumer<Load> writes) {
     try (Load load = begin()) {
       writes.accept(load);
       return load.commit(null);

@@ -10,12 +10,10 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.ArrayList;
-import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** The lines of one COPY FROM, counted and hashed. That needs no table, and no line to fit one. */
+/** The lines of one COPY FROM. Reading them needs no table, and no line to fit one. */
 public final class CopyLines {
   /** Parsed, a line of geometry takes a few times its length. */
   private static final int MAX_LINE_BYTES =
@@ -23,28 +21,11 @@ public final class CopyLines {
 
   private final LineReader lines;
   private final boolean header;
-  private long sumOfHashes;
-  private long count;
 
   public CopyLines(InputStream input, CopyOptions options) {
     lines =
         new LineReader(inUtf8(input, options.encoding()), CopyFormat.of(options), MAX_LINE_BYTES);
     header = options.header();
-  }
-
-  /** All that decides, besides the lines, which values come of them. */
-  public static List<String> settings(String table, List<String> columns, CopyOptions options) {
-    List<String> words =
-        new ArrayList<>(
-            List.of(
-                table,
-                options.format().name(),
-                options.nullText(),
-                "" + options.delimiter() + options.quote() + options.escape(),
-                String.join(",", options.forceNull()),
-                String.join(",", options.forceNotNull())));
-    words.addAll(columns);
-    return words;
   }
 
   private static InputStream inUtf8(InputStream input, Charset encoding) {
@@ -69,20 +50,10 @@ public final class CopyLines {
     return lines;
   }
 
-  /** Moves to the next line, which counts. False means that there is none. */
-  boolean advance() throws IOException {
-    if (!lines.advance()) {
-      return false;
-    }
-    sumOfHashes += CopyReader.hashOfLine(lines.bytes(), lines.start(), lines.end());
-    count++;
-    return true;
-  }
-
-  /** Counts the next line without reading its fields, and says whether there was one. */
+  /** Passes the next line without reading its fields, and says whether there was one. */
   public boolean skip() {
     try {
-      return (!header || lines.number() > 0 || lines.advance()) && advance();
+      return (!header || lines.number() > 0 || lines.advance()) && lines.advance();
     } catch (IOException failure) {
       throw explain(failure);
     }
@@ -92,14 +63,5 @@ public final class CopyLines {
     return failure instanceof CharacterCodingException
         ? new SqlException(SqlState.INVALID_ENCODING, "the data has a byte that its encoding lacks")
         : new UncheckedIOException(failure);
-  }
-
-  /** Of the lines so far, but the header. */
-  public long sumOfHashes() {
-    return sumOfHashes;
-  }
-
-  public long count() {
-    return count;
   }
 }

@@ -2,7 +2,6 @@ package org.geoquilt.data.format.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -24,7 +23,6 @@ public final class CopyReader {
   private static final int QUOTED_BYTES = 100;
 
   private final String table;
-  private final List<String> named;
   private final CopyOptions options;
   private final List<Column> tableColumns;
   private final List<Integer> positions;
@@ -37,7 +35,6 @@ public final class CopyReader {
   public CopyReader(
       String table, List<Column> tableColumns, List<String> named, CopyOptions options) {
     this.table = table;
-    this.named = List.copyOf(named);
     this.options = options;
     CopyFormat format = CopyFormat.of(options);
     this.tableColumns = List.copyOf(tableColumns);
@@ -63,24 +60,10 @@ public final class CopyReader {
 
   /** Batches with all the table's columns. Those that the statement leaves out are NULL. */
   public BatchSource read(InputStream input) {
-    return read(lines(input));
-  }
-
-  public CopyLines lines(InputStream input) {
-    return new CopyLines(input, options);
-  }
-
-  /** See {@link CopyLines#settings}. */
-  public List<String> settings() {
-    return CopyLines.settings(table, named, options);
-  }
-
-  /** The same, from its {@link #lines}. */
-  public BatchSource read(CopyLines input) {
-    LineReader lines = input.reader();
+    LineReader lines = new CopyLines(input, options).reader();
     return () -> {
       try {
-        return readBatch(input);
+        return readBatch(lines);
       } catch (IOException failure) {
         throw CopyLines.explain(failure);
       } catch (SqlException error) {
@@ -89,18 +72,12 @@ public final class CopyReader {
     };
   }
 
-  /** It goes into what is stored with a load's label, so it must never change. */
-  public static long hashOfLine(byte[] bytes, int from, int to) {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
-  }
-
-  private Batch readBatch(CopyLines input) throws IOException {
-    LineReader lines = input.reader();
+  private Batch readBatch(LineReader lines) throws IOException {
     if (lines.number() == 0 && options.header() && !skipHeader(lines)) {
       return null;
     }
     int rows = 0;
-    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && input.advance(); ) {
+    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && lines.advance(); ) {
       bytes += lines.end() - lines.start();
       readRow(lines, rows++);
     }

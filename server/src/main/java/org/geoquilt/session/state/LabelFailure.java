@@ -1,0 +1,65 @@
+package org.geoquilt.session.state;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Remembers that a session had an error or a rollback while it had a load label. Its writes are
+ * then refused until it sets or resets the label. Otherwise a script that goes on after errors
+ * would commit the label with the wrong rows, or, if the SET was rolled back too, load without a
+ * label.
+ *
+ * <p>The empty string stands for no label, as in the setting. A label from SET LOCAL is not
+ * tracked: it ends with its transaction, and so leaves nothing behind on a pooled connection.
+ */
+final class LabelFailure {
+  private String failed = "";
+
+  /** The last label that the open transaction has set or reset. */
+  private String changed = "";
+
+  /** Whether the open transaction has gone back to a savepoint since the label was last set. */
+  private boolean wentBack;
+
+  /** Returns the label under which the session has failed, if it has. */
+  Optional<String> label() {
+    return Optional.of(failed).filter(label -> !label.isEmpty());
+  }
+
+  void noteSet(String before, String after) {
+    changed = firstOf(after, before, failed, changed);
+    failed = "";
+    wentBack = false;
+  }
+
+  /** Returns what to call after going back to this savepoint. */
+  Runnable savepoint() {
+    String failedThen = failed;
+    String changedThen = changed;
+    return () -> {
+      wentBack = true;
+      failed = changed.equals(changedThen) ? firstOf(failed, failedThen) : changed;
+    };
+  }
+
+  /** A transaction that went back to a savepoint and then left the label has undone its load. */
+  void endTransaction(boolean committed, String label) {
+    if (!committed) {
+      failed = firstOf(changed, failed, label);
+    } else if (wentBack) {
+      failed = firstOf(failed, label);
+    }
+    changed = "";
+    wentBack = false;
+  }
+
+  /** The session's own load has committed the label. */
+  void clear() {
+    failed = "";
+    changed = "";
+  }
+
+  private static String firstOf(String... labels) {
+    return Stream.of(labels).filter(label -> !label.isEmpty()).findFirst().orElse("");
+  }
+}
