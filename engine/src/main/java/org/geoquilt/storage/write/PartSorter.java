@@ -33,7 +33,7 @@ import org.locationtech.jts.geom.Geometry;
  * <p>One thread adds rows and calls {@link #finish}; after that any number may write segments.
  */
 public final class PartSorter implements AutoCloseable {
-  /** A row id is an id from the catalog, usually its part's, and then so many bits that count. */
+  /** A part numbers its rows in at most so many bits; see {@link RowIdSpace}. */
   public static final int ORDINAL_BITS = 28;
 
   /** More runs than this would have to be merged more than twice. */
@@ -70,7 +70,7 @@ public final class PartSorter implements AutoCloseable {
 
   /** Adds rows with all the table's columns, and gives them ids. */
   public void append(Batch batch) {
-    long first = Math.multiplyExact(part.id(), 1L << ORDINAL_BITS) + rows();
+    long first = RowIdSpace.first(part.id()) + rows();
     append(batch, LongStream.range(first, first + batch.size()).toArray());
   }
 
@@ -138,7 +138,7 @@ public final class PartSorter implements AutoCloseable {
 
   /** Whether another batch should start another part. */
   public boolean isFull(Batch next) {
-    return flushes >= MAX_RUNS || rows() + next.size() > 1L << ORDINAL_BITS;
+    return flushes >= MAX_RUNS || rows() + next.size() > RowIdSpace.size(part.id());
   }
 
   /** The heap that {@link #flush} would free. */

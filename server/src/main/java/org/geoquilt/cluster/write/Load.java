@@ -22,6 +22,7 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.RowIdSpace;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
@@ -268,8 +269,7 @@ public final class Load implements AutoCloseable {
 
   /** The first of so many ids, which come after those of all rows so far. */
   public long reserveRowIds(long count) {
-    long perId = 1L << PartSorter.ORDINAL_BITS;
-    return Math.multiplyExact(sorters.takeIds(Math.max(1, Math.ceilDiv(count, perId))), perId);
+    return RowIdSpace.first(RowIdSpace.reserve(0, Math.max(1, count), sorters::takeIds));
   }
 
   private SegmentSchema schemaOf(long table) {

@@ -10,7 +10,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.write.PartFacts;
-import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.RowIdSpace;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.slf4j.Logger;
@@ -30,8 +30,6 @@ public final class ParallelWrite implements AutoCloseable {
 
   /** Its own, and those of its two parts. */
   private static final int OWN_IDS = 3;
-
-  private static final long ROW_IDS_AN_ID = 1L << PartSorter.ORDINAL_BITS;
 
   private final Catalog catalog;
   private final Transport transport;
@@ -55,7 +53,7 @@ public final class ParallelWrite implements AutoCloseable {
     this.writes = writes;
     this.sorters = sorters;
     this.committer = committer;
-    id = sorters.takeIds(OWN_IDS + Math.ceilDiv(rowIds, ROW_IDS_AN_ID));
+    id = RowIdSpace.reserve(OWN_IDS, rowIds, sorters::takeIds);
     before = writes.edit(table);
   }
 
@@ -66,7 +64,7 @@ public final class ParallelWrite implements AutoCloseable {
 
   /** The first of the row ids that were asked for. */
   public long firstRowId() {
-    return Math.multiplyExact(id + OWN_IDS, ROW_IDS_AN_ID);
+    return RowIdSpace.first(id + OWN_IDS);
   }
 
   /**
