@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.KnownBug;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -82,7 +84,26 @@ class PowerLossTest {
       copies.force(1);
 
       assertThat(copies.tables(1)).containsExactly("saved");
-      assertThat(copies.disk(1).directory().resolve("damaged")).isNotEmptyDirectory();
+      assertThat(copies.disk(1).directory().resolve("damaged-1")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void testForcedRecoveriesKeepEveryLogThatTheyCut() throws IOException {
+    try (TestCluster cluster = new TestCluster(1, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      Path zooKeeper = copies.disk(1).directory();
+      stopAfterALongRecord(copies, 1);
+      tear(copies, 1, false);
+      Map<String, HashCode> damaged = Directories.contents(zooKeeper.resolve("version-2"));
+      copies.force(1);
+      copies.kill(1);
+      Files.writeString(zooKeeper.resolve("version-2/currentEpoch"), "damaged");
+
+      copies.force(1);
+
+      assertThat(Directories.contents(zooKeeper.resolve("damaged-1"))).isEqualTo(damaged);
+      assertThat(zooKeeper.resolve("damaged-2")).isNotEmptyDirectory();
     }
   }
 

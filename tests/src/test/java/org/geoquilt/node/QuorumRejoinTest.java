@@ -145,7 +145,7 @@ class QuorumRejoinTest {
       assertThat(hasTable(2)).isTrue();
     }
     assertThat(cluster.directory(TWO).resolve("zookeeper").toFile().list())
-        .containsExactlyInAnyOrder("myid", "version-2", "damaged");
+        .containsExactlyInAnyOrder("myid", "version-2", "damaged-1", "damaged-2", "damaged-3");
   }
 
   @Test

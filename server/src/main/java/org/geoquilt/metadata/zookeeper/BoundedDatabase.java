@@ -1,6 +1,7 @@
 package org.geoquilt.metadata.zookeeper;
 
 import java.time.Duration;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -24,6 +25,11 @@ class BoundedDatabase extends ZKDatabase {
 
   BoundedDatabase(FileTxnSnapLog files) {
     super(files);
+  }
+
+  @Override
+  public DataTree createDataTree() {
+    return new WrappingTree();
   }
 
   @Override

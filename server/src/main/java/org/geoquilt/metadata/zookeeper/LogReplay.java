@@ -34,13 +34,14 @@ final class LogReplay {
    */
   static DataTree tree(FileTxnSnapLog files) throws IOException {
     LogReplay replay = new LogReplay(files);
-    DataTree tree = new DataTree();
+    WrappingTree tree = new WrappingTree();
     long last =
         files.restore(
             tree, new ConcurrentHashMap<>(), (header, _, digest) -> replay.note(header, digest));
+    // The digests that release 0.2 logged once a count had wrapped are those of no tree.
+    boolean comparable = replay.lastDigest != null && !tree.hasWrapped();
     if (replay.skipped
-        || (replay.lastDigest != null
-            && replay.lastDigest.getTreeDigest() != tree.getTreeDigest())) {
+        || (comparable && replay.lastDigest.getTreeDigest() != tree.getTreeDigest())) {
       throw new IOException("transactions are missing before 0x" + Long.toHexString(last));
     }
     tree.lastProcessedZxid = last;

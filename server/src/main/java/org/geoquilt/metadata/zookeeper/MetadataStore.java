@@ -15,7 +15,7 @@ public interface MetadataStore extends AutoCloseable {
   /**
    * What a path holds.
    *
-   * @param revision 0 when created, and one more with each replacement
+   * @param revision 0 when created, and another after each replacement. It wraps around
    * @param owner the session that an ephemeral entry ends with, or 0
    */
   record Entry(byte[] data, int revision, long owner) {}

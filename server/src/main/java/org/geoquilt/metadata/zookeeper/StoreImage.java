@@ -2,6 +2,7 @@ package org.geoquilt.metadata.zookeeper;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
@@ -37,6 +38,11 @@ public final class StoreImage {
     } catch (KeeperException.NoNodeException _) {
       return List.of();
     }
+  }
+
+  /** The paths of the entries that end with their sessions. */
+  public List<String> ephemerals() {
+    return tree.getEphemerals().values().stream().flatMap(Set::stream).toList();
   }
 
   public Optional<byte[]> read(String path) {

@@ -2,7 +2,10 @@ package org.geoquilt.metadata.zookeeper;
 
 /** One part of a transaction. If the condition of any step fails, none has an effect. */
 public sealed interface StoreOperation {
-  /** The revision that matches any entry that exists. */
+  /**
+   * The revision that matches any entry that exists. An entry that some writer compares by revision
+   * must never be replaced with this, or it could itself come to this revision.
+   */
   int ANY = -1;
 
   String path();

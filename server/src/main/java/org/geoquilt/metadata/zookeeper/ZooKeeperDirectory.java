@@ -1,7 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,12 +9,15 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileSnap;
@@ -126,19 +128,14 @@ public record ZooKeeperDirectory(Path directory) {
 
   /**
    * Cuts a damaged copy back to the latest state that can be verified, which may be the empty one.
-   * The files are kept as {@link #setAside} keeps them.
+   * All its files are first kept beside it, as {@link #setAside} keeps them.
    */
   public Optional<StoreImage> salvage() {
     try {
       List<Path> files = files("(log|snapshot)");
-      // The copy changes only once all its files are kept, so a full disk or a crash loses none.
-      Path kept = Files.createDirectory(cleared(DAMAGED));
-      List<Path> all = MoreFiles.listFiles(data());
-      for (Path file : all) {
-        Files.copy(file, kept.resolve(file.getFileName()));
-      }
+      keepCopy(DAMAGED);
       // Without the epochs' files, it claims no later epoch than its log has.
-      for (Path file : all) {
+      for (Path file : MoreFiles.listFiles(data())) {
         if (!files.contains(file)) {
           Files.delete(file);
         }
@@ -192,11 +189,17 @@ public record ZooKeeperDirectory(Path directory) {
     Path node = directory.toAbsolutePath().getParent();
     paths.addAll(List.of(data(), directory, node, node.resolve("..")));
     for (Path path : paths) {
-      try (FileChannel channel = FileChannel.open(path)) {
-        channel.force(true);
+      try {
+        force(path);
       } catch (NoSuchFileException | AccessDeniedException e) {
         LOG.debug("{} has been renamed meanwhile, or is not ours", path, e);
       }
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
     }
   }
 
@@ -238,33 +241,67 @@ public record ZooKeeperDirectory(Path directory) {
     return Long.parseLong(Files.readString(file).lines().findFirst().orElse(""));
   }
 
-  /** Leaves it empty. The files are kept beside it for an operator, until this happens again. */
-  public void setAside() {
-    try {
-      Files.move(data(), cleared(DAMAGED));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Leaves a damaged copy empty, and returns where its files are kept. */
+  public Path setAside() {
+    return moveTo(DAMAGED);
   }
 
-  private Path cleared(String name) throws IOException {
-    Path path = directory.resolve(name);
-    if (Files.exists(path)) {
-      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    return path;
-  }
-
-  /** Leaves it empty. The files are kept beside it, where this says, until an operator decides. */
+  /** Leaves a copy of another history empty, and returns where its files are kept. */
   public Path supersede() {
+    return moveTo("superseded");
+  }
+
+  private Path moveTo(String kind) {
     try {
-      Path kept = directory.resolve("superseded-1");
-      for (int count = 2; Files.exists(kept); count++) {
-        kept = directory.resolve("superseded-" + count);
-      }
-      return Files.move(data(), kept);
+      return Files.move(data(), unusedName(kind));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Only an operator deletes what is kept under such a name. */
+  private Path unusedName(String kind) {
+    Path kept = directory.resolve(kind + "-1");
+    for (int count = 2; Files.exists(kept); count++) {
+      kept = directory.resolve(kind + "-" + count);
+    }
+    return kept;
+  }
+
+  /** Call it before any file is cut or deleted, so that a full disk or a crash loses none. */
+  private void keepCopy(String kind) throws IOException {
+    Path kept = Files.createDirectory(unusedName(kind));
+    for (Path file : MoreFiles.listFiles(data())) {
+      force(Files.copy(file, kept.resolve(file.getFileName())));
+    }
+    force(kept);
+    force(directory);
+  }
+
+  /**
+   * Edits a whole copy without changing its position. No server may be running, and every other
+   * server's copy must get the same edit. The earlier files are kept.
+   */
+  public void rewrite(List<StoreOperation> edit) {
+    try {
+      DataTree tree = replay();
+      StoreRewrite.apply(tree, edit);
+      keepCopy("original");
+      Path draft = directory.resolve("draft");
+      new FileSnap(directory.toFile()).serialize(tree, Map.of(), draft.toFile(), true);
+      Path snapshot = data().resolve(Util.makeSnapshotName(tree.lastProcessedZxid));
+      Files.move(draft, snapshot, StandardCopyOption.ATOMIC_MOVE);
+      sync();
+      // If that snapshot were damaged, a start would fall back on these and undo the edit.
+      for (Path earlier : files("(log|snapshot)")) {
+        if (!earlier.equals(snapshot)) {
+          Files.delete(earlier);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (KeeperException e) {
+      throw new IllegalArgumentException("the edit does not fit the copy in " + directory, e);
     }
   }
 

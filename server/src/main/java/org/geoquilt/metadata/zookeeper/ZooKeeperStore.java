@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.CreateMode;
@@ -188,8 +189,9 @@ public final class ZooKeeperStore implements MetadataStore {
 
   @Override
   public Outcome apply(List<StoreOperation> operations) {
-    requireWithinLimit(operations);
-    List<Op> multi = operations.stream().map(ZooKeeperStore::operationOf).toList();
+    List<StoreOperation> steps = operations.stream().flatMap(ZooKeeperStore::skippingAny).toList();
+    requireWithinLimit(steps);
+    List<Op> multi = steps.stream().map(ZooKeeperStore::operationOf).toList();
     return send(
         zooKeeper -> {
           try {
@@ -208,6 +210,17 @@ public final class ZooKeeperStore implements MetadataStore {
             return Outcome.UNKNOWN;
           }
         });
+  }
+
+  /**
+   * Revisions wrap around, and the next writer would take one of -1 for {@link StoreOperation#ANY}
+   * and compare nothing. So the replacement that would lead there is made twice, and leads to 0.
+   */
+  private static Stream<StoreOperation> skippingAny(StoreOperation operation) {
+    return operation instanceof StoreOperation.Replace(String path, byte[] data, int revision)
+            && revision + 1 == StoreOperation.ANY
+        ? Stream.of(operation, new StoreOperation.Replace(path, data, StoreOperation.ANY))
+        : Stream.of(operation);
   }
 
   /** Beyond it ZooKeeper would hang up, on everybody who uses this connection. */
