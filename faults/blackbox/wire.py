@@ -49,6 +49,7 @@ class Connection:
         self.socket = None
         self.incoming = None
         self.impatient = False
+        self.failed = False  # The last answer was read only as far as its error.
 
     def __enter__(self):
         return self
@@ -62,6 +63,9 @@ class Connection:
         with failures(impatient=self.impatient):
             if not self.socket:
                 self._open()
+            if self.failed:
+                self.failed = False
+                self._answer(None, True)
             self._send(b"Q", sql.encode() + b"\0")
             return self._answer(copy, finish)
 
@@ -98,6 +102,7 @@ class Connection:
                 self._send(b"c", b"")
             elif kind == b"E":
                 fields = {field[:1]: field[1:] for field in body.decode(errors="replace").split("\0")}
+                self.failed = True
                 raise Failure(fields["C"], fields["M"])
             elif kind == b"Z":
                 return rows

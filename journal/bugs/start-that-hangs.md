@@ -1,6 +1,6 @@
 # A start that hangs (finding 17; the cause is not known)
 
-**Shown by** one run of `faults/check`, in which a coordinator never logged a status; see [guarantees](../../docs/guarantees.md#what-it-found). It did not recur in 1,297 starts, so no test shows it.
+**Shown by** one run of `faults/check`, in which a coordinator never logged a status; see [guarantees](../fault-check-runs.md#what-it-found). It did not recur in 1,297 starts, so no test shows it.
 
 **Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
 
