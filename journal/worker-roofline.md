@@ -1,0 +1,92 @@
+# A worker within a few times of its roofline
+
+## The problem
+
+Seven queries in ten of Atlas's mix touch every worker, so what one worker spends on one query limits the whole cluster. At cab2c210 that was
+12 to 15 ms. The hardware's limit is 0.2 to 0.5 ms, and loops that were fused by hand for the ten queries took 1.8 ms with no new copy of the data, and 0.8 ms with copies.
+
+`bench/one-worker` measures it: one worker on one core, Atlas at 0.0025, checked answers. It also times twenty other joins, of which ten
+(`bench/joins/held-out.sql`) are never profiled. At cab2c210 on a busy Xeon, in ms of the worker's process, with what async-profiler showed:
+
+| query | weight | ms | where the time went |
+|---|--:|--:|---|
+| viewport | 30% | 9.8 | no pre-aggregation, because of the window and the `DISTINCT`: three joins make pairs (50%), then each pair is grouped (28%) |
+| burned_reserves | 20% | 8.2 | classifying and adding up a million unfiltered points (58%); the subjoin tests giants again (11%) |
+| species_records | 10% | 2.2 | the task itself; the summaries of 2,441 blocks are visited |
+| recolonisation | 10% | 11.7 | whole groups of 128 rows make pairs, most of which the next join drops; each list is checked against a lazy bitmap |
+| unprotected | 5% | 18.8 | the filter (69%), at 0.85 ns a row |
+| near_fires | 5% | 5.2 | the burns' trees of arcs are built again for each query |
+| exposed_parcels | 5% | 25.0 | all 149,000 parcels run the subjoin (70%), though few lie in a burn that passes |
+| reburns | 5% | 17.7 | expanding the subjoin's lists (35%); giants tested again (17%) |
+| waterside | 5% | 7.3 | the filter (27%) and classifying (20%) |
+| land_use | 5% | 52.0 | the filter (29%); classes of one block at a time, of which 195,000 are joined and grouped (60%) |
+
+The mix ran at 68 queries a second. A task that reads nothing costs 0.4 ms, a third of it in the network's threads.
+
+## The design
+
+The plan keeps its shape: a scan of points, and joins above it that are right for any input. The speed comes from giving those joins far fewer rows.
+Each step works on a *block* of 4,096 points, which is the unit of the join index, and is chosen anew for each block.
+
+    live shapes -> candidate blocks -> a bitmap of wanted rows -> filter -> classes -> representatives -> the ordinary joins and grouping
+
+### Selection from the small side
+
+- `BlockSummary` inverts one block of a join index: for each shape, the exact bitmap of its rows, as a mask of full words and the partial words.
+- `ShapeDirectory` leads from a shape to its blocks, in two flat arrays for a whole index. A block that it does not cover is always a candidate.
+- `RuntimeFilter` first keeps the blocks that a live shape leads to, and then ORs those shapes' bitmaps. The bitmaps of all joins that need a match are ANDed,
+  before any column is read. With no live shape, no block is visited.
+- `WindowFilter` does the same for a single drawn shape. It accepts or drops whole boxes, and reads only the points of boxes that an edge crosses.
+
+A bitmap may keep too much, never too little, and the joins above still decide. So a block without an index simply keeps the rows whose boxes are near a live shape.
+
+### Aggregation by outcome
+
+Two points are interchangeable if their matches have the same *outputs*, even if they are different shapes in different blocks. Every point in one
+forest parcel is as good as any other for `GROUP BY land_use`. So a class spans blocks, and `land_use` has a few dozen classes where it had 195,000.
+
+- `ShapeCodes` gives each row of a side a code. Equal codes promise equal outputs, and the row's own number is always a valid code.
+- `MatchClasses` numbers the sequences of codes in a trie. All points that some join is sure to drop share one class.
+- `BlockSlots` numbers a block's combinations of lists. Counts and integer sums are added up by slot in one pass over the rows, and each slot is resolved to its class once.
+- Other aggregates, `FILTER` and expressions use the ordinary accumulators, with each row's class as its group. `count(DISTINCT)` of integers is a bitmap for each class.
+- Columns of the points that the grouping or a join's condition reads divide the classes further, if their statistics say that they have few values.
+- A block whose rows are all wanted takes its counts and sums for each list from `BlockTotals`, which are kept with the index from their first use.
+- One real point represents each class, and goes through the ordinary joins. Outer joins, anti-joins, subjoins, residual conditions and errors need no second implementation.
+
+### Filters and decoding
+
+`BlockRows` is the scan's side of the contract: given a block and its bitmap, it yields the rows that pass and their columns. Behind it, conditions run on the
+packed lanes as bitmaps (ranges, `IN`, `OR`, `NULL`, doubles, dictionary ids). Where use shows that it pays, a block has copies of its narrow columns in the order of a filtered one.
+
+### Sides, shapes and late loads
+
+A side with a subjoin is reduced from its far end: the few live burns lead to their parcels through the join index, and the other parcels are dead unseen. Pairs with
+giants are in the index. No query builds an index for a late load.
+
+### What can go wrong, and why it does not
+
+| case | how it is handled |
+|---|---|
+| NULL | Filters clear the NULL rows. The fused sums and the totals are used only for a column that has no NULL in its segment; others go to the ordinary accumulators. A NULL output is a code of its own. A NULL shape has the empty list. |
+| deleted rows | `BlockRows` clears them, and a block with one does not use totals. Deleted shapes are not live, and liveness is applied whenever an index is read. |
+| many segments | Each segment of points is a pipeline of its own. Each segment of a side has its own index, and bitmaps are ORed over them. Where one part is in several segments, codes are row numbers. |
+| borders | A task's ranges give the first bitmap. Rows at keys in doubt are never dropped, and each is its own class. A subjoin's remote probes are sent as before, and only its result is used. |
+| giants | A segment's index has the pairs with the fragments that it holds. Those are all that a point in its ranges can touch. |
+| odd shapes | Strata keep them apart from the points. A block that cannot be indexed, a window that cannot be prepared or has another SRID, and a computed probe all leave each point as its own class. |
+| eviction | Summaries, directories and totals are admitted to the `DerivedDataCache` with their index, and go with it. Any of them may be missing at any moment. |
+
+### Forcing each path
+
+Wherever a fast path is optional, the code asks `TaskContext.takesFastPath(worthwhile)`. A worker answers with the argument. `ScatteredCluster` answers
+always, never or at random, by its seed, so the random tests meet every path on small tables, and every mixture of paths within one query.
+
+### What it replaces
+
+The summaries by groups of 128 rows; classes of one block, with their search for runs (`JoinIndexBlock.refine`, `findRuns`); the copies of a block's live lists (`keepLive`).
+
+### Options that lost on paper
+
+- **Generated code for each query.** It would fuse everything, but the compiler already takes half of a cold worker's time, and each new query would start slow.
+- **A fused join and aggregation that replaces the joins.** It needs outer joins, subjoins, remote probes and deferred errors a second time. Representatives reuse them.
+- **One flat list of runs for each shape.** It suits a few live shapes, but a map window needs the opposite direction, and an index fills a block at a time.
+- **Range-encoded bitmaps for dates.** The rows of the two edge bins touch nearly every cache line of the column, so they save no memory traffic.
