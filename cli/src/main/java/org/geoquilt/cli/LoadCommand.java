@@ -112,7 +112,8 @@ final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--label",
       paramLabel = "NAME",
-      description = "Do nothing if a load of this name has been committed.")
+      description =
+          "Load at most once: under a committed label the same command does nothing, and another fails.")
   String label;
 
   @Option(

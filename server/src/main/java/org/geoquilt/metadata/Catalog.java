@@ -25,10 +25,7 @@ public final class Catalog implements AutoCloseable {
   /** Versions that are kept unpinned, for readers without a pin and commits without an answer. */
   static final int SPARE_VERSIONS = 64;
 
-  /**
-   * How many labelled loads back a label is known, at the least, and so how late a load may be
-   * safely sent again. Loads without a label do not count.
-   */
+  /** How many of the last loads are listed. Of earlier ones, only those with a label are. */
   static final int REMEMBERED_LOADS = 20_000;
 
   private static final String MIN_TILES = "min-tiles";
@@ -53,7 +50,7 @@ public final class Catalog implements AutoCloseable {
     space = new CatalogSpace(entries);
     leases = new Leases(entries);
     copyPins = new CopyPins(entries, versions, leases);
-    loads = new LoadRecords(entries);
+    loads = new LoadRecords(entries, leases);
     members = new Members(entries);
     users = new UserStore(entries, versions);
     migration = new CatalogMigration(entries);
@@ -137,7 +134,7 @@ public final class Catalog implements AutoCloseable {
   /** For a node that has learned of an accepted loss, after which versions are numbered anew. */
   public void invalidateCaches() {
     versions.forgetNewest();
-    loads.forget();
+    loads.invalidateCaches();
   }
 
   /** A snapshot that shows every commit that ended before this call began. */
@@ -186,6 +183,10 @@ public final class Catalog implements AutoCloseable {
 
   public CatalogSpace space() {
     return space;
+  }
+
+  public LoadRecords loadRecords() {
+    return loads;
   }
 
   public Members members() {
@@ -321,7 +322,13 @@ public final class Catalog implements AutoCloseable {
     definitions.charge(versions.load(head.value()).snapshot(), change.next(), System.nanoTime());
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
+    if (load.label() != null) {
+      loads.checkRoomForLabel();
+    }
     List<StoreOperation> alongside = new ArrayList<>(LoadRecords.store(load));
+    if (change.restores()) {
+      alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
+    }
     alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
     Optional<Snapshot> committed = commit.send(lease, alongside);
     committed.ifPresent(_ -> lease.markEnded());
@@ -358,7 +365,10 @@ public final class Catalog implements AutoCloseable {
     }
   }
 
-  /** The recent loads in the order of their commits, then the running ones; as fresh as that. */
+  /**
+   * The recent and the labelled loads in the order of their commits, then the running ones; as
+   * fresh as that.
+   */
   public List<LoadRecord> loads() {
     return loads.all();
   }

@@ -49,10 +49,10 @@ record CatalogEntries(MetadataStore store) {
   /** Ephemeral: the Lease of the controller's term, by id. */
   static final String TERMS = TOP + "/terms";
 
-  /** Each committed Load, by version. */
+  /** Each recent Load, by version. */
   static final String LOADS = TOP + "/loads";
 
-  /** The same, by label. */
+  /** The same by label, and the entries of the {@link LabelArchive}. */
   static final String LABELS = TOP + "/labels";
 
   /** Each Member that has joined, by name. */

@@ -23,6 +23,9 @@ public record LoadRecord(
     String user,
     String digest,
     List<Long> tables) {
+  /** The count of a load that came from a backup of an earlier release. */
+  public static final long UNKNOWN_ROWS = -1;
+
   /** A record is kept for good, so it must stay small. */
   private static final int MAX_TABLES = 100;
 
@@ -53,8 +56,12 @@ public record LoadRecord(
   public SqlException alreadyCommitted() {
     return new SqlException(
         SqlState.LOAD_ALREADY_COMMITTED,
-        "load \"%s\" is already committed: version %d, %d rows%s"
-            .formatted(label, version, rows, user == null ? "" : ", by " + user),
+        "load \"%s\" is already committed: version %d%s%s"
+            .formatted(
+                label,
+                version,
+                rows == UNKNOWN_ROWS ? "" : ", " + rows + " rows",
+                user == null ? "" : ", by " + user),
         "Nothing was changed. If this is a retry, its earlier attempt is stored."
             + " To write something else, SET another geoquilt.load_label or RESET it.",
         null);

@@ -1,9 +1,11 @@
 package org.geoquilt.metadata;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,9 +15,21 @@ import java.util.Set;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
-/** The records of recent loads. */
-final class LoadRecords {
+/**
+ * The records of loads. A commit stores its record by version and by label. When the load is no
+ * longer recent, its record is dropped or, if it has a label, moved to the {@link LabelArchive}.
+ * Labels move only in that direction, so a reader who looks among the recent loads first misses
+ * none.
+ */
+public final class LoadRecords {
+  /**
+   * Labels are archived so many at a time, since that makes every gateway read the archive anew.
+   */
+  private static final int ARCHIVED_TOGETHER = 2000;
+
   private final CatalogEntries entries;
+  private final Leases leases;
+  private final LabelArchive archive;
 
   /** Those that the last listing found, by version. They never change. */
   private volatile Map<Long, LoadRecord> known = Map.of();
@@ -23,7 +37,9 @@ final class LoadRecords {
   /** The versions that the last trimming spared for their labels, so that each is read once. */
   private volatile Set<Long> spared = Set.of();
 
-  LoadRecords(CatalogEntries entries) {
+  LoadRecords(CatalogEntries entries, Leases leases) {
+    this.leases = leases;
+    archive = new LabelArchive(entries);
     this.entries = entries;
   }
 
@@ -45,7 +61,8 @@ final class LoadRecords {
   Optional<LoadRecord> labelled(String label) {
     return label == null
         ? Optional.empty()
-        : read(CatalogEntries.escapedPath(CatalogEntries.LABELS, label));
+        : read(CatalogEntries.escapedPath(CatalogEntries.LABELS, label))
+            .or(() -> archive.find(label).map(LoadRecords::committed));
   }
 
   private Optional<LoadRecord> at(long version) {
@@ -99,45 +116,95 @@ final class LoadRecords {
           .map(lease -> running(id, lease))
           .ifPresent(load -> running.put(id, load));
     }
-    List<LoadRecord> loads = new ArrayList<>();
-    entries.numbers(CatalogEntries.LOADS).forEach(version -> at(version).ifPresent(loads::add));
-    Map<Long, LoadRecord> byVersion = new HashMap<>();
-    for (LoadRecord load : loads) {
-      running.remove(load.id());
-      byVersion.put(load.version(), load);
-    }
-    known = byVersion;
+    List<LoadRecord> loads = recent();
+    known = Maps.uniqueIndex(loads, LoadRecord::version);
     Set<String> labels = loads.stream().map(LoadRecord::label).collect(toCollection(HashSet::new));
+    archive
+        .all()
+        .filter(load -> labels.add(load.getLabel()))
+        .map(LoadRecords::committed)
+        .forEach(loads::add);
+    loads.sort(Comparator.comparingLong(LoadRecord::version));
+    loads.forEach(load -> running.remove(load.id()));
     running.values().stream()
         .filter(load -> load.label() == null || labels.add(load.label()))
         .forEach(loads::add);
     return loads;
   }
 
-  void forget() {
-    known = Map.of();
-    spared = Set.of();
+  private List<LoadRecord> recent() {
+    List<LoadRecord> loads = new ArrayList<>();
+    entries.numbers(CatalogEntries.LOADS).forEach(version -> at(version).ifPresent(loads::add));
+    return loads;
   }
 
-  /** Keeps the last so many records, and as many of the earlier ones that have labels. */
+  void invalidateCaches() {
+    known = Map.of();
+    spared = Set.of();
+    archive.invalidateCache();
+  }
+
+  /** Fails with 53400 if the labels have used up their quota. */
+  public void checkRoomForLabel() {
+    archive.checkRoom(LabelArchive.QUOTA_BYTES);
+  }
+
+  /**
+   * Adds labels from a backup, which count from the commit of the restore that has this id. Their
+   * own ids and versions are ignored. A backup that was made at the quota is somewhat over it.
+   */
+  public void restore(long restore, List<LoadRecord> labelled) {
+    archive.checkRoom(2 * LabelArchive.QUOTA_BYTES);
+    archive.addRestored(
+        labelled.stream()
+            .map(load -> message(load).toBuilder().setId(restore).clearVersion().build())
+            .toList());
+  }
+
+  /** Forgets the labels that were committed before this version, so that they can be used again. */
+  public void forgetLabelsBefore(long version) {
+    CatalogEntries.retryUntil(entries::catchUp);
+    long firstOpenId = leases.firstOpenId();
+    for (LoadRecord load : recent()) {
+      if (load.label() != null && load.version() < version) {
+        String path = pathsOf(load).getFirst();
+        CatalogEntries.retryUntil(() -> entries.apply(deletion(load)) || read(path).isEmpty());
+      }
+    }
+    archive.forgetBefore(version, firstOpenId);
+  }
+
+  /** Keeps the last so many records. Of the earlier ones, it archives those that have labels. */
   void keepLast(int count) {
     List<Long> versions = entries.numbers(CatalogEntries.LOADS);
     Set<Long> labelled = new HashSet<>();
-    for (long version : versions.subList(0, Math.max(0, versions.size() - count)).reversed()) {
-      boolean hasRoom = labelled.size() < count;
-      if (hasRoom && (spared.contains(version) || at(version).map(LoadRecord::label).isPresent())) {
+    for (long version : versions.subList(0, Math.max(0, versions.size() - count))) {
+      if (spared.contains(version) || at(version).map(LoadRecord::label).isPresent()) {
         labelled.add(version);
       } else {
-        at(version).ifPresent(this::delete);
+        at(version).map(LoadRecords::deletion).ifPresent(entries::apply);
       }
     }
     spared = labelled;
+    if (labelled.size() >= Math.min(count, ARCHIVED_TOGETHER)) {
+      labelled.stream()
+          .flatMap(version -> at(version).stream())
+          .collect(groupingBy(load -> LabelArchive.bucketOf(load.label())))
+          .values()
+          .forEach(this::moveToArchive);
+    }
   }
 
-  private void delete(LoadRecord load) {
-    entries.apply(
-        pathsOf(load).stream()
-            .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
-            .toList());
+  /** If another writer comes between, the records stay where they are until the next trimming. */
+  private void moveToArchive(List<LoadRecord> ofOneBucket) {
+    archive.tryAdd(
+        ofOneBucket.stream().map(LoadRecords::message).toList(),
+        ofOneBucket.stream().flatMap(load -> deletion(load).stream()).toList());
+  }
+
+  private static List<StoreOperation> deletion(LoadRecord load) {
+    return pathsOf(load).stream()
+        .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
+        .toList();
   }
 }

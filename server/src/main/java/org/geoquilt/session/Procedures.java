@@ -1,14 +1,17 @@
 package org.geoquilt.session;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
@@ -18,6 +21,9 @@ import org.geoquilt.sql.statement.Statement;
 record Procedures(GatewayServices services, Runnable checkpoint) {
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
+
+  /** A label or digest has at most 200 characters, each of which may be a surrogate pair. */
+  private static final int LONGEST_LABEL_FIELD = 400;
 
   void call(Statement.Call call, StatementContext context, boolean inBlock) {
     Transaction transaction = context.transaction();
@@ -50,13 +56,26 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
         long used = (Long) TextFormat.parse(Type.BIGINT, arguments.getLast());
         load.takeSerials(context.table(arguments.getFirst()).id(), 0, last -> Math.max(last, used));
       }
+      case "system.forget_labels/1" -> {
+        transaction.requireAlone("system.forget_labels", inBlock);
+        long version = (Long) TextFormat.parse(Type.BIGINT, arguments.getFirst());
+        services.catalog().loadRecords().forgetLabelsBefore(version);
+      }
+      case "system.restore_labels/fives" -> {
+        Load load = transaction.load("CALL");
+        load.noteRestore();
+        Snapshot tables = context.snapshot();
+        List<LoadRecord> labels =
+            Lists.partition(arguments, 5).stream().map(fields -> label(fields, tables)).toList();
+        services.catalog().loadRecords().restore(load.id(), labels);
+      }
       default ->
           throw new SqlException(
               SqlState.UNDEFINED_FUNCTION,
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
-                  + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...)"
-                  + " and advance(table, serial).",
+                  + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...),"
+                  + " advance(table, serial) and forget_labels(version).",
               null);
     }
   }
@@ -64,7 +83,32 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
   private static String signature(Statement.Call call) {
     int count = call.arguments().size();
     boolean pairs = call.procedure().equals("system.append") && count > 0 && count % 2 == 0;
-    return call.procedure() + "/" + (pairs ? "pairs" : count);
+    boolean fives = call.procedure().equals("system.restore_labels") && count % 5 == 0;
+    return call.procedure() + "/" + (pairs ? "pairs" : fives ? "fives" : count);
+  }
+
+  /** Reads a label, its rows, user, digest and array of tables. An empty text stands for none. */
+  private static LoadRecord label(List<String> fields, Snapshot snapshot) {
+    if (fields.getFirst().isEmpty()
+        || fields.subList(0, 4).stream().anyMatch(field -> field.length() > LONGEST_LABEL_FIELD)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "a restored label is empty, or has too long a field");
+    }
+    List<?> tables = (List<?>) TextFormat.parse(Type.TEXT_ARRAY, fields.get(4));
+    return new LoadRecord(
+        0,
+        fields.get(0),
+        LoadRecord.State.COMMITTED,
+        0,
+        fields.get(1).isEmpty()
+            ? LoadRecord.UNKNOWN_ROWS
+            : (Long) TextFormat.parse(Type.BIGINT, fields.get(1)),
+        Strings.emptyToNull(fields.get(2)),
+        Strings.emptyToNull(fields.get(3)),
+        tables.stream()
+            .flatMap(name -> snapshot.table(String.valueOf(name)).stream())
+            .map(table -> table.ancestry().first())
+            .toList());
   }
 
   private static double number(String name, String text) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -230,19 +229,6 @@ class CatalogTest {
     assertThat(other.retention().snapshots()).containsExactly(other.latest());
     assertThat(ensemble.size()).isLessThan(4 * Catalog.SPARE_VERSIONS);
     assertThat(new Catalog(ensemble.connect()).latest()).isEqualTo(other.latest());
-  }
-
-  @Test
-  void onlyLabelledLoadsPushALabelOut() {
-    LoadRecords records = new LoadRecords(new CatalogEntries(ensemble.connect()));
-    for (String label : Arrays.asList("may", null, "june", "july", null, null, null, null, null)) {
-      load(writer, label);
-      records.keepLast(2);
-    }
-    assertThat(records.all())
-        .extracting(LoadRecord::label)
-        .containsExactly("june", "july", null, null);
-    assertThat(records.labelled("may")).isEmpty();
   }
 
   @Test

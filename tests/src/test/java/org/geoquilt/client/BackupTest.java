@@ -13,6 +13,7 @@ import java.util.List;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.client.backup.SavedLabel;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -56,6 +57,7 @@ class BackupTest {
           "SELECT * FROM \"odd \"\"name's\" ORDER BY id",
           "SELECT * FROM points ORDER BY n",
           "SELECT * FROM public.pg_class",
+          "SELECT label, state, rows, user_name, digest, tables FROM system.loads WHERE label <> ''",
           "SELECT kind, name, sql FROM system.definitions WHERE name <> 'geoquilt' ORDER BY 1, 2");
 
   @TempDir static Path directory;
@@ -70,7 +72,8 @@ class BackupTest {
     target = new TestCluster(5);
     atSource = new SqlClient(source.connect());
     atTarget = new SqlClient(target.connect());
-    atSource.run("SET geoquilt.load_label = 'before'; " + CONTENT);
+    atSource.run(
+        "SET geoquilt.load_label = 'before'; SET geoquilt.load_digest = 'it''s'; " + CONTENT);
     atSource.run("CREATE USER ann PASSWORD 'secret' IN ROLE reader; CREATE ROLE locked");
     atSource.run(
         """
@@ -90,7 +93,7 @@ class BackupTest {
   @Test
   void aClusterOfAnotherSizeGetsOneSnapshotAndGivesTheSameAnswers() throws Exception {
     Manifest manifest = backUp("whole", beforeEachTable("INSERT INTO last VALUES (1)"));
-    assertThat(manifest.labels()).containsExactly("before");
+    assertThat(manifest.labels()).extracting(SavedLabel::label).containsExactly("before");
     assertThat(manifest.tables()).filteredOn(file -> file.table().equals("points")).hasSize(2);
     restore("whole");
 
@@ -120,8 +123,8 @@ class BackupTest {
     String good = Files.readString(file);
     Files.writeString(file, good.replace("varying(20)", "varying(21)"));
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("manifest.json is damaged");
-    Files.writeString(file, good.replace("\"format\" : 2", "\"format\" : 3"));
-    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 3");
+    Files.writeString(file, good.replace("\"format\" : 3", "\"format\" : 4"));
+    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 4");
     Files.writeString(file, good);
     Files.writeString(file.resolveSibling(manifest.tables().get(1).file()), "");
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("2.copy.zst is damaged");

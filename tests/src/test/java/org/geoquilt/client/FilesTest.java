@@ -216,8 +216,7 @@ class FilesTest {
     assertThat(workspace.csv("SELECT count(*) FROM once")).containsExactly("1");
 
     workspace.write("a.csv", "x,y\n2,2\n");
-    assertThatThrownBy(() -> workspace.run(request))
-        .hasMessageContaining("belongs to another load");
+    assertThatThrownBy(() -> workspace.run(request)).hasMessageContaining("with other files");
   }
 
   @ParameterizedTest

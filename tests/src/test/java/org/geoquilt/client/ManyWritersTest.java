@@ -179,45 +179,6 @@ class ManyWritersTest {
   }
 
   @Test
-  void sharesThatAnEarlierReleaseKnewByNamesAndSizesAreKnownStill() throws Exception {
-    Path file = file(0);
-    RowSource files = source(1, null, List.of(file));
-    String former = "0.csv\0" + Files.size(file);
-    RowSource.Share share = new RowSource.Share(table, former, files.shares().getFirst().rows());
-    load(1, 1, new Unsampled(List.of(share))).run();
-    assertThat(load(1, 1, files).run()).isEqualTo(new FileLoad.Repeated());
-  }
-
-  @Test
-  void butOtherFilesOfThoseNamesAndSizesAreNoRetryOfThem() throws Exception {
-    Path file = write("part.csv", "5,5,5\n");
-    RowSource.Rows rows = source(1, null, List.of(file)).shares().getFirst().rows();
-    String former = "part.csv\0" + Files.size(file);
-    load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, rows)))).run();
-    assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
-        .hasMessageContaining("other files");
-  }
-
-  @Test
-  void norOfThoseThatStillWaitToBePublished() throws Exception {
-    Path file = write("part.csv", "5,5,5\n");
-    RowSource.Rows rows = source(1, null, List.of(file)).shares().getFirst().rows();
-    RowSource.Rows thenFails =
-        (connection, into, sent) -> {
-          rows.copy(connection, into, sent);
-          throw new SQLException("stopped", "P0001");
-        };
-    String former = "part.csv\0" + Files.size(file);
-    assertThatThrownBy(
-            load(1, 1, new Unsampled(List.of(new RowSource.Share(table, former, thenFails))))::run)
-        .hasMessageContaining("stopped");
-    assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
-        .hasMessageContaining("other files");
-    load(1, 1, source(1, null, List.of(write("part.csv", "5,5,5\n")))).run();
-    assertThat(analyst.run("SELECT id FROM " + table)).containsExactly("5");
-  }
-
-  @Test
   void aTableThatWasMadeAnewIsNotTakenForLoaded() throws Exception {
     BulkLoad load = load(1, 1, source(1, null, List.of(file(0))));
     load.run();

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.client.backup.SavedLabel;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.session.SqlClient;
@@ -104,8 +105,9 @@ class UpgradeTest {
       assertThat(bob.failure("SELECT * FROM unfilled")).isEqualTo("55000");
       String again =
           "SET geoquilt.load_label = 'notes'; INSERT INTO notes VALUES (1, 'one'), (2, 'two')";
-      assertThat(loader.failure(again)).isEqualTo("42710");
-      loader.run(again + ", (3, 'three')");
+      assertThat(loader.failure(again)).isEqualTo("23G01");
+      assertThat(loader.failure(again + ", (3, 'three')")).isEqualTo("23G01");
+      loader.run("RESET geoquilt.load_label");
       assertThat(ann.run("SELECT count(*) FROM notes")).containsExactly("3");
       // A tombstone finds its row only if both releases give it the same key.
       bob.run("DELETE FROM spots WHERE kind <> 'east'; DELETE FROM areas WHERE id > 1");
@@ -209,9 +211,13 @@ class UpgradeTest {
     try (Connection connection = cluster.connect();
         SqlClient analyst = new SqlClient(cluster.connect())) {
       Manifest manifest = new Restore(connection, directory.resolve("backup")).run();
-      assertThat(manifest.labels()).containsExactly("west/1", "notes");
+      assertThat(manifest.labels())
+          .extracting(SavedLabel::label)
+          .containsExactly("west/1", "notes");
       assertThat(manifest.rows()).isEqualTo(437);
       assertThat(analyst.run("SELECT count(*), sum(id) FROM spots")).containsExactly("414|99981");
+      assertThat(analyst.failure("SET geoquilt.load_label = 'notes'; TRUNCATE notes"))
+          .isEqualTo("23G01");
     }
     logIn("ann", "ann reads").close();
   }

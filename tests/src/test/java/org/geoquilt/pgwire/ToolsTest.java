@@ -2,6 +2,7 @@ package org.geoquilt.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The analysts' own tools, as the real programs: Debian's postgresql-client, gdal-bin,
@@ -72,9 +75,49 @@ class ToolsTest {
       "COMMIT"
     };
     assertThat(psql(reissue)).isEqualTo("SET\nBEGIN\nDELETE 1\nCOPY 2\nCOMMIT\n");
-    assertThat(psql(reissue)).contains("NOTICE:  load \"reissue\" is already committed");
+    assertThatThrownBy(() -> psql(reissue)).hasMessageContaining("is already committed");
     assertThat(psql("SELECT * FROM reissued ORDER BY id"))
         .isEqualTo(psql("SELECT * FROM parks ORDER BY id"));
+  }
+
+  /** Without ON_ERROR_STOP, psql goes on after each error. */
+  @Test
+  void testPsqlScriptUnderLabel() throws Exception {
+    String script =
+        """
+        SET geoquilt.load_label = 'script';
+        DROP TABLE IF EXISTS scripted;
+        CREATE TABLE scripted (n int);
+        INSERT INTO scripted VALUES (%s);
+        INSERT INTO scripted VALUES (2);
+        """;
+    String[] command = {"psql", "-Xq", "-v", "VERBOSITY=sqlstate", "-f", "script.sql"};
+    Files.writeString(directory.resolve("script.sql"), script.formatted("'bad'"));
+    assertThat(run(command)).containsSubsequence(":4: ERROR:  22P02", ":5: ERROR:  55000");
+    assertThat(analyst.run("TABLE scripted")).isEmpty();
+
+    Files.writeString(directory.resolve("script.sql"), script.formatted("1"));
+    assertThat(run(command)).doesNotContain("ERROR");
+    assertThat(run(command).lines()).hasSize(4).allMatch(line -> line.endsWith("23G01"));
+    assertThat(analyst.run("SELECT n FROM scripted ORDER BY n")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"overwrite", "append"})
+  void testOgr2ogrUnderLabel(String mode) throws Exception {
+    Files.writeString(directory.resolve("two.csv"), "WKT,kind\nPOINT (1 1),a\nPOINT (2 2),b\n");
+    String command =
+        "PGOPTIONS='-c geoquilt.load_label=%s' ogr2ogr -%s -gt unlimited -nln gdal_%<s PG:dbname=atlas two.csv";
+    String count = "SELECT count(*) FROM gdal_" + mode;
+    run("bash", "-c", command.formatted("first_" + mode, mode));
+    assertThat(analyst.run(count)).containsExactly("2");
+
+    String second = command.formatted("second_" + mode, mode);
+    run("bash", "-c", second);
+    assertThat(output(start("bash", "-c", second))).contains("is already committed");
+    assertThat(analyst.run(count)).containsExactly(mode.equals("append") ? "4" : "2");
+    assertThat(analyst.run("SELECT rows FROM system.loads WHERE label LIKE '%_" + mode + "'"))
+        .containsExactly("2", "2");
   }
 
   @Test

@@ -103,7 +103,7 @@ class DefinitionsTest {
   void aLabelledRetypingHappensOnce() throws SQLException {
     String sql = "SET geoquilt.load_label = 'once'; ALTER TABLE t ALTER a TYPE int USING a + 1";
     ann.run(sql);
-    bob.run(sql);
+    assertThat(bob.failure(sql)).isEqualTo("23G01");
     assertThat(ann.run("SELECT a FROM t")).containsExactly("2");
   }
 
@@ -186,18 +186,6 @@ class DefinitionsTest {
     ann.run("CREATE TABLE road (seg_id serial); CREATE TABLE road_seg (id serial)");
     ann.run("SELECT setval(pg_get_serial_sequence('road_seg', 'id'), 10)");
     assertThat(ann.run("INSERT INTO road_seg DEFAULT VALUES RETURNING id")).containsExactly("11");
-  }
-
-  @Test
-  void aScriptThatCreatesASequenceCanBeSentAgain() throws SQLException {
-    for (SqlClient client : new SqlClient[] {ann, bob}) {
-      client.run("SET geoquilt.load_label = 'numbered'");
-      client.run("DROP TABLE IF EXISTS made");
-      client.run("CREATE SEQUENCE made_id_seq");
-      client.run("CREATE TABLE made (id int NOT NULL DEFAULT nextval('made_id_seq'), n int)");
-      client.run("INSERT INTO made (n) VALUES (7)");
-    }
-    assertThat(ann.run("TABLE made")).containsExactly("1|7");
   }
 
   @Test

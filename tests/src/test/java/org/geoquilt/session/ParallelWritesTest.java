@@ -118,10 +118,10 @@ class ParallelWritesTest {
   @Test
   void aLabelLoadsOnce() throws SQLException {
     client.run("CREATE TABLE t (LIKE track)");
-    for (int attempt = 0; attempt < 2; attempt++) {
-      client.run("SET geoquilt.load_label = 'copy of track'");
-      client.run("INSERT INTO t TABLE track");
-    }
+    String load = "SET geoquilt.load_label = 'copy of track'; INSERT INTO t TABLE track";
+    client.run(load);
+    assertThat(client.failure(load)).isEqualTo("23G01");
+    client.run("RESET geoquilt.load_label");
     assertThat(client.run("SELECT count(*) FROM t")).containsExactly("" + ROWS);
   }
 

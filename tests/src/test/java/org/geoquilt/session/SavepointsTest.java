@@ -144,20 +144,6 @@ class SavepointsTest {
   }
 
   @Test
-  void aLabelNamesWhatIsLeft() throws SQLException {
-    String begin = "SET geoquilt.load_label = 'left'; BEGIN; SAVEPOINT s";
-    for (int attempt = 0; attempt < 2; attempt++) {
-      ann.run(begin);
-      assertThat(ann.failure("INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
-      ann.run("ROLLBACK TO s; INSERT INTO t VALUES (9); ROLLBACK TO s");
-      ann.run("INSERT INTO t VALUES (3); COMMIT");
-    }
-    assertThat(ann.failure(begin + "; INSERT INTO t VALUES (9); INSERT INTO t VALUES (3); COMMIT"))
-        .isEqualTo("42710");
-    assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
-  }
-
-  @Test
   void aLongLoopOfSmallWritesCanGoBack() throws SQLException {
     ann.run("BEGIN; CREATE TABLE u (id int, geom geometry)");
     List<String> unwanted = List.of("SELECT 1", "TRUNCATE u", "DELETE FROM u", "DROP TABLE u");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
-import java.sql.Statement;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -196,23 +195,6 @@ class TransactionsTest {
     ann.run("COMMIT");
     assertThat(ann.failure("FETCH ALL FROM brief")).isEqualTo("34000");
     assertThat(ann.run("FETCH ALL FROM held")).containsExactly("1", "2");
-  }
-
-  @Test
-  void aLabelNamesOneLoadWhichIsNeverLoadedTwice() throws SQLException {
-    String fate = "SELECT state, rows FROM system.loads WHERE label = 'june'";
-    ann.run("SET geoquilt.load_label = 'june'");
-    ann.run("BEGIN; INSERT INTO plots VALUES (3, NULL)");
-    assertThat(bob.run(fate)).containsExactly("running|");
-    ann.run("COMMIT");
-    assertThat(bob.run(fate)).containsExactly("committed|1");
-
-    try (Statement retry = bob.connection().createStatement()) {
-      retry.execute("SET geoquilt.load_label = 'june'; INSERT INTO plots VALUES (3, NULL)");
-      assertThat(retry.getWarnings().getMessage()).contains("already committed");
-    }
-    bob.run("INSERT INTO plots VALUES (4, NULL)");
-    assertThat(ann.run(IDS)).containsExactly("1", "2", "3", "4");
   }
 
   @Test

@@ -39,10 +39,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
         Long.parseLong(TextResults.values(connection, "TABLE system.snapshot").getFirst());
     String taken = Instant.now().toString();
     List<Manifest.Definition> definitions = definitions();
-    List<String> labels =
-        TextResults.values(
-            connection,
-            "SELECT label FROM system.loads WHERE label <> '' AND version <= " + snapshot);
+    List<SavedLabel> labels = SavedLabel.readAll(connection, snapshot);
     makeDirectory();
     List<Manifest.Rows> tables = new ArrayList<>();
     for (Manifest.Definition definition : definitions) {

@@ -25,27 +25,28 @@ import org.geoquilt.data.format.Quoting;
  * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
  *
  * <pre>
- * File       := {"format": 2, "sha256": hex, "backup": Backup}
+ * File       := {"format": 3, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
- *                "tables": [Rows*], "labels": [text*]}
+ *                "tables": [Rows*], "labels": [Label*]}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
  * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
+ * Label      := {"label": text, "rows": text, "user": text, "digest": text, "tables": text}
  * </pre>
  *
- * Format 1 has neither types nor numbered files.
+ * Format 1 has neither types nor numbered files. In formats 1 and 2 a Label is just its text.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
- * @param labels of the loads that the snapshot shows and that the cluster still remembered
+ * @param labels of the loads that the snapshot shows
  */
 public record Manifest(
     long snapshot,
     String taken,
     List<Definition> definitions,
     List<Rows> tables,
-    List<String> labels) {
+    List<SavedLabel> labels) {
   static final String FILE = "manifest.json";
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
@@ -114,7 +115,8 @@ public record Manifest(
           .put("sha256", each.sha256)
           .put("numbered", each.numbered);
     }
-    labels.forEach(backup.putArray("labels")::add);
+    ArrayNode loads = backup.putArray("labels");
+    labels.forEach(each -> each.writeTo(loads.addObject()));
     return backup;
   }
 
@@ -139,7 +141,7 @@ public record Manifest(
                     each.path("count").asLong(),
                     text(each, "sha256"),
                     each.path("numbered").asBoolean())),
-        list(backup.path("labels"), JsonNode::asText));
+        list(backup.path("labels"), SavedLabel::of));
   }
 
   private static String text(JsonNode object, String key) {

@@ -26,8 +26,8 @@ import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.data.format.Quoting;
 
 /**
- * Makes a backup's tables, in one transaction, in a cluster that has none of their names. Users
- * cannot share that transaction, so those that are missing are made first.
+ * Makes a backup's tables and load labels, in one transaction, in a cluster that has none of their
+ * names. Users cannot share that transaction, so those that are missing are made first.
  *
  * <p>A manifest is not trusted: the gateway runs nothing from it but the definition that it claims
  * to be.
@@ -86,6 +86,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             .filter(each -> !staging.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
+    SavedLabel.restoreAll(connection, manifest.labels());
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
     passedOver.forEach(
@@ -155,7 +156,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   }
 
   private static Set<String> stagingTables(Manifest manifest) {
-    return BulkLoad.stagingTablesAmong(namesOf(manifest, "table"), manifest.labels());
+    return BulkLoad.stagingTablesAmong(
+        namesOf(manifest, "table"), manifest.labels().stream().map(SavedLabel::label).toList());
   }
 
   private static List<RowFiles> filesOf(Manifest manifest, Path directory) {

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.client.Connections;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.error.SqlException;
@@ -78,13 +77,13 @@ public final class BulkLoad {
       LoadLabels before = ledger();
       mayBeStored = group.machines > 1 && before.isReady(group.machine);
       mayBePublished = before.published().isPresent();
-      requireEarlierShares(before);
-      FileLoad.Outcome outcome =
-          before.published().isPresent()
-              ? new FileLoad.Repeated()
-              : new FileLoad.Loaded(load(before), 0, List.of());
-      requireOwnPublication();
-      return outcome;
+      if (before.published().isPresent()) {
+        ownPublication().checkUserAndTables(staging.targets());
+        return new FileLoad.Repeated();
+      }
+      long rows = load(before);
+      ownPublication();
+      return new FileLoad.Loaded(rows, 0, List.of());
     } catch (SQLException e) {
       Optional<SQLException> doubt = GatewayFailover.passingCause(e);
       if (doubt.isEmpty() && !leavesOpen(Objects.toString(e.getSQLState(), ""))) {
@@ -94,44 +93,32 @@ public final class BulkLoad {
     }
   }
 
-  private void requireEarlierShares(LoadLabels labels)
-      throws IOException, SQLException, InterruptedException {
-    long id = labels.lastStaging();
-    List<RowSource.Share> earlier =
-        slots(id, labels).stream()
-            .filter(slot -> !slot.equals(slot(slot.number() - 1, id, share(slot).content())))
-            .filter(slot -> !slot.equals(slot(slot.number() - 1, id, share(slot).wholeContent())))
-            .map(this::share)
-            .toList();
-    // Those of a load that was given up are sent again.
-    if (!earlier.isEmpty()
-        && (gateways.attempt(0, staging::id) == id || ledger().published().isPresent())) {
-      progress.begin("comparing with the rows that an earlier release stored");
-      gateways.attempt(0, new EarlierShares(staging, earlier)::requireStored);
-    }
-  }
-
   /** Whether the rows may be loaded in spite of a failure that no other attempt would mend. */
   private boolean leavesOpen(String state) {
-    return mayBePublished
-        ? !state.equals(SqlState.DUPLICATE_OBJECT.code())
-        : mayBeStored && state.matches(TURNED_AWAY);
+    return mayBePublished || (mayBeStored && state.matches(TURNED_AWAY));
   }
 
-  /** Another load may have the label. Publishing again changes nothing, and fails if one has. */
-  private void requireOwnPublication() throws IOException, SQLException, InterruptedException {
-    gateways.attempt(
-        0,
-        connection -> {
-          staging.publish(connection);
-          return null;
-        });
+  /**
+   * Returns the load that has the label. It throws unless that has all of this machine's shares.
+   */
+  private CommittedLoad ownPublication() throws IOException, SQLException, InterruptedException {
+    CommittedLoad published =
+        gateways
+            .attempt(0, connection -> CommittedLoad.find(connection, group.label))
+            .orElseThrow(() -> new SQLException("the label was forgotten just now"));
     LoadLabels labels = ledger();
-    if (!labels.hasStored(id -> slots(id, labels))) {
-      throw new IllegalArgumentException(
-          "the label %s belongs to a load of other files, or with other options or numbers of writers or machines"
-              .formatted(group.label));
-    }
+    published.checkDigest(
+        labels.stagings().stream()
+            .filter(id -> slots(id, labels).stream().allMatch(labels::has))
+            .map(BulkLoad::digestOfPublication)
+            .filter(digest -> digest.equals(published.digest()))
+            .findAny()
+            .orElse(null));
+    return published;
+  }
+
+  private static String digestOfPublication(long staging) {
+    return "shares for " + staging;
   }
 
   /**
@@ -145,6 +132,14 @@ public final class BulkLoad {
     }
     staging.retainAll(Set.copyOf(tables));
     return staging;
+  }
+
+  /**
+   * Returns those of the labels that record the steps of unfinished loads. They are true only
+   * beside those loads' staging tables.
+   */
+  public static Set<String> unfinishedStepsAmong(List<String> labels) {
+    return LoadLabels.ofUnpublishedSteps(labels);
   }
 
   /** The statement that throws away what a load that failed has stored. */
@@ -195,7 +190,7 @@ public final class BulkLoad {
   private static Void tryOut(StagingTables trial, Connection connection) throws SQLException {
     trial.create(connection);
     try {
-      trial.publish(connection);
+      trial.publish(connection, "");
     } finally {
       trial.drop(connection);
     }
@@ -229,10 +224,9 @@ public final class BulkLoad {
     return IntStream.range(0, shares.size())
         .mapToObj(
             number ->
-                Stream.of(shares.get(number).formerContent(), shares.get(number).wholeContent())
+                Optional.of(shares.get(number).wholeContent())
                     .map(content -> slot(number, id, content))
                     .filter(labels::has)
-                    .findFirst()
                     .orElseGet(() -> slot(number, id, shares.get(number).content())))
         .toList();
   }
@@ -263,7 +257,7 @@ public final class BulkLoad {
     if (LoadLabels.read(connection, group.label, group.machines).has(slot)) {
       return null;
     }
-    new Statements(connection).label(slot.label(group.label));
+    new Statements(connection).label(slot.label(group.label), "");
     RowSource.Share share = share(slot);
     AtomicLong unconfirmed = new AtomicLong();
     try {
@@ -277,10 +271,15 @@ public final class BulkLoad {
                 progress.add(rows);
               });
       unconfirmed.set(0);
-      return null;
+    } catch (IOException | SQLException | RuntimeException failure) {
+      // An earlier attempt may have committed just now. The label itself holds the share's digest.
+      if (!CommittedLoad.isCauseOf(failure)) {
+        throw failure;
+      }
     } finally {
       progress.add(-unconfirmed.get());
     }
+    return null;
   }
 
   /** The count also finds a share that was sent again after its label had been forgotten. */
@@ -296,7 +295,7 @@ public final class BulkLoad {
               requireRows(labels.storedRows(id), staging.rows(connection));
               staging.requireColumnsOfTargets(connection);
               mayBePublished = true;
-              staging.publish(connection);
+              staging.publish(connection, digestOfPublication(id));
             }
           } catch (SQLException e) {
             // An earlier request has arrived late, and taken the staging tables.

@@ -3,11 +3,10 @@ package org.geoquilt.client.load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.data.type.Column;
@@ -53,8 +52,36 @@ public record FileLoad(
 
   /** If this throws, nothing was loaded, and the connection is good only for closing. */
   public Outcome run(Connection connection, RowCounter progress) throws IOException, SQLException {
-    // The rows are sent all the same: only the server can tell a retry from another load.
-    boolean repeats = isCommitted(connection);
+    String digest = InputDigest.of(this);
+    if (isRepeat(connection, digest)) {
+      return new Repeated();
+    }
+    try {
+      return load(connection, digest, progress);
+    } catch (IOException | SQLException | RuntimeException failure) {
+      // Another attempt may have committed the label since it was looked up.
+      if (CommittedLoad.isCauseOf(failure)) {
+        connection.rollback();
+        if (isRepeat(connection, digest)) {
+          return new Repeated();
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** Whether this command has committed the label. It throws if another load has. */
+  private boolean isRepeat(Connection connection, String digest) throws SQLException {
+    Optional<CommittedLoad> earlier = CommittedLoad.find(connection, label);
+    if (earlier.isPresent()) {
+      earlier.get().checkDigest(digest);
+      earlier.get().checkUserAndTables(List.of(table));
+    }
+    return earlier.isPresent();
+  }
+
+  private Outcome load(Connection connection, String digest, RowCounter progress)
+      throws IOException, SQLException {
     TargetTable target = new TargetTable(connection, table);
     List<Column> columns = target.columns();
     long total = RowCounter.UNKNOWN_TOTAL;
@@ -65,12 +92,11 @@ public record FileLoad(
       columns = inference.columns(srid);
       total = inference.rows();
     }
-    begin(connection);
+    new Statements(connection).beginLoad(label, digest);
     if (creates) {
       target.create(columns);
     }
-    // Also a new table, so that a retry, which finds it there, sends the same.
-    if (replace) {
+    if (replace && !creates) {
       target.truncate();
     }
     progress.begin("Loading", total);
@@ -79,7 +105,7 @@ public record FileLoad(
           new RowSender(target, columns, bad, progress::row)
               .send(this, files, ColumnNaming.of(columns));
       Loaded loaded = new Loaded(rows, bad.publish(), creates ? described(columns) : List.of());
-      return commit(connection, repeats ? new Repeated() : loaded);
+      return commit(connection, loaded);
     }
   }
 
@@ -93,6 +119,8 @@ public record FileLoad(
     if (!target.columns().isEmpty()) {
       return List.of();
     }
+    CommittedLoad.find(connection, label)
+        .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
     progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
     List<Column> columns = new SchemaInference(files, progress).columns(srid);
     target.create(columns);
@@ -112,22 +140,6 @@ public record FileLoad(
 
   private static List<String> described(List<Column> columns) {
     return columns.stream().map(each -> each.name() + " " + TargetTable.written(each)).toList();
-  }
-
-  private boolean isCommitted(Connection connection) throws SQLException {
-    try (PreparedStatement query =
-        connection.prepareStatement(
-            "SELECT 1 FROM system.loads WHERE label = ? AND state = 'committed'")) {
-      query.setString(1, label);
-      try (ResultSet rows = query.executeQuery()) {
-        return rows.next();
-      }
-    }
-  }
-
-  private void begin(Connection connection) throws SQLException {
-    new Statements(connection).label(label);
-    connection.setAutoCommit(false);
   }
 
   private static Outcome commit(Connection connection, Outcome outcome) throws SQLException {

@@ -1,9 +1,5 @@
 package org.geoquilt.client.load;
 
-import static java.util.stream.Collectors.joining;
-
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -11,15 +7,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.read.InputFile;
-import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.data.type.Column;
 
 /** One machine's files, dealt in turn to its writers. */
@@ -48,15 +40,14 @@ public final class FileRowSource implements RowSource {
     List<String> contents =
         IntStream.range(0, rejected.length())
             .parallel()
-            .mapToObj(writer -> content(files(writer)))
+            .mapToObj(writer -> InputDigest.content(load, files(writer)))
             .toList();
     for (int writer = 0; writer < rejected.length(); writer++) {
       int number = writer;
       Rows rows =
           (connection, table, sent) -> copy(number, new TargetTable(connection, table), sent);
       String whole = contents.get(writer);
-      shares.add(
-          new Share(load.table(), whole + leniency(), whole, namesAndSizes(files(writer)), rows));
+      shares.add(new Share(load.table(), whole + InputDigest.leniency(load), whole, rows));
     }
   }
 
@@ -83,33 +74,6 @@ public final class FileRowSource implements RowSource {
     return IntStream.iterate(writer, at -> at < load.files().size(), at -> at + rejected.length())
         .mapToObj(load.files()::get)
         .toList();
-  }
-
-  /** The files' bytes, and how they are read. It goes into labels, so it must never change. */
-  private String content(List<InputFile> files) {
-    StringJoiner content = new StringJoiner("\0").add(Integer.toString(load.srid()));
-    for (InputFile file : files) {
-      InputOptions hints = file.hints();
-      Stream.of(hints.srid(), hints.wkt(), hints.longitude(), hints.latitude())
-          .forEach(hint -> content.add(Objects.toString(hint, "")));
-      try {
-        content.add(MoreFiles.asByteSource(file.path()).hash(Hashing.sha256()).toString());
-      } catch (IOException e) {
-        throw new IllegalArgumentException(file.path() + ": " + e.getMessage(), e);
-      }
-    }
-    return content.toString();
-  }
-
-  /** Which rows a share may lack. It goes into labels too. */
-  private String leniency() {
-    return load.rejects() == null ? "" : load.makeValid() ? "\0rejects beyond repair" : "\0rejects";
-  }
-
-  private static String namesAndSizes(List<InputFile> files) {
-    return files.stream()
-        .map(file -> file.path().getFileName() + "\0" + file.path().toFile().length())
-        .collect(joining("\0"));
   }
 
   /** The bad rows are on disk before the good ones are committed. */

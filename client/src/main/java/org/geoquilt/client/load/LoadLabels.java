@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * system.loads}, at one moment.
  *
  * <pre>
- * LABEL                                    committed: all is published
+ * LABEL                                    committed: all is published, and its digest names TABLE
  * LABEL [K/M] present                      running: machine K of M holds its reservation
  * LABEL [K/M] ready                        committed: the tiles were placed for its rows
  * LABEL [K/M] share I/N DIGEST for TABLE   committed: that share is in the staging tables
@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 record LoadLabels(String label, int machines, Map<String, Long> committed, Set<String> running) {
   private static final Pattern SHARE =
       Pattern.compile(" \\[(\\d+)/(\\d+)\\] share (\\d+)/(\\d+) (\\p{XDigit}+) for (\\d+)");
+  private static final Pattern STEP =
+      Pattern.compile("(?s)(.*)(?:" + SHARE + "| \\[\\d+/\\d+\\] ready)");
 
   /** A share's place in the load; machines and shares are counted from 1. */
   record Slot(int machine, int machines, int number, int of, String digest, long staging) {
@@ -77,6 +79,18 @@ record LoadLabels(String label, int machines, Map<String, Long> committed, Set<S
       SHARE.matcher(label).results().forEach(share -> loads.add(label.substring(0, share.start())));
     }
     return loads;
+  }
+
+  /** Returns the labels among these that are steps of a load which was not published. */
+  static Set<String> ofUnpublishedSteps(List<String> labels) {
+    Set<String> committed = Set.copyOf(labels);
+    return labels.stream()
+        .filter(
+            label -> {
+              Matcher step = STEP.matcher(label);
+              return step.matches() && !committed.contains(step.group(1));
+            })
+        .collect(Collectors.toSet());
   }
 
   private static String prefix(String label, int machine, int machines) {
@@ -133,13 +147,9 @@ record LoadLabels(String label, int machines, Map<String, Long> committed, Set<S
     }
   }
 
-  /** Whether the last staging table to get any shares has got all of these, given its id. */
-  boolean hasStored(LongFunction<List<Slot>> planned) {
-    return planned.apply(lastStaging()).stream().allMatch(this::has);
-  }
-
-  long lastStaging() {
-    return slots().mapToLong(Slot::staging).max().orElse(0);
+  /** Returns the ids of the staging tables that have got shares, at any time. */
+  List<Long> stagings() {
+    return slots().map(Slot::staging).distinct().toList();
   }
 
   private List<Slot> stored(long staging) {

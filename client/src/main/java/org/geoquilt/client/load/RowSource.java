@@ -20,11 +20,10 @@ public interface RowSource {
    *
    * @param content differs if the rows do
    * @param wholeContent its content if no row is set aside. A share that was stored so will do
-   * @param formerContent what earlier releases had in its place, by which their shares are known
    */
-  record Share(String table, String content, String wholeContent, String formerContent, Rows rows) {
+  record Share(String table, String content, String wholeContent, Rows rows) {
     public Share(String table, String content, Rows rows) {
-      this(table, content, content, content, rows);
+      this(table, content, content, rows);
     }
   }
 

@@ -70,19 +70,18 @@ record StagingTables(String label, List<String> targets) {
   }
 
   /** Gives all their rows to the targets and drops them, unless the label has been committed. */
-  void publish(Connection connection) throws SQLException {
+  void publish(Connection connection, String digest) throws SQLException {
     Statements statements = new Statements(connection);
-    statements.label(label);
+    statements.label(label, digest);
     try {
       statements.execute(
           targets.stream()
               .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
               .collect(joining(", ", "CALL system.append(", ")")));
     } catch (SQLException e) {
-      if (!SqlState.LOAD_ALREADY_COMMITTED.code().equals(e.getSQLState())) {
+      if (!CommittedLoad.isCauseOf(e)) {
         throw e;
       }
-      statements.execute("RESET geoquilt.load_label");
     }
   }
 
@@ -90,7 +89,8 @@ record StagingTables(String label, List<String> targets) {
     return "DROP TABLE IF EXISTS " + targets.stream().map(this::of).collect(joining(", "));
   }
 
+  /** It works on a connection on which {@link #publish} has failed, too. */
   void drop(Connection connection) throws SQLException {
-    new Statements(connection).execute(dropping());
+    new Statements(connection).execute("RESET geoquilt.load_label; " + dropping());
   }
 }

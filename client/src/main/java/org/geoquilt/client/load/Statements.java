@@ -23,8 +23,19 @@ record Statements(Connection connection) {
     }
   }
 
-  /** Names the next load. */
-  void label(String label) throws SQLException {
-    execute("SET geoquilt.load_label = " + Quoting.literal(label));
+  /** Names the next load, and the digest to store with it, which may be empty. */
+  void label(String label, String digest) throws SQLException {
+    execute(labelling("SET", label, digest));
+  }
+
+  /** Begins a transaction that has the label to itself, as it must behind a connection pooler. */
+  void beginLoad(String label, String digest) throws SQLException {
+    connection.setAutoCommit(false);
+    execute(labelling("SET LOCAL", label, digest));
+  }
+
+  private static String labelling(String set, String label, String digest) {
+    return "%s geoquilt.load_label = %s; %s geoquilt.load_digest = %s"
+        .formatted(set, Quoting.literal(label), set, Quoting.literal(digest));
   }
 }

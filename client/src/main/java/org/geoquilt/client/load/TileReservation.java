@@ -49,8 +49,7 @@ final class TileReservation implements AutoCloseable {
     connection = gateways.open(0);
     Statements statements = new Statements(connection);
     statements.execute("SET idle_in_transaction_session_timeout = 0");
-    statements.label(label);
-    connection.setAutoCommit(false);
+    statements.beginLoad(label, "");
     statements.execute("CALL system.expect(1)");
     return statements;
   }

@@ -72,6 +72,9 @@ final class TransactionLabel {
   }
 
   void noteRowsOf(List<String> tables) {
+    if (bound == null && name() != null) {
+      catalog.loadRecords().checkRoomForLabel();
+    }
     bound = name();
     targets.addAll(tables);
   }

@@ -131,7 +131,7 @@ public record SystemTables(GatewayServices services, AccessControl access) {
         load.label(),
         word(load.state()),
         load.version(),
-        load.rows(),
+        load.rows() == LoadRecord.UNKNOWN_ROWS ? null : load.rows(),
         load.user(),
         load.digest(),
         tables);

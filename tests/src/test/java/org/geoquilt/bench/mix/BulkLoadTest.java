@@ -63,10 +63,9 @@ class BulkLoadTest {
       reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
       assertThat(reader.run("SELECT n FROM kept")).containsExactly("1");
 
-      for (int attempt = 0; attempt < 2; attempt++) {
-        writer.run("SET geoquilt.load_label = 'all'");
-        writer.run("CALL system.append('staged', 'kept')");
-      }
+      String append = "SET geoquilt.load_label = 'all'; CALL system.append('staged', 'kept')";
+      writer.run(append);
+      assertThat(writer.failure(append)).isEqualTo("23G01");
 
       assertThat(writer.run("SELECT n FROM kept ORDER BY n")).containsExactly("1", "2", "4");
       assertThat(writer.run("SELECT rows FROM system.loads WHERE label = 'all'"))

@@ -1,0 +1,66 @@
+package org.geoquilt.client.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
+
+/**
+ * Fingerprints of a load's files and options, which tell the same command from another. They are
+ * stored with labels, so a command that an earlier release accepted must keep its fingerprint.
+ */
+final class InputDigest {
+  /** These are 128 bits. A label's record is kept for good, so it should be short. */
+  private static final int DIGITS = 32;
+
+  private InputDigest() {}
+
+  /** Returns the digest that a load of one writer stores with its label. */
+  static String of(FileLoad load) {
+    String all =
+        String.join(
+            "\0",
+            load.table(),
+            Boolean.toString(load.replace()),
+            Boolean.toString(load.makeValid()),
+            content(load, load.files()) + leniency(load));
+    return Hashing.sha256().hashString(all, UTF_8).toString().substring(0, DIGITS);
+  }
+
+  /** Describes the bytes of some of the load's files, and how they are read. */
+  static String content(FileLoad load, List<InputFile> files) {
+    StringJoiner content = new StringJoiner("\0").add(Integer.toString(load.srid()));
+    for (InputFile file : files) {
+      InputOptions hints = file.hints();
+      Stream.of(hints.srid(), hints.wkt(), hints.longitude(), hints.latitude())
+          .forEach(hint -> content.add(Objects.toString(hint, "")));
+      content.add(hashOf(file));
+    }
+    return content.toString();
+  }
+
+  /** Says which rows the load may set aside. */
+  static String leniency(FileLoad load) {
+    return load.rejects() == null ? "" : load.makeValid() ? "\0rejects beyond repair" : "\0rejects";
+  }
+
+  /** A pipe can be read only once, so it never counts as the same input. */
+  private static String hashOf(InputFile file) {
+    try {
+      return Files.isRegularFile(file.path())
+          ? MoreFiles.asByteSource(file.path()).hash(Hashing.sha256()).toString()
+          : UUID.randomUUID().toString();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(file.path() + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package org.geoquilt.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.MessageLite;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * A static hash table of the labels that are no longer among the recent loads, or that came from a
+ * backup. An entry of its own would cost each label several hundred bytes of every coordinator's
+ * heap; in a bucket it costs about sixty. No commit writes here.
+ *
+ * <p>One more entry holds the buckets' total size. Every change replaces it by compare-and-set, so
+ * its revision both orders the writers and tells a reader whether its copy is current.
+ *
+ * <p>A backup's labels must appear together with its rows, but do not fit in one transaction of the
+ * store. So they are added beforehand, with version 0 and the id of the restore, and count only
+ * once the restore's commit has created its {@link #restoreMarker}.
+ */
+final class LabelArchive {
+  /** This is room for about 400,000 labels, and under half of the smallest catalog's limit. */
+  static final long QUOTA_BYTES = 24 << 20;
+
+  /** This number and the hash function are part of the stored format. */
+  private static final int BUCKETS = 256;
+
+  private static final String SIZE = CatalogEntries.path(CatalogEntries.LABELS, "archive");
+
+  /** The stored bytes of all buckets, as they were at that revision of the size or later. */
+  private record Copy(int revision, List<byte[]> buckets) {}
+
+  private final CatalogEntries entries;
+  private volatile SoftReference<Copy> copy = new SoftReference<>(null);
+
+  LabelArchive(CatalogEntries entries) {
+    this.entries = entries;
+  }
+
+  static int bucketOf(String label) {
+    return Math.floorMod(Hashing.murmur3_32_fixed().hashString(label, UTF_8).asInt(), BUCKETS);
+  }
+
+  private static String path(int bucket) {
+    return SIZE + "-" + bucket;
+  }
+
+  private static String markerPath(long restore) {
+    return CatalogEntries.path(CatalogEntries.LABELS, "restore-" + restore);
+  }
+
+  /** Returns the step of a restore's commit that makes its labels count, as of this version. */
+  static StoreOperation restoreMarker(long restore, long version) {
+    byte[] data = CatalogEntries.encode(CatalogEntries.scalar(version));
+    return new StoreOperation.Create(markerPath(restore), data, false);
+  }
+
+  /** Fails with 53400 if the archive has more than so many bytes. */
+  void checkRoom(long limit) {
+    if (entries.number(SIZE).orElse(0L) > limit) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "there is no room for another load label: labels may take " + (limit >> 20) + " MiB",
+          "Nothing was changed. An administrator can make room with"
+              + " CALL system.forget_labels(version); system.loads shows the versions.",
+          null);
+    }
+  }
+
+  Optional<CatalogProto.Load> find(String label) {
+    return read(bucketOf(label)).stream()
+        .flatMap(bucket -> bucket.getLoadsList().stream())
+        .filter(load -> load.getLabel().equals(label))
+        .findAny()
+        .flatMap(load -> committed(load, new HashMap<>()));
+  }
+
+  /** Returns every label that counts, in no order. */
+  Stream<CatalogProto.Load> all() {
+    Optional<Integer> revision = entries.store().read(SIZE).map(MetadataStore.Entry::revision);
+    if (revision.isEmpty()) {
+      return Stream.of();
+    }
+    Copy current = copy.get();
+    if (current == null || current.revision() != revision.get()) {
+      List<byte[]> buckets =
+          IntStream.range(0, BUCKETS)
+              .mapToObj(bucket -> entries.store().read(path(bucket)))
+              .flatMap(entry -> entry.map(MetadataStore.Entry::data).stream())
+              .toList();
+      current = new Copy(revision.get(), buckets);
+      copy = new SoftReference<>(current);
+    }
+    Map<Long, Optional<Long>> restores = new HashMap<>();
+    return current.buckets().stream()
+        .map(data -> EntryFormat.decode(SIZE, data, CatalogProto.LabelBucket.parser()))
+        .flatMap(bucket -> bucket.getLoadsList().stream())
+        .flatMap(load -> committed(load, restores).stream());
+  }
+
+  /** Returns the record with its version, or nothing if its restore has not committed. */
+  private Optional<CatalogProto.Load> committed(
+      CatalogProto.Load load, Map<Long, Optional<Long>> restores) {
+    return load.getVersion() > 0
+        ? Optional.of(load)
+        : restores
+            .computeIfAbsent(load.getId(), restore -> entries.number(markerPath(restore)))
+            .map(version -> load.toBuilder().setVersion(version).build());
+  }
+
+  /** Adds labels of one bucket together with those other steps, or does neither. */
+  void tryAdd(List<CatalogProto.Load> loads, List<StoreOperation> alongside) {
+    tryChange(
+        bucketOf(loads.getFirst().getLabel()),
+        labels -> loads.forEach(load -> labels.put(load.getLabel(), load)),
+        alongside);
+  }
+
+  /**
+   * Adds the labels of a restore that is still open. A label that counts already stays as it is.
+   */
+  void addRestored(Collection<CatalogProto.Load> loads) {
+    Map<Long, Optional<Long>> restores = new HashMap<>();
+    loads.stream()
+        .collect(groupingBy(load -> bucketOf(load.getLabel())))
+        .forEach(
+            (bucket, added) ->
+                change(
+                    bucket,
+                    labels -> {
+                      for (CatalogProto.Load load : added) {
+                        labels.merge(
+                            load.getLabel(),
+                            load,
+                            (old, _) -> committed(old, restores).isPresent() ? old : load);
+                      }
+                    }));
+  }
+
+  /**
+   * Removes the labels that were committed before this version, and those of restores that failed.
+   *
+   * @param firstOpenId no write with a lower id is open, so a restore with one has ended
+   */
+  void forgetBefore(long version, long firstOpenId) {
+    Map<Long, Optional<Long>> restores = new HashMap<>();
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      change(
+          bucket,
+          labels ->
+              labels
+                  .values()
+                  .removeIf(
+                      load ->
+                          committed(load, restores)
+                              .map(found -> found.getVersion() < version)
+                              .orElse(load.getId() < firstOpenId)));
+    }
+  }
+
+  void invalidateCache() {
+    copy.clear();
+  }
+
+  private Optional<CatalogProto.LabelBucket> read(int bucket) {
+    return entries.value(path(bucket), CatalogProto.LabelBucket.parser());
+  }
+
+  private void change(int bucket, Consumer<Map<String, CatalogProto.Load>> edit) {
+    CatalogEntries.retryUntil(() -> tryChange(bucket, edit, List.of()));
+  }
+
+  private boolean tryChange(
+      int bucket, Consumer<Map<String, CatalogProto.Load>> edit, List<StoreOperation> alongside) {
+    // The size is read first, so that its compare-and-set also guards the bucket.
+    var size = entries.read(SIZE, CatalogProto.Scalar.parser());
+    Optional<CatalogProto.LabelBucket> stored = read(bucket);
+    CatalogProto.LabelBucket before = stored.orElse(CatalogProto.LabelBucket.getDefaultInstance());
+    Map<String, CatalogProto.Load> labels = new LinkedHashMap<>();
+    before.getLoadsList().forEach(load -> labels.put(load.getLabel(), load));
+    edit.accept(labels);
+    var after = CatalogProto.LabelBucket.newBuilder().addAllLoads(labels.values()).build();
+    if (after.equals(before) && alongside.isEmpty()) {
+      return true;
+    }
+    long bytes =
+        size.map(read -> read.value().getValue()).orElse(0L)
+            + after.getSerializedSize()
+            - before.getSerializedSize();
+    List<StoreOperation> steps = new ArrayList<>(alongside);
+    steps.add(put(SIZE, CatalogEntries.scalar(bytes), size.map(CatalogEntries.Read::revision)));
+    steps.add(put(path(bucket), after, stored.map(_ -> StoreOperation.ANY)));
+    return entries.apply(steps);
+  }
+
+  private static StoreOperation put(String path, MessageLite value, Optional<Integer> revision) {
+    byte[] data = CatalogEntries.encode(value);
+    return revision.isPresent()
+        ? new StoreOperation.Replace(path, data, revision.get())
+        : new StoreOperation.Create(path, data, false);
+  }
+}

@@ -1,0 +1,151 @@
+package org.geoquilt.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
+import org.junit.jupiter.api.Test;
+
+class LoadRecordsTest {
+  private final MemoryEnsemble ensemble = new MemoryEnsemble();
+  private final MemoryEnsemble.Client connection = ensemble.connect();
+  private final Catalog writer = new Catalog(ensemble.connect());
+  private final LoadRecords records = new Catalog(connection).loadRecords();
+
+  private LoadRecord load(String label) {
+    try (Lease lease = writer.openLoad(label)) {
+      return writer.commit(lease, LoadRequest.of(label), CatalogChange::new);
+    }
+  }
+
+  private static List<LoadRecord> saved(List<String> labels) {
+    return labels.stream()
+        .map(
+            label ->
+                new LoadRecord(0, label, LoadRecord.State.COMMITTED, 0, 5, "ann", "d", List.of()))
+        .toList();
+  }
+
+  private long commitRestore(Lease lease) {
+    return writer
+        .commit(lease, LoadRequest.UNLABELLED, base -> new CatalogChange(base, List.of(), true))
+        .version();
+  }
+
+  private void assertRefused(String label, SqlState state) {
+    assertThatThrownBy(() -> load(label))
+        .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(state));
+  }
+
+  @Test
+  void testLabelsOutliveRecentLoads() {
+    for (String label : Arrays.asList("may", null, "june", "july", null, "now", null, null)) {
+      load(label);
+      records.keepLast(2);
+      writer.loads();
+    }
+    assertThat(writer.loads())
+        .extracting(LoadRecord::label)
+        .containsExactly("may", "june", "july", "now", null, null);
+    assertThat(ensemble.connect().list(CatalogEntries.LOADS)).hasSize(2);
+    assertRefused("may", SqlState.LOAD_ALREADY_COMMITTED);
+  }
+
+  @Test
+  void testNoLabelIsLostWhenArchivingLosesAnswers() {
+    Random random = new Random(1);
+    Fault[] faults = Fault.values();
+    connection.setFaults(
+        () -> random.nextBoolean() ? Fault.NONE : faults[random.nextInt(faults.length)]);
+    List<LoadRecord> committed = new ArrayList<>();
+    for (int number = 0; number < 300; number++) {
+      committed.add(load("label " + number));
+      try {
+        records.keepLast(3);
+      } catch (SqlException unreachable) {
+        assertThat(unreachable.state()).isEqualTo(SqlState.UNAVAILABLE);
+      }
+      assertThat(writer.loads()).isEqualTo(committed);
+    }
+    committed.forEach(load -> assertThat(writer.load(load.label())).contains(load));
+  }
+
+  @Test
+  void testForgetRemovesOnlyEarlierLabels() {
+    List<LoadRecord> loads = IntStream.range(0, 6).mapToObj(n -> load("label " + n)).toList();
+    records.keepLast(3);
+    for (int first : new int[] {2, 4}) {
+      records.forgetLabelsBefore(loads.get(first).version());
+      assertThat(writer.loads()).isEqualTo(loads.subList(first, 6));
+    }
+    assertThat(load("label 0").label()).isEqualTo("label 0");
+  }
+
+  @Test
+  void testRestoredLabelsCountFromCommitOfRestore() {
+    LoadRecord own = load("own");
+    records.keepLast(1);
+    try (Lease failed = writer.openLoad(null)) {
+      records.restore(failed.id(), saved(List.of("kept", "lost")));
+    }
+    try (Lease restore = writer.openLoad(null)) {
+      records.restore(restore.id(), saved(List.of("kept", "own")));
+      records.forgetLabelsBefore(0);
+      assertThat(writer.load("kept")).isEmpty();
+      long version = commitRestore(restore);
+      assertThat(writer.load("kept").orElseThrow().version()).isEqualTo(version);
+    }
+    assertThat(writer.loads()).extracting(LoadRecord::label).containsExactly("own", null, "kept");
+    assertThat(writer.load("own")).contains(own);
+    assertRefused("kept", SqlState.LOAD_ALREADY_COMMITTED);
+    assertThat(load("lost").label()).isEqualTo("lost");
+  }
+
+  @Test
+  void testQuotaRefusesOnlyNewLabels() {
+    String padding = "x".repeat(190);
+    int count = (int) (LabelArchive.QUOTA_BYTES / padding.length());
+    long version;
+    try (Lease restore = writer.openLoad(null)) {
+      records.restore(
+          restore.id(), saved(IntStream.range(0, count).mapToObj(n -> padding + n).toList()));
+      version = commitRestore(restore);
+    }
+    assertRefused("new", SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+    assertRefused(padding + 1, SqlState.LOAD_ALREADY_COMMITTED);
+    assertThat(load(null).version()).isEqualTo(version + 1);
+
+    records.forgetLabelsBefore(version + 1);
+    assertThat(load("new").label()).isEqualTo("new");
+  }
+
+  @Test
+  void testRecordOfEarlierReleaseOpens() throws InvalidProtocolBufferException {
+    // Label "a", version 9 and 3 rows; the user "ann" with a table and a hash; and a table's id.
+    String stored = "0807120161180920032a110a03616e6e120174190100000000000000320105";
+    CatalogProto.Load load = CatalogProto.Load.parseFrom(HexFormat.of().parseHex(stored));
+    CatalogEntries entries = new CatalogEntries(connection);
+    entries.put(CatalogEntries.path(CatalogEntries.LOADS, 9), load);
+    entries.put(CatalogEntries.escapedPath(CatalogEntries.LABELS, "a"), load);
+    assertThat(records.all())
+        .containsExactly(
+            new LoadRecord(7, "a", LoadRecord.State.COMMITTED, 9, 3, "ann", null, List.of()));
+    assertRefused("a", SqlState.LOAD_ALREADY_COMMITTED);
+  }
+
+  @Test
+  void testBucketOfLabelNeverChanges() {
+    assertThat(LabelArchive.bucketOf("hello")).isEqualTo(0x248bfa47 % 256);
+  }
+}

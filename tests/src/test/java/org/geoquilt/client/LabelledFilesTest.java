@@ -1,0 +1,149 @@
+package org.geoquilt.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import org.geoquilt.client.load.BulkLoad;
+import org.geoquilt.client.load.FileLoad;
+import org.geoquilt.client.load.LoadProgress;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code geoquilt load} does under a label that has committed, with one writer and two. */
+class LabelledFilesTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+  private static final String COUNT = "SELECT count(*) FROM t";
+  private static SqlClient analyst;
+
+  private final String label = UUID.randomUUID().toString();
+  @TempDir private Path directory;
+  private List<InputFile> files;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    analyst = new SqlClient(CLUSTER.connect());
+    analyst.run("CREATE USER bob PASSWORD 'secret' IN ROLE loader");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    analyst.close();
+    CLUSTER.close();
+  }
+
+  @BeforeEach
+  void writeFiles() throws Exception {
+    analyst.run("DROP TABLE IF EXISTS t, renamed");
+    files = List.of(write("a.csv", 1), write("b.csv", 2));
+  }
+
+  private InputFile write(String name, int id) throws IOException {
+    Path file = Files.writeString(directory.resolve(name), "id,lon,lat\n" + id + ",1,1\n");
+    return new InputFile(file, new InputOptions(null, null, null, null));
+  }
+
+  private FileLoad command() {
+    return new FileLoad("t", files, 4326, false, false, null, label);
+  }
+
+  private FileLoad.Outcome load(int writers) throws Exception {
+    return load(writers, _ -> CLUSTER.connect());
+  }
+
+  private FileLoad.Outcome load(int writers, Connections connections) throws Exception {
+    try (Connection connection = connections.open(0)) {
+      if (writers == 1) {
+        return command().run(connection, Workspace.SILENT);
+      }
+      command().createTable(connection, Workspace.SILENT);
+      return new BulkLoad(
+              new BulkLoad.WriterGroup(label, 1, 1),
+              command().source(connection, writers, 1),
+              connections,
+              new LoadProgress(_ -> {}))
+          .run();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testSameCommandSendsNothing(int writers) throws Exception {
+    assertThat(load(writers)).isInstanceOf(FileLoad.Loaded.class);
+    analyst.run("ALTER TABLE t ADD note text");
+    String readOnly = CLUSTER.url(1) + "&options=-c+default_transaction_read_only%3Don";
+    assertThat(load(writers, _ -> DriverManager.getConnection(readOnly)))
+        .isEqualTo(new FileLoad.Repeated());
+    assertThat(analyst.run(COUNT)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testOtherInputOrUserFails(int writers) throws Exception {
+    load(writers);
+    String bob = CLUSTER.url(1) + "&user=bob&password=secret";
+    assertThatThrownBy(() -> load(writers, _ -> DriverManager.getConnection(bob)))
+        .hasMessageContaining("another user");
+    assertThatThrownBy(() -> load(3 - writers)).hasMessageContaining("other options");
+    write("b.csv", 3);
+    assertThatThrownBy(() -> load(writers)).hasMessageContaining("other files");
+    assertThat(analyst.run(COUNT)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testSameCommandFailsOnceItsTableIsGone(int writers) throws Exception {
+    load(writers);
+    analyst.run("ALTER TABLE t RENAME TO renamed");
+    assertThatThrownBy(() -> load(writers)).hasMessageContaining("renamed or dropped");
+    analyst.run("CREATE TABLE t AS TABLE renamed");
+    assertThatThrownBy(() -> load(writers)).hasMessageContaining("renamed or dropped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testLabelWithoutDigestFails(int writers) throws Exception {
+    analyst.run(
+        "SET geoquilt.load_label = '%s'; CREATE TABLE t AS SELECT 1 AS id, ST_Point(1, 1) AS geom"
+            .formatted(label));
+    assertThatThrownBy(() -> load(writers)).hasMessageContaining("no digest");
+  }
+
+  @Test
+  void testRetryThatRacesItsFirstAttempt() throws Exception {
+    RowCounter overtaken =
+        new RowCounter() {
+          @Override
+          public void begin(String task, long rows) {
+            try {
+              load(1);
+            } catch (Exception failure) {
+              throw new AssertionError(failure);
+            }
+          }
+
+          @Override
+          public void row() {}
+        };
+    try (Connection connection = CLUSTER.connect()) {
+      assertThat(command().run(connection, overtaken)).isEqualTo(new FileLoad.Repeated());
+    }
+    assertThat(analyst.run(COUNT)).containsExactly("2");
+  }
+}

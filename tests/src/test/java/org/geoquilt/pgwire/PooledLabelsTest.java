@@ -1,0 +1,92 @@
+package org.geoquilt.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.node.FreePorts;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Load labels behind PgBouncer, whose clients here all share one connection to the gateway. */
+@Tag("peers")
+class PooledLabelsTest {
+  private static final String CONFIGURATION =
+      """
+      [databases]
+      atlas = host=127.0.0.1 port=%d
+      [pgbouncer]
+      listen_addr = 127.0.0.1
+      listen_port = %d
+      unix_socket_dir =
+      auth_type = scram-sha-256
+      auth_file = users
+      pool_mode = %s
+      default_pool_size = 1
+      ignore_startup_parameters = extra_float_digits
+      """;
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"transaction, SET LOCAL", "session, SET"})
+  void testLabelDoesNotReachNextClient(String mode, String set) throws Exception {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient direct = new SqlClient(cluster.connect())) {
+      direct.run("CREATE USER ann PASSWORD 'secret' IN ROLE loader");
+      direct.run("CREATE TABLE t (n int NOT NULL)");
+      int port = FreePorts.take(1);
+      Process pooler = startPooler(CONFIGURATION.formatted(cluster.port(1), port, mode));
+      try {
+        TestCluster.await(() -> send(port, "SELECT 1").isEmpty());
+        String load = "BEGIN; " + set + " geoquilt.load_label = 'june'; INSERT INTO t VALUES (%s)";
+        assertThat(send(port, load.formatted("NULL"))).isEqualTo("23502");
+        assertThat(send(port, "INSERT INTO t VALUES (1)")).isEmpty();
+        assertThat(send(port, load.formatted(2) + "; COMMIT")).isEmpty();
+        assertThat(send(port, load.formatted(2) + "; COMMIT")).isEqualTo("23G01");
+        assertThat(send(port, "INSERT INTO t VALUES (3)")).isEmpty();
+      } finally {
+        pooler.destroyForcibly().waitFor();
+      }
+      assertThat(direct.run("SELECT n FROM t ORDER BY n")).containsExactly("1", "2", "3");
+    }
+  }
+
+  private Process startPooler(String configuration) throws Exception {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.writeString(directory.resolve("users"), "\"ann\" \"secret\"\n");
+    Files.writeString(directory.resolve("pgbouncer.ini"), configuration);
+    List<String> command = new ArrayList<>(List.of("/usr/sbin/pgbouncer", "-q", "pgbouncer.ini"));
+    // PgBouncer refuses to run as root.
+    if (System.getProperty("user.name").equals("root")) {
+      command.addAll(1, List.of("-u", "nobody"));
+    }
+    return new ProcessBuilder(command).directory(directory.toFile()).start();
+  }
+
+  /** Sends SQL as a new client, and returns the SQLSTATE of its error, or else an empty text. */
+  private static String send(int port, String sql) {
+    String url = "jdbc:postgresql://127.0.0.1:%d/atlas?preferQueryMode=simple".formatted(port);
+    try (SqlClient client = new SqlClient(DriverManager.getConnection(url, "ann", "secret"))) {
+      try {
+        client.run(sql);
+        return "";
+      } catch (SQLException failure) {
+        // The pooler would not reuse a connection that is left in a transaction.
+        client.run("ROLLBACK");
+        throw failure;
+      }
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+}
