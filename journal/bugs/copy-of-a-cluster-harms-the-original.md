@@ -12,9 +12,11 @@
 
 **Cost.** A header on each call, and a worker reads all members when it starts; neither was measured. A call without the header is served, so a copy that runs an earlier build is not kept out.
 
-## Still open: `copy-of-a-running-cluster`
+## A copy of a running cluster
 
-A copy of the catalog that was made while a worker ran knows that worker's incarnation, and is served until the worker restarts. `CopiedClusterTest.norDoesACopyThatWasMadeWhileTheWorkerRan` shows it.
+This was left open at first, and is mended by [moves and clones](../clones.md).
+
+A copy of the catalog that was made while a worker ran knows that worker's incarnation, and is served until the worker restarts.
 
 Only the worker's own catalog can tell such a caller from a node that has just joined, or from coordinators that have moved. Two ways of asking it were thought through, and not built: whether it lists the caller, and whether it lists the latest start of a coordinator that the caller knows. Either makes a worker that is cut off from the catalog refuse its own cluster after a restart of another node. The first also refuses a controller, which works before its coordinator has joined.
 

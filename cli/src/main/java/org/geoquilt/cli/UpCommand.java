@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import org.geoquilt.cli.local.ClusterOption;
 import org.geoquilt.cli.local.ClusterTopology;
 import org.geoquilt.cli.local.LocalCluster;
+import org.geoquilt.node.Relocation;
 import org.geoquilt.node.command.ClientPorts;
 import org.geoquilt.node.command.MemorySize;
 import picocli.CommandLine.Command;
@@ -49,6 +50,16 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--force-recover", description = "With --only coordinator-K: see `coordinator`.")
   boolean forceRecover;
 
+  @Option(
+      names = "--move",
+      description = "The directory has moved, or is to get another --port. Give it once.")
+  boolean move;
+
+  @Option(
+      names = "--clone",
+      description = "The directory is a copy, which becomes a cluster of its own. Give it once.")
+  boolean clone;
+
   @Option(names = "--memory", description = "Each worker's heap, as 512m or 4g.")
   MemorySize memory;
 
@@ -81,7 +92,8 @@ final class UpCommand implements Callable<Integer> {
                 forceRecover,
                 memory,
                 threads,
-                tls));
+                tls),
+            Relocation.of(move, clone));
     if (only == null) {
       System.out.printf(
           "Geoquilt is up, with %d workers. To connect:  . %s && psql%n" + "The console: %s  %n",

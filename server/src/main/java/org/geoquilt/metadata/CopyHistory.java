@@ -49,7 +49,7 @@ public record CopyHistory(
             .mapToLong(CatalogProto.CopyVersions.Span::getFirst)
             .reduce(0, Math::max);
     return of(
-            identity.get().getCluster(),
+            CatalogClone.identity(identity.get().getCluster(), copy),
             ForcedRecoveries.tokens(identity.get()),
             head.get().getVersion(),
             CoordinatorStarts.listed(

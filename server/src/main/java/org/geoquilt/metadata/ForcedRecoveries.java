@@ -12,7 +12,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** The catalog's record of each time that an operator accepted that commits may have been lost. */
 final class ForcedRecoveries {
-  private static final long IDS_SKIPPED = 100_000_000;
+  static final long IDS_SKIPPED = 100_000_000;
 
   private ForcedRecoveries() {}
 

@@ -7,6 +7,7 @@ import java.util.Optional;
  * Rollback detection: which catalog this is, and how far it has come. Nodes remember it, to notice
  * a catalog that was replaced or went back.
  *
+ * @param cluster its identity, in which a {@linkplain CatalogClone clone} differs from its original
  * @param recoveries how often an operator has accepted that it may have gone back
  * @param starts the latest starts of any coordinator, in order, and never none
  */
@@ -34,6 +35,11 @@ public record Lineage(String cluster, int recoveries, long version, List<Start> 
 
   /** Why a node that has seen the earlier one must not work with this one, if it must not. */
   public Optional<String> conflictWith(Lineage earlier) {
+    if (isCloneOf(earlier)) {
+      return Optional.of(
+          "these coordinators run a clone of this node's cluster. If this directory was copied for"
+              + " the clone, start it once with --clone; otherwise give it its own coordinators");
+    }
     if (!cluster.equals(earlier.cluster)) {
       return Optional.of(
           "this node's directory belongs to another cluster. Restore the coordinators'"
@@ -51,6 +57,17 @@ public record Lineage(String cluster, int recoveries, long version, List<Start> 
               .formatted(earlier.version, REMEDY));
     }
     return Optional.empty();
+  }
+
+  public boolean isClone() {
+    return CatalogClone.isClone(cluster);
+  }
+
+  /** Whether this is a clone, and the other is its original or another of that one's clones. */
+  public boolean isCloneOf(Lineage other) {
+    return isClone()
+        && !cluster.equals(other.cluster)
+        && CatalogClone.family(cluster).equals(CatalogClone.family(other.cluster));
   }
 
   private boolean continues(Lineage earlier) {

@@ -26,7 +26,10 @@ final class Membership {
   private final Catalog catalog;
   private Lineage seen;
 
-  /** Throws if the catalog is not the one that the connected node's directory knew. */
+  /**
+   * Throws if the catalog is not the one that the connected node's directory knew, or if that
+   * directory is a copy of a running node's.
+   */
   Membership(Node node) {
     this.node = node;
     catalog = node.catalog();
@@ -38,7 +41,20 @@ final class Membership {
   static Lineage requireContinuity(Node node) {
     List<Lineage> remembered = node.directory().lineage().read();
     Lineage now = node.retryUntilPresent(() -> node.catalog().lineage());
-    remembered.forEach(earlier -> now.conflictWith(earlier).ifPresent(Membership::refuse));
+    boolean cloning = node.options().relocation() == Relocation.CLONE;
+    if (cloning && !now.isClone()) {
+      refuse(
+          "--clone was given, but the coordinators at %s run no clone. They may be the original's"
+              .formatted(node.options().catalog()));
+    }
+    for (Lineage earlier : remembered) {
+      if (!(cloning && now.isCloneOf(earlier))) {
+        now.conflictWith(earlier).ifPresent(Membership::refuse);
+      }
+    }
+    if (!remembered.isEmpty()) {
+      NamesakeGuard.awaitAbsence(node);
+    }
     return now;
   }
 

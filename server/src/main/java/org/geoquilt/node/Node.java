@@ -1,5 +1,7 @@
 package org.geoquilt.node;
 
+import static java.util.function.Predicate.not;
+
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -224,7 +226,7 @@ public final class Node implements AutoCloseable {
     client =
         own(
             new RpcClient(
-                peer -> catalog.members().named(peer).map(addressOf),
+                peer -> catalog.members().named(peer).map(addressOf).filter(not(String::isEmpty)),
                 peer ->
                     catalog
                         .members()

@@ -66,7 +66,7 @@ final class NodeDirectory implements AutoCloseable {
     return new LineageFile(path);
   }
 
-  private void write(String name, byte[] content) {
+  void write(String name, byte[] content) {
     Path draft = resolve(name + ".new");
     try {
       Files.write(draft, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);

@@ -14,6 +14,7 @@ import org.geoquilt.security.Certificates;
  * @param host a label that nodes share if they may fail together
  * @param catalog ZooKeeper's servers, as {@code host:port,host:port}
  * @param certificates without them it takes anybody for a member
+ * @param relocation what the operator says of the directory, for this start
  */
 public record NodeOptions(
     String name,
@@ -22,4 +23,5 @@ public record NodeOptions(
     HostAndPort advertised,
     String host,
     String catalog,
-    Optional<Certificates> certificates) {}
+    Optional<Certificates> certificates,
+    Relocation relocation) {}

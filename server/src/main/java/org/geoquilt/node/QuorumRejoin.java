@@ -98,7 +98,10 @@ final class QuorumRejoin implements AutoCloseable {
   static QuorumRejoin awaitAndStart(Node node, Ensemble ensemble, int number, boolean forced) {
     node.directory().report(NodeStatus.STARTING);
     QuorumRejoin rejoin = node.own(new QuorumRejoin(node, ensemble, number));
-    rejoin.examine(forced);
+    Optional<StoreImage> copy = rejoin.examine(forced);
+    if (new RelocationGuard(node, ensemble, rejoin.disk, rejoin::runsAt).admit(copy)) {
+      rejoin.examine(false);
+    }
     node.server().serve(REPORT, asker -> rejoin.answer(asker, rejoin.report()));
     node.server().serve(FOLLOW, asker -> rejoin.answer(asker, rejoin.applied()));
     rejoin.join(forced, node.directory()::report);
@@ -106,11 +109,23 @@ final class QuorumRejoin implements AutoCloseable {
     return rejoin;
   }
 
-  private void examine(boolean forced) {
+  private Optional<StoreImage> examine(boolean forced) {
     Optional<StoreImage> copy = disk.examine().or(() -> forced ? disk.salvage() : Optional.empty());
     intact = copy.isPresent();
     inDoubt = intact && disk.isInDoubt();
     known = copy.map(image -> describe(image, false)).orElse(empty());
+    return copy;
+  }
+
+  /** Ask before this process serves reports, so that only another process can answer. */
+  private boolean runsAt(String address) {
+    try (RpcClient probe =
+        new RpcClient(_ -> Optional.of(address), node.options().certificates())) {
+      CopyReport other = probe.call(node.name(), REPORT, empty(), ANSWER_LIMIT);
+      return !intact || other.history().cluster().equals(known.history().cluster());
+    } catch (RpcException | SqlException e) {
+      return false;
+    }
   }
 
   private CopyReport empty() {
@@ -173,7 +188,7 @@ final class QuorumRejoin implements AutoCloseable {
       if (displaced) {
         supersede();
       } else if (!intact) {
-        disk.setAside();
+        LOG.warn("this copy of the catalog is not used, and is kept in {}", disk.setAside());
       }
       CopyReport copy = displaced || !intact ? empty() : known;
       known = new CopyReport(number, true, copy.position(), copy.history());

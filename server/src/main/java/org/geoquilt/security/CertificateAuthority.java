@@ -85,6 +85,11 @@ public record CertificateAuthority(Path directory) {
     }
   }
 
+  /** Forgets its key. The next certificate founds an authority that nobody trusts so far. */
+  public void discard() throws IOException {
+    Files.deleteIfExists(file());
+  }
+
   private Path file() {
     return directory.resolve("authority.pem");
   }

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -16,15 +21,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
+import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.Incarnations;
 import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcException;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,13 +53,16 @@ class CopiedClusterTest {
   void aCopyOfAStoppedClusterNeitherReadsNorChangesItsWorkers() throws Exception {
     run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
     original.kill(WORKER);
-    Path directory = copyCoordinator();
-    original.start(WORKER);
+    original.kill(COORDINATOR);
+    Path directory = copy(COORDINATOR);
+    original.start(COORDINATOR, WORKER);
     run(original, "CREATE TABLE later AS SELECT * FROM t");
     Set<Long> parts =
         original.catalog().latest().parts().stream().map(Part::id).collect(Collectors.toSet());
+    // The operator calls it a move, and then starts the original again all the same.
+    original.kill(COORDINATOR);
 
-    try (TestCluster copy = new TestCluster(directory, 1, 0)) {
+    try (TestCluster copy = new TestCluster(directory, 1, 0, Relocation.MOVE)) {
       // Workers of tests get a new port at each start, and real ones keep theirs.
       copy.catalog().members().relocate(WORKER, address());
       for (Node caller : List.of(copy.node(COORDINATOR), copy.gateway(1))) {
@@ -69,6 +78,7 @@ class CopiedClusterTest {
       }
     }
 
+    original.start(COORDINATOR);
     assertThat(run(original, "SELECT sum(id) FROM t JOIN later USING (id)")).isEqualTo(45);
   }
 
@@ -92,27 +102,151 @@ class CopiedClusterTest {
   }
 
   @Test
-  @KnownBug(name = "copy-of-a-running-cluster", failsWith = "Expecting code to raise")
-  void norDoesACopyThatWasMadeWhileTheWorkerRan() throws IOException {
-    try (TestCluster copy = new TestCluster(copyCoordinator(), 1, 0)) {
-      RpcClient client = copy.gateway(1).client();
-      assertThatThrownBy(() -> client.call(WORKER, SegmentProtocol.PROBE, NOTHING, LIMIT))
-          .hasMessageContaining("another copy");
+  void testCopyOfRunningCoordinatorNeedsAnOption() throws IOException {
+    Path directory = copy(COORDINATOR);
+
+    assertThatThrownBy(() -> new TestCluster(directory, 1, 0))
+        .hasMessageContainingAll(original.directory(COORDINATOR).toString(), "--move", "--clone");
+  }
+
+  @Test
+  void testMoveIsRefusedWhileTheOriginalRuns() throws IOException {
+    Path directory = copy(COORDINATOR);
+
+    assertThatThrownBy(() -> new TestCluster(directory, 1, 0, Relocation.MOVE))
+        .hasMessageContaining("still running at " + original.ensemble().address(1));
+  }
+
+  @Test
+  void testMoveKeepsTheRows() throws Exception {
+    run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+    original.kill(WORKER);
+    original.kill(COORDINATOR);
+
+    try (TestCluster moved = new TestCluster(copy(COORDINATOR, WORKER), 1, 1, Relocation.MOVE)) {
+      assertThat(run(moved, "SELECT sum(id) FROM t")).isEqualTo(45);
     }
   }
 
-  /** Stops it meanwhile. Returns the directory of the new cluster. */
-  private Path copyCoordinator() throws IOException {
-    original.kill(COORDINATOR);
-    Path from = original.directory(COORDINATOR);
-    Path cluster = Files.createDirectory(scratch.resolve("copy"));
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, cluster.resolve(COORDINATOR).resolve(from.relativize(file)));
+  @Test
+  void testCloneOfRunningClusterCannotCallTheOriginalsWorker() throws Exception {
+    run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+
+    try (TestCluster clone = new TestCluster(copy(COORDINATOR), 1, 0, Relocation.CLONE)) {
+      assertCannotCallWorker(clone);
+      // Even a clone that was told the address would not know the worker's incarnation.
+      clone.catalog().members().relocate(WORKER, address());
+      await(() -> worker(clone.gateway(1)).address().equals(address()));
+      RpcClient client = clone.gateway(1).client();
+      assertThatThrownBy(() -> client.call(WORKER, SegmentProtocol.PROBE, NOTHING, LIMIT))
+          .hasMessageContaining("another copy");
+    }
+    assertThat(run(original, "SELECT sum(id) FROM t")).isEqualTo(45);
+  }
+
+  @Test
+  void testCopyWithoutRecordedLocationCannotCallTheOriginalsWorker() throws IOException {
+    Path directory = copy(COORDINATOR);
+    Files.delete(directory.resolve(COORDINATOR).resolve(CoordinatorLocation.FILE));
+
+    try (TestCluster copy = new TestCluster(directory, 1, 0)) {
+      assertCannotCallWorker(copy);
+    }
+  }
+
+  @Test
+  void testCloneAndOriginalGoOnApart() throws Exception {
+    run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+    Path directory = copy(COORDINATOR);
+    // The clone's worker is copied later, and has a part that the clone's catalog never knew.
+    run(original, "INSERT INTO t VALUES (100)");
+    copy(WORKER);
+
+    try (TestCluster clone = new TestCluster(directory, 1, 1, Relocation.CLONE)) {
+      run(clone, "INSERT INTO t VALUES (1000)");
+      run(original, "INSERT INTO t VALUES (10000)");
+      Lineage cloned = clone.catalog().lineage().orElseThrow();
+      clone.kill(WORKER);
+      clone.kill(COORDINATOR);
+      clone.start(COORDINATOR, WORKER);
+
+      assertThat(clone.catalog().lineage().orElseThrow().conflictWith(cloned)).isEmpty();
+      assertThat(cloned.isCloneOf(original.catalog().lineage().orElseThrow())).isTrue();
+      assertThat(run(clone, "SELECT sum(id) FROM t")).isEqualTo(1045);
+      assertThat(run(original, "SELECT sum(id) FROM t")).isEqualTo(10145);
+    }
+  }
+
+  @Test
+  void testOriginalsWorkerDoesNotJoinAClone() throws IOException {
+    Path directory = copy(COORDINATOR, WORKER);
+
+    try (TestCluster clone = new TestCluster(directory, 1, 0, Relocation.CLONE);
+        Node worker = workerIn(directory, clone, Relocation.NONE)) {
+      assertThatThrownBy(() -> Worker.start(worker)).hasMessageContaining("run a clone");
+    }
+  }
+
+  @Test
+  void testClonesWorkerDoesNotJoinTheOriginal() throws IOException {
+    try (Node worker = workerIn(copy(WORKER), original, Relocation.CLONE)) {
+      assertThatThrownBy(() -> Worker.start(worker)).hasMessageContaining("run no clone");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void testCopyOfRunningWorkerDoesNotReplaceIt() throws IOException {
+    Member before = original.catalog().members().named(WORKER).orElseThrow();
+
+    try (Node worker = workerIn(copy(WORKER), original, Relocation.NONE)) {
+      assertThatThrownBy(() -> Worker.start(worker)).hasMessageContaining("still running");
+    }
+
+    assertThat(original.catalog().members().named(WORKER)).contains(before);
+  }
+
+  private static void assertCannotCallWorker(TestCluster copy) {
+    for (Node caller : List.of(copy.node(COORDINATOR), copy.gateway(1))) {
+      assertThat(worker(caller).address()).isEmpty();
+      assertThatThrownBy(() -> caller.client().call(WORKER, SegmentProtocol.PROBE, NOTHING, LIMIT))
+          .isInstanceOf(RpcException.class);
+    }
+  }
+
+  private static Node workerIn(Path directory, TestCluster cluster, Relocation relocation) {
+    int port = FreePorts.take(1);
+    return new Node(
+        new NodeOptions(
+            WORKER,
+            directory.resolve(WORKER),
+            FreePorts.onLoopback(port),
+            HostAndPort.fromParts("127.0.0.1", port),
+            "localhost",
+            cluster.ensemble().servers(),
+            Optional.empty(),
+            relocation));
+  }
+
+  /** Copies the nodes, running or not. Returns the directory of the new cluster. */
+  private Path copy(String... nodes) throws IOException {
+    Path cluster = scratch.resolve("copy");
+    for (String node : nodes) {
+      while (!tryToCopy(original.directory(node), cluster.resolve(node))) {
+        MoreFiles.deleteRecursively(cluster.resolve(node), RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
-    original.start(COORDINATOR);
     return cluster;
+  }
+
+  /** A running node may rename a file between the listing and the copy. */
+  private static boolean tryToCopy(Path from, Path to) throws IOException {
+    try {
+      Directories.copy(from, Files.createDirectories(to));
+      return true;
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      return false;
+    }
   }
 
   private String address() {

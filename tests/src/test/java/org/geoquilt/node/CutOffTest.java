@@ -27,7 +27,8 @@ class CutOffTest {
             HostAndPort.fromParts("127.0.0.1", address.getPort()),
             "localhost",
             proxy.address().toString(),
-            Optional.empty()));
+            Optional.empty(),
+            Relocation.NONE));
   }
 
   /** The workers stay within the gateway's reach, so it could answer if it were willing to. */

@@ -41,6 +41,7 @@ public final class TestCluster implements AutoCloseable {
   private static final Duration GIVE_UP = Duration.ofMinutes(3);
 
   private final Path directory;
+  private final Relocation relocation;
   private final Ensemble ensemble;
   private final int firstGatewayPort;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
@@ -70,7 +71,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** On the nodes' directories that are in this one, which it deletes at the end. */
   public TestCluster(Path directory, int coordinators, int workers) {
+    this(directory, coordinators, workers, Relocation.NONE);
+  }
+
+  /** On directories that another cluster wrote. Every start of a node is told so. */
+  TestCluster(Path directory, int coordinators, int workers, Relocation relocation) {
     this.directory = directory;
+    this.relocation = relocation;
     ensemble =
         new Ensemble(
             IntStream.range(0, coordinators)
@@ -80,7 +87,12 @@ public final class TestCluster implements AutoCloseable {
     List<String> names = new ArrayList<>();
     IntStream.rangeClosed(1, coordinators).mapToObj(Coordinator::name).forEach(names::add);
     IntStream.rangeClosed(1, workers).forEach(number -> names.add("worker-" + number));
-    start(names.toArray(String[]::new));
+    try {
+      start(names.toArray(String[]::new));
+    } catch (RuntimeException e) {
+      List.copyOf(running.keySet()).forEach(this::kill);
+      throw e;
+    }
     catalog =
         new Catalog(
             new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty()));
@@ -139,7 +151,8 @@ public final class TestCluster implements AutoCloseable {
             HostAndPort.fromParts(LOOPBACK, port),
             "localhost",
             servers,
-            Optional.empty()),
+            Optional.empty(),
+            relocation),
         peer -> diversions.getOrDefault(List.of(machine, peer.name()), peer.address()),
         disk(machine));
   }

@@ -3,6 +3,7 @@ package org.geoquilt.cli.local;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,19 @@ public record ClusterKeys(Path directory) {
             tls
                 ? Duration.ofDays(CertificateAuthority.DEFAULT_DAYS)
                 : CertificateAuthority.OWN_LIFE);
+  }
+
+  /** Afterwards, no node of this cluster and none of its original accepts the other's calls. */
+  void replaceAuthority() throws IOException {
+    new LocalCertificates(directory).authority(usesTls()).discard();
+    issueCertificates(usesTls());
+  }
+
+  /** Whether both clusters are known to have authorities, and different ones. */
+  boolean differFrom(ClusterKeys other) throws IOException {
+    Optional<Path> own = certificates().map(Certificates::authority).filter(Files::exists);
+    Optional<Path> theirs = other.certificates().map(Certificates::authority).filter(Files::exists);
+    return own.isPresent() && theirs.isPresent() && Files.mismatch(own.get(), theirs.get()) >= 0;
   }
 
   /** What leads libpq to the gateways, as the administrator. */

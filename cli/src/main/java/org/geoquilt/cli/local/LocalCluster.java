@@ -27,6 +27,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.node.NodeStatus;
+import org.geoquilt.node.Relocation;
 import org.geoquilt.node.command.ClientPorts;
 import org.geoquilt.node.command.JvmSize;
 import org.geoquilt.node.command.Machine;
@@ -76,8 +77,14 @@ public final class LocalCluster {
     return new ClusterKeys(directory);
   }
 
-  /** Nothing if no cluster was ever started here. */
+  /** Nothing if no cluster was ever started here. Throws if it last ran somewhere else. */
   public Optional<ClusterTopology> shape() throws IOException {
+    Optional<ClusterTopology> saved = savedShape();
+    saved.ifPresent(shape -> new ClusterRelocation(directory, shape).requireNotDisplaced());
+    return saved;
+  }
+
+  private Optional<ClusterTopology> savedShape() throws IOException {
     return ClusterTopology.read(directory.resolve("cluster.properties"));
   }
 
@@ -87,13 +94,19 @@ public final class LocalCluster {
 
   /** Starts whatever is not running, and returns when it can serve. */
   public ClusterTopology up(Request request) throws IOException, InterruptedException {
+    return up(request, Relocation.NONE);
+  }
+
+  /** Starts a cluster that may have been moved or copied here. */
+  public ClusterTopology up(Request request, Relocation relocation)
+      throws IOException, InterruptedException {
     Files.createDirectories(directory);
     StartupWatch startup = new StartupWatch(processes, out, request.only != null);
     ClusterTopology shape;
     try (FileChannel file = openLock();
         FileLock _ = file.lock()) {
-      shape = reshape(request);
-      launch(shape, request, startup);
+      shape = reshape(request, relocation);
+      launch(shape, request, relocation, startup);
     }
     startup.awaitAllBut(0);
     if (request.only == null) {
@@ -112,11 +125,14 @@ public final class LocalCluster {
     return FileChannel.open(lock, Set.of(CREATE, WRITE), PosixFilePermissions.asFileAttribute(own));
   }
 
-  private ClusterTopology reshape(Request request) throws IOException {
-    ClusterTopology old = shape().orElse(null);
+  private ClusterTopology reshape(Request request, Relocation relocation) throws IOException {
+    ClusterTopology old = savedShape().orElse(null);
+    if (old == null && relocation != Relocation.NONE) {
+      throw new IllegalStateException("no cluster to move or clone in " + directory);
+    }
     ClusterTopology base =
         old != null
-            ? old
+            ? relocate(old, request.port, relocation)
             : ClusterTopology.create(
                 requireNonNullElse(request.port, ClientPorts.DEFAULT_PORT),
                 requireNonNullElse(request.coordinators, DEFAULT_COORDINATORS),
@@ -152,6 +168,30 @@ public final class LocalCluster {
     return shape;
   }
 
+  /** A stopped cluster that moves, or becomes a clone, may be given other ports. */
+  private ClusterTopology relocate(ClusterTopology old, Integer port, Relocation relocation)
+      throws IOException {
+    ClusterRelocation place = new ClusterRelocation(directory, old);
+    place.admit(relocation);
+    if (!processes.running().isEmpty()) {
+      return old;
+    }
+    boolean cloning = relocation == Relocation.CLONE && !place.isAtHome();
+    ClusterTopology shape = old;
+    if ((cloning || relocation == Relocation.MOVE) && port != null && port != old.port()) {
+      shape =
+          ClusterTopology.create(port, old.ensemble().size(), LocalCluster::isFree)
+              .grownTo(old.workerPorts().size(), LocalCluster::isFree)
+              .withZones(old.zones());
+    } else {
+      place.requireOwnPorts(LocalCluster::isFree);
+    }
+    if (cloning) {
+      keys().replaceAuthority();
+    }
+    return shape;
+  }
+
   private void secure(boolean tls) throws IOException {
     if (processes.running().isEmpty()) {
       keys().issueCertificates(tls);
@@ -180,7 +220,8 @@ public final class LocalCluster {
   }
 
   /** A few at a time: a thousand JVMs that start at once would starve each other's sessions. */
-  private void launch(ClusterTopology shape, Request request, StartupWatch startup)
+  private void launch(
+      ClusterTopology shape, Request request, Relocation relocation, StartupWatch startup)
       throws IOException, InterruptedException {
     Machine machine = Machine.current();
     JvmSize gateway = machine.coordinator(shape.ensemble().size(), shape.workerPorts().size());
@@ -198,7 +239,7 @@ public final class LocalCluster {
       }
       if (!running.containsKey(node)) {
         startup.awaitAllBut(2 * (shape.ensemble().size() + machine.processors()));
-        List<String> arguments = arguments(shape, node, request);
+        List<String> arguments = arguments(shape, node, request, relocation);
         if (shape.coordinators().contains(node)) {
           startup.add(node, processes.start(node, gateway.coordinatorOptions(), arguments));
         } else if (shape.gateways().contains(node)) {
@@ -226,7 +267,8 @@ public final class LocalCluster {
     return options;
   }
 
-  private List<String> arguments(ClusterTopology shape, String node, Request request)
+  private List<String> arguments(
+      ClusterTopology shape, String node, Request request, Relocation relocation)
       throws IOException {
     List<String> arguments = new ArrayList<>(shape.arguments(node));
     if (shape.coordinators().contains(node)) {
@@ -242,6 +284,11 @@ public final class LocalCluster {
     }
     if (request.forceRecover) {
       arguments.add("--force-recover");
+    }
+    if (relocation == Relocation.CLONE) {
+      arguments.add("--clone");
+    } else if (relocation == Relocation.MOVE && shape.coordinators().contains(node)) {
+      arguments.add("--move");
     }
     return arguments;
   }

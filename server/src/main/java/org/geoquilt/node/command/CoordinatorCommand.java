@@ -15,6 +15,7 @@ import org.geoquilt.node.Coordinator;
 import org.geoquilt.node.GatewayProcess;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.NodeOptions;
+import org.geoquilt.node.Relocation;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Secrets;
 import picocli.CommandLine.Command;
@@ -66,6 +67,12 @@ public final class CoordinatorCommand extends NodeCommand {
   boolean forceRecover;
 
   @Option(
+      names = "--move",
+      description =
+          "Its directory or address has changed, and it will never run in the old place again.")
+  boolean move;
+
+  @Option(
       names = "--password-file",
       paramLabel = "FILE",
       description =
@@ -88,6 +95,11 @@ public final class CoordinatorCommand extends NodeCommand {
   @Override
   List<String> jvmOptions(JvmSize size) {
     return size.coordinatorOptions();
+  }
+
+  @Override
+  Relocation relocation() {
+    return Relocation.of(move, clone);
   }
 
   @Override
@@ -135,6 +147,7 @@ public final class CoordinatorCommand extends NodeCommand {
             ports.consolePort == null ? null : "--console-port=" + ports.consolePort,
             tls.directory == null ? null : "--certificates=" + tls.directory,
             tls.plain ? "--plain" : null,
+            clone ? "--clone" : null,
             insecure ? "--insecure" : null)
         .filter(Objects::nonNull)
         .forEach(command::add);

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.NodeOptions;
+import org.geoquilt.node.Relocation;
 import org.geoquilt.runtime.FailStop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,6 +103,13 @@ public abstract class NodeCommand implements Callable<Integer> {
       description = "How long the work in progress may go on after SIGTERM.")
   long grace = USUAL_GRACE_SECONDS;
 
+  @Option(
+      names = "--clone",
+      description =
+          "The directory is a copy, for a cluster of its own. Give it to every node of that"
+              + " cluster, for its first start.")
+  boolean clone;
+
   /**
    * The launcher asks first, since a running JVM cannot change them.
    *
@@ -119,6 +127,10 @@ public abstract class NodeCommand implements Callable<Integer> {
   abstract List<String> jvmOptions(JvmSize size);
 
   abstract void start(Node node);
+
+  Relocation relocation() {
+    return Relocation.of(false, clone);
+  }
 
   @Override
   public Integer call() throws UnknownHostException {
@@ -196,7 +208,8 @@ public abstract class NodeCommand implements Callable<Integer> {
         advertised,
         hostLabel == null ? advertised.getHost() : hostLabel,
         zooKeeper == null ? coordinators.servers() : zooKeeper,
-        tls.certificates());
+        tls.certificates(),
+        relocation());
   }
 
   private HostAndPort advertised() throws UnknownHostException {

@@ -1,0 +1,67 @@
+package org.geoquilt.node;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+
+/**
+ * Keeps a copy of a node's directory from taking the place of the running node. A process that
+ * joins stops the earlier one of its name, and new loads would then be stored in the copy.
+ */
+final class NamesakeGuard {
+  /** The session of a node that has died or hangs has ended by then. */
+  private static final Duration WAIT_LIMIT = ZooKeeperStore.SESSION_TIMEOUT.multipliedBy(2);
+
+  private static final Duration CONNECT_LIMIT = Duration.ofSeconds(1);
+
+  private NamesakeGuard() {}
+
+  /** Returns once no other process runs under the connected node's name, or throws. */
+  static void awaitAbsence(Node node) {
+    long start = System.nanoTime();
+    node.retryUntil(
+        () -> {
+          Optional<String> running = namesake(node);
+          if (running.isPresent()) {
+            checkState(
+                System.nanoTime() - start < WAIT_LIMIT.toNanos(),
+                "%s is still running at %s, so this directory is a copy. To move that node, stop"
+                    + " it first. To run a clone, give this one the clone's coordinators",
+                node.name(),
+                running.get());
+            node.directory().report(NodeStatus.WAITING + "its namesake at " + running.get());
+          }
+          return running.isEmpty();
+        });
+  }
+
+  private static Optional<String> namesake(Node node) {
+    return node.catalog()
+        .members()
+        .named(node.name())
+        .filter(Member::isAlive)
+        .map(Member::address)
+        .filter(address -> !address.isEmpty() && !address.equals(node.address().toString()))
+        .filter(address -> !refusesConnections(HostAndPort.fromString(address)));
+  }
+
+  /** This spares a node that restarts on another port the wait for its old session. */
+  private static boolean refusesConnections(HostAndPort address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(address.getHost(), address.getPort()),
+          (int) CONNECT_LIMIT.toMillis());
+      return false;
+    } catch (IOException e) {
+      return e instanceof ConnectException;
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.geoquilt.node;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.geoquilt.metadata.CatalogClone;
+import org.geoquilt.metadata.CopyHistory;
+import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.StoreImage;
+import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copied coordinator from acting for its original. A copy's catalog has the workers'
+ * addresses and incarnations and gives out the same part ids, so no worker can tell the two apart.
+ * Only the coordinator can, by where it finds itself. It asks this before it serves or votes.
+ *
+ * @param runsAt whether this coordinator of this cluster answers at an address
+ */
+record RelocationGuard(
+    Node node, Ensemble ensemble, ZooKeeperDirectory disk, Predicate<String> runsAt) {
+  private static final Logger LOG = LoggerFactory.getLogger(RelocationGuard.class);
+
+  /**
+   * Throws unless the coordinator may run here, and then records that it does.
+   *
+   * @param copy nothing if it is damaged
+   * @return whether the copy has been edited
+   */
+  boolean admit(Optional<StoreImage> copy) {
+    CoordinatorLocation here =
+        new CoordinatorLocation(node.address().toString(), node.options().directory());
+    Optional<CoordinatorLocation> recorded = CoordinatorLocation.recordedIn(here.directory());
+    boolean empty = copy.map(CopyHistory::of).filter(CopyHistory.NONE::equals).isPresent();
+    boolean edited = !empty && admit(copy, recorded, here);
+    if (!recorded.equals(Optional.of(here))) {
+      node.directory().write(CoordinatorLocation.FILE, here.encode());
+    }
+    return edited;
+  }
+
+  private boolean admit(
+      Optional<StoreImage> copy, Optional<CoordinatorLocation> recorded, CoordinatorLocation here) {
+    if (node.options().relocation() == Relocation.CLONE) {
+      return cloneOnce(copy, recorded.filter(here::isSameAs).isPresent());
+    }
+    // A directory of release 0.2 or earlier has no record, but its catalog has the address.
+    CoordinatorLocation last =
+        recorded.orElseGet(
+            () ->
+                new CoordinatorLocation(
+                    copy.flatMap(image -> CatalogClone.lastAddress(image, node.name()))
+                        .orElse(here.address()),
+                    here.directory()));
+    boolean elsewhere = !last.isSameAs(here);
+    boolean moved = node.options().relocation() == Relocation.MOVE;
+    if (elsewhere && !moved && recorded.isEmpty() && haveAllMoved(copy.orElseThrow())) {
+      LOG.warn("the coordinators have new addresses, so those of all members are forgotten");
+      disk.rewrite(CatalogClone.forgettingAddresses(copy.get()));
+      return true;
+    }
+    checkState(
+        !elsewhere || moved,
+        "%s last ran in %s, and is now in %s. If the cluster has moved and will never run there"
+            + " again, start it once with --move. If this is a copy, start all its nodes once with"
+            + " --clone",
+        node.name(),
+        last,
+        here);
+    checkState(
+        !runsAt.test(last.address()),
+        "%s is still running at %s, so this directory is a copy. Stop that one for good, or give"
+            + " the copy addresses of its own and start all its nodes once with --clone",
+        node.name(),
+        last.address());
+    return false;
+  }
+
+  /**
+   * An upgrade that comes with new addresses needs no option, as it needed none before. It cannot
+   * join the original's ensemble, and is made unable to call the original's members.
+   */
+  private boolean haveAllMoved(StoreImage copy) {
+    return IntStream.rangeClosed(1, ensemble.size())
+        .noneMatch(
+            number ->
+                CatalogClone.lastAddress(copy, Coordinator.name(number))
+                    .equals(Optional.of(ensemble.address(number).toString())));
+  }
+
+  /** The option may be left on, or be given again after a start that failed. */
+  private boolean cloneOnce(Optional<StoreImage> copy, boolean atHome) {
+    if (atHome) {
+      checkState(
+          copy.map(CatalogClone::isClone).orElse(true),
+          "%s is where it last ran, so this is the original. Give --clone only to a copy, which"
+              + " must have another directory or address",
+          node.name());
+      return false;
+    }
+    checkState(
+        copy.isPresent(),
+        "the catalog in %s is damaged and cannot be cloned. Copy it again, or empty this directory"
+            + " if another coordinator of the clone has a whole one",
+        disk.directory());
+    disk.rewrite(CatalogClone.edit(copy.get(), ensemble));
+    LOG.warn("this copy of the catalog is now that of a clone, which knows no member's address");
+    return true;
+  }
+}
