@@ -18,7 +18,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.LoginThrottle;
 import org.geoquilt.security.Secrets;
 import org.geoquilt.security.User;
-import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.LoginClaim;
 
 /**
  * Basic and bearer authentication: tells who sent a request. It carries a name and a password, or a
@@ -61,22 +61,22 @@ final class HttpAuthenticator {
 
   private User byPassword(String credentials, InetAddress from) {
     String[] parts = credentials.split(":", 2);
-    User user;
+    LoginClaim claim;
     boolean proved;
     if (!waiting.enter(from)) {
       throw tooMany();
     }
     try {
-      user = AccessControl.claimedBy(catalog, parts[0]);
-      proved = parts.length == 2 && matchesInTurn(user, parts[1]);
+      claim = LoginClaim.of(catalog, parts[0]);
+      proved = parts.length == 2 && matchesInTurn(claim.user(), parts[1]);
     } finally {
       waiting.leave(from);
     }
     throttle.settle(from, parts[0], proved);
     if (!proved) {
-      throw AccessControl.refusal(parts[0]);
+      throw claim.refusal();
     }
-    return user;
+    return claim.user();
   }
 
   private boolean matchesInTurn(User user, String password) {

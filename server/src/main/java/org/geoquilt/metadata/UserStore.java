@@ -39,6 +39,7 @@ public final class UserStore {
   private final ReentrantLock catchingUp = new ReentrantLock(true);
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
+  private volatile long lastRoundDone;
   private volatile Stamped copy = new Stamped("", Accounts.none());
 
   private record Stamped(String stamp, Accounts accounts) {}
@@ -67,8 +68,10 @@ public final class UserStore {
   /**
    * Reads the very latest, but leaves the copy as it is if the catalog does not answer soon. That
    * takes a write, so all who arrive during one share the next.
+   *
+   * @return whether the copy now shows every change that ended before this call
    */
-  public void refreshIfPossible() {
+  public boolean refreshIfPossible() {
     long begunBefore = roundsBegun.get();
     FutureTask<Void> round = new FutureTask<>(() -> catchUp(begunBefore), null);
     Thread.startVirtualThread(round);
@@ -80,6 +83,7 @@ public final class UserStore {
       Throwables.throwIfUnchecked(failure.getCause());
       throw new IllegalStateException(failure);
     }
+    return lastRoundDone > begunBefore;
   }
 
   private void catchUp(long begunBefore) {
@@ -89,6 +93,7 @@ public final class UserStore {
           && roundsBegun.compareAndSet(begunBefore, begunBefore + 1)) {
         CatalogEntries.retryUntil(entries::catchUp);
         refresh();
+        lastRoundDone = begunBefore + 1;
       }
     } catch (SqlException failure) {
       if (failure.state() != SqlState.UNAVAILABLE) {

@@ -8,8 +8,8 @@ import java.util.Optional;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.PreAuthConnections;
 import org.geoquilt.security.ScramExchange;
-import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.LoginClaim;
 import org.geoquilt.session.state.GatewayServices;
 
 /**
@@ -20,7 +20,10 @@ final class ScramLogin {
 
   private ScramLogin() {}
 
-  /** Throws 28P01 unless it does. The channel is as {@link ScramExchange} takes it. */
+  /**
+   * Throws 28P01, or 58000 if cut off, unless it does. The channel is as {@link ScramExchange}
+   * takes it.
+   */
   static AccessControl perform(
       GatewayServices services,
       InetAddress address,
@@ -33,13 +36,13 @@ final class ScramLogin {
     Catalog catalog = services.catalog();
     writer.offerMechanisms(ScramExchange.mechanisms(channel));
     FrontendMessage first = response(input);
-    User user = stay.untimed(() -> AccessControl.claimedBy(catalog, name));
-    ScramExchange exchange = new ScramExchange(user.verifier(), channel);
+    LoginClaim claim = stay.untimed(() -> LoginClaim.of(catalog, name));
+    ScramExchange exchange = new ScramExchange(claim.user().verifier(), channel);
     writer.challenge(exchange.challenge(first.string(), first.sizedString()));
     Optional<String> proof = exchange.conclude(response(input).rest());
     services.logins().settle(address, name, proof.isPresent());
-    writer.proof(proof.orElseThrow(() -> AccessControl.refusal(name)));
-    return new AccessControl(catalog, user);
+    writer.proof(proof.orElseThrow(claim::refusal));
+    return new AccessControl(catalog, claim.user());
   }
 
   private static FrontendMessage response(DataInputStream input) throws IOException {

@@ -2,10 +2,12 @@ package org.geoquilt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.node.TestCluster.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.metadata.Member;
@@ -50,6 +52,9 @@ class CutOffTest {
         proxy.cut();
         writer.run("INSERT INTO numbers VALUES (1)");
         assertThat(reader.failure(COUNT)).isEqualTo("58000");
+        writer.run("CREATE USER newcomer PASSWORD 'right'");
+        String newcomer = url.substring(0, url.indexOf('?')) + "?user=newcomer&password=";
+        assertThat(loginFailure(newcomer + "right")).isEqualTo("58000");
         await(
             () ->
                 cluster.catalog().members().all().stream()
@@ -62,7 +67,13 @@ class CutOffTest {
         proxy.heal();
         await(() -> cluster.catalog().members().all().stream().allMatch(Member::up));
         assertThat(reader.run(COUNT)).containsExactly("1");
+        DriverManager.getConnection(newcomer + "right").close();
+        assertThat(loginFailure(newcomer + "wrong")).isEqualTo("28P01");
       }
     }
+  }
+
+  private static String loginFailure(String url) {
+    return assertThrows(SQLException.class, () -> DriverManager.getConnection(url)).getSQLState();
   }
 }

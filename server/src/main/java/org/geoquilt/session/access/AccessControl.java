@@ -40,21 +40,6 @@ public final class AccessControl {
     stamp = user.loginStamp();
   }
 
-  /**
-   * Whom to check a login against. A gateway that is cut off goes by its copy, so that an operator
-   * can still look at it; no table can be read there.
-   */
-  public static User claimedBy(Catalog catalog, String name) {
-    catalog.users().refreshIfPossible();
-    return catalog.users().known().claimedBy(name);
-  }
-
-  /** The one answer to a login that fails, whatever was wrong with it. */
-  public static SqlException refusal(String name) {
-    return new SqlException(
-        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
-  }
-
   public String name() {
     return name;
   }
