@@ -34,6 +34,9 @@ They have no record, but the catalog has the address at which each coordinator l
 needed no option. So if *every* coordinator's address has changed, it starts and forgets the members' addresses: then it can neither join the original's ensemble nor call its workers.
 If only its own has changed, it refuses, since it would join the original. With the same addresses it cannot bind its ports; `up` sees that before it starts a worker.
 
+The first version of that edit dropped the table of sessions and kept their entries. The leader then deleted those from its own tree alone, and the migration of three
+copies never got through. `UpgradeTest` found it; sessions that own entries now stay.
+
 ## Why workers record no location
 
 They may change address and directory freely, and an old disk is safe on any worker. The one harm is that a copy displaces the running node, and the catalog shows that directly.

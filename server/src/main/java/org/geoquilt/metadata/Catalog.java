@@ -102,7 +102,10 @@ public final class Catalog implements AutoCloseable {
               // In this order: a start that is not listed comes at this version or a later one.
               long version = versions.readHead().value().getVersion();
               return new Lineage(
-                  top.getCluster(), top.getRecoveries(), version, CoordinatorStarts.read(entries));
+                  CatalogClone.identity(top.getCluster(), entries),
+                  top.getRecoveries(),
+                  version,
+                  CoordinatorStarts.read(entries));
             });
   }
 

@@ -1,6 +1,8 @@
 package org.geoquilt.metadata.zookeeper;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.StatPersisted;
@@ -12,6 +14,16 @@ import org.apache.zookeeper.server.DataTree;
  */
 final class StoreRewrite {
   private StoreRewrite() {}
+
+  /**
+   * The sessions that own entries, with their timeouts. All others end. An owner must stay, since a
+   * leader deletes the entries of an unknown session from its own tree alone.
+   */
+  static Map<Long, Integer> sessions(DataTree tree) {
+    return Maps.transformValues(
+        Maps.filterValues(tree.getEphemerals(), paths -> !paths.isEmpty()),
+        _ -> (int) ZooKeeperStore.SESSION_TIMEOUT.toMillis());
+  }
 
   /** Nobody else writes, so no revision is compared, and none changes. */
   static void apply(DataTree tree, List<StoreOperation> operations) throws KeeperException {

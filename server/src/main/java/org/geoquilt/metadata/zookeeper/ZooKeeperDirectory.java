@@ -13,7 +13,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -288,7 +287,8 @@ public record ZooKeeperDirectory(Path directory) {
       StoreRewrite.apply(tree, edit);
       keepCopy("original");
       Path draft = directory.resolve("draft");
-      new FileSnap(directory.toFile()).serialize(tree, Map.of(), draft.toFile(), true);
+      new FileSnap(directory.toFile())
+          .serialize(tree, StoreRewrite.sessions(tree), draft.toFile(), true);
       Path snapshot = data().resolve(Util.makeSnapshotName(tree.lastProcessedZxid));
       Files.move(draft, snapshot, StandardCopyOption.ATOMIC_MOVE);
       sync();
