@@ -224,19 +224,14 @@ public final class Session implements Backend.Target, AutoCloseable {
       commands.forEach(this::expect);
       return commands;
     } catch (SqlException refused) {
-      control.failure().noteUnparsed(sql);
+      control.lostWrites().noteUnparsed();
       throw refused;
     }
   }
 
   /** Says that the client means to run the command, which an error may yet prevent. */
   public void expect(Command command) {
-    if (command.statement() instanceof Statement.Declare declare && declare.withHold()) {
-      control.failure().noteHeldCursor();
-    }
-    control
-        .failure()
-        .noteStatement(command.text(), RequiredRoles.neededFor(command.statement(), access.name()));
+    control.lostWrites().noteSent(command.statement());
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
@@ -304,8 +299,12 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Explain explain ->
           QueryStatements.explain(explain, context, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
-      case Statement.Definition definition ->
-          new DdlStatements(context, writes, sequences, client::notice).run(definition);
+      case Statement.Definition definition -> {
+        StatementResult result =
+            new DdlStatements(context, writes, sequences, client::notice).run(definition);
+        context.transaction().checkKeys();
+        yield result;
+      }
       case Statement.Restoration step ->
           new DdlStatements(context, writes, sequences, client::notice)
               .restore(step, this::checkpoint);
@@ -381,6 +380,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   private void discardAll(Transaction transaction) {
     transaction.requireAlone("DISCARD ALL", control.inBlock());
+    control.lostWrites().forgetLoss();
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);

@@ -1,14 +1,11 @@
 package org.geoquilt.session;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.access.AccessControl;
-import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.state.Cancellation;
@@ -33,16 +30,10 @@ final class TransactionControl {
   private final Supplier<CommitQueries> queries;
   private final Savepoints savepoints;
   private final SessionMemory memory;
+  private final LostWrites lostWrites = new LostWrites();
   private final RefusedSystem refusedSystem = new RefusedSystem();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
-  private BlockFailure failure = new BlockFailure();
-
-  /** Until the next block begins: see {@link BlockFailure#ofCommitAfterRollback}. */
-  private Optional<SqlException> lateFailure = Optional.empty();
-
-  /** Whether a SAVEPOINT has shown since then that the client takes the block for open. */
-  private boolean seemsOpen;
 
   TransactionControl(
       GatewayServices services,
@@ -78,16 +69,13 @@ final class TransactionControl {
     return !savepoints.isEmpty();
   }
 
-  /** Of the block at hand. */
-  BlockFailure failure() {
-    return failure;
+  LostWrites lostWrites() {
+    return lostWrites;
   }
 
   /** Throws if the block has failed, unless the statement ends it or goes back. */
   void admit(Statement statement) {
-    if (seemsOpen && RequiredRoles.neededFor(statement, "").equals(Optional.of(Role.LOADER))) {
-      throw lateFailure.orElseThrow();
-    }
+    lostWrites.admit(statement);
     if (status == TransactionStatus.FAILED
         && statement != null
         && !(statement instanceof Statement.RollbackTo)
@@ -102,7 +90,7 @@ final class TransactionControl {
   /** The open transaction, or else a new one. */
   Transaction transaction(AccessControl access) {
     if (transaction == null) {
-      transaction = new Transaction(services, settings, access, memory);
+      transaction = new Transaction(services, settings, access, memory, queries.get());
     }
     return transaction;
   }
@@ -112,12 +100,11 @@ final class TransactionControl {
       warn(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
     }
     status = TransactionStatus.IN_BLOCK;
-    lateFailure = Optional.empty();
-    seemsOpen = false;
+    lostWrites.forgetLoss();
   }
 
   void savepoint(String name) {
-    seemsOpen = lateFailure.isPresent();
+    lostWrites.noteSavepoint();
     requireBlock("SAVEPOINT");
     long bytes = settings.bytesOfSavepoint();
     List<Runnable> steps =
@@ -155,7 +142,7 @@ final class TransactionControl {
       throw lost;
     }
     status = TransactionStatus.IN_BLOCK;
-    failure.forgetErrors();
+    lostWrites.forgetErrors();
   }
 
   private void requireBlock(String command) {
@@ -165,17 +152,27 @@ final class TransactionControl {
     }
   }
 
+  /** See {@link LostWrites} for the answer of a COMMIT that stores nothing. */
   StatementResult commitBlock() {
-    if (lateFailure.isPresent() && !hasImplicitChanges()) {
-      throw lateFailure.get();
+    if (status == TransactionStatus.FAILED) {
+      StatementResult rolledBack = rollBackBlock();
+      lostWrites.checkCanCommit();
+      return rolledBack;
     }
-    return status == TransactionStatus.FAILED ? endFailedBlock() : endBlock(true);
+    lostWrites.checkCanCommit();
+    boolean writingBlock = inBlock() && transaction.hasChanges();
+    try {
+      return endBlock(true);
+    } catch (SqlException failure) {
+      if (writingBlock && failure.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        lostWrites.noteFailedCommit(failure);
+      }
+      throw failure;
+    }
   }
 
   StatementResult rollBackBlock() {
-    if (status == TransactionStatus.FAILED) {
-      lateFailure = failure.ofCommitAfterRollback();
-    }
+    lostWrites.endTransaction(status == TransactionStatus.FAILED);
     return endBlock(false);
   }
 
@@ -192,15 +189,6 @@ final class TransactionControl {
     return new StatementResult.Done(commit ? "COMMIT" : "ROLLBACK");
   }
 
-  private StatementResult endFailedBlock() {
-    Optional<SqlException> error = failure.ofCommit();
-    StatementResult rolledBack = endBlock(false);
-    if (error.isPresent()) {
-      throw error.get();
-    }
-    return rolledBack;
-  }
-
   boolean hasImplicitChanges() {
     return status == TransactionStatus.IDLE && transaction != null && transaction.hasChanges();
   }
@@ -214,7 +202,7 @@ final class TransactionControl {
   /** Returns the error to report. */
   SqlException fail(SqlException cause) {
     SqlException error = transaction == null ? cause : transaction.explain(cause);
-    failure.noteError(error);
+    lostWrites.noteError(error);
     refusedSystem.noteError(error);
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
     if (savepoints.isEmpty()) {
@@ -227,7 +215,7 @@ final class TransactionControl {
 
   private void commit() {
     savepoints.clear();
-    failure = new BlockFailure();
+    lostWrites.endTransaction(false);
     client.transactionEnded();
     try (Transaction ending = transaction) {
       transaction = null;
@@ -236,7 +224,7 @@ final class TransactionControl {
           cancellation.check();
         }
         cursors.materialise(cancellation::check);
-        ending.commit(queries.get().keySearch());
+        ending.commit();
       }
       cursors.endTransaction(true);
       settings.commit();
@@ -245,7 +233,9 @@ final class TransactionControl {
 
   void abort() {
     savepoints.clear();
-    failure = status == TransactionStatus.IDLE ? new BlockFailure() : failure;
+    if (status == TransactionStatus.IDLE) {
+      lostWrites.endTransaction(false);
+    }
     try (Transaction _ = transaction) {
       transaction = null;
       client.transactionEnded();

@@ -60,6 +60,9 @@ class CommitAnswersTest {
   @ValueSource(
       strings = {
         "ROLLBACK TO unmarked",
+        "SELECT 1 / 0",
+        "SELECT * FROM missing",
+        "INSERT INTO nests VALUES (NULL, NULL)",
         "SELECT * FROM nests FOR UPDATE",
         "SELECT pg_advisory_lock(1)",
         "DELETE FROM nests WHERE ctid = '(0,1)'",
@@ -70,7 +73,7 @@ class CommitAnswersTest {
         "INSERT INTO spatial_ref_sys (srid) VALUES (900001)",
         "INSERT INTO nests VALUES (2, 'POLYGON((0 0,2 2,2 0,0 2,0 0))')"
       })
-  void aCommitFailsAfterAnErrorThatPostgresWouldNotHaveMade(String refused) throws SQLException {
+  void testCommitOfFailedBlockWithWritesFails(String refused) throws SQLException {
     ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL); SAVEPOINT marked");
     assertThat(ann.failure(refused)).isNotNull();
     assertThat(ann.failure("COMMIT")).isEqualTo("40000");
@@ -93,14 +96,25 @@ class CommitAnswersTest {
   }
 
   @Test
-  void aCommitIsQuietWhereNothingIsLostByIt() throws SQLException {
+  void testCommitOfFailedBlockThatOnlyReadSucceeds() throws SQLException {
     ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL)");
     assertThat(ann.failure("ROLLBACK TO marked")).isEqualTo("3B001");
     ann.run("ROLLBACK; BEGIN; TABLE nests");
     assertThat(ann.failure("SELECT pg_advisory_lock(1)")).isNotNull();
-    ann.run("COMMIT; BEGIN; INSERT INTO nests VALUES (1, NULL)");
-    assertThat(ann.failure("SELECT 1 / 0")).isEqualTo("22012");
     ann.run("COMMIT");
+  }
+
+  @Test
+  void testCommitFailsAgainUntilClientKnowsOfLoss() throws SQLException {
+    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+      ann.run("BEGIN; DELETE FROM incoming");
+      bob.run("UPDATE incoming SET id = 8");
+    }
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+    ann.run("INSERT INTO nests VALUES (1, NULL)");
+    ann.run("COMMIT");
+    assertThat(ann.run("SELECT id FROM nests")).containsExactly("1");
   }
 
   @ParameterizedTest

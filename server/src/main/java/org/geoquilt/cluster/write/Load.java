@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -33,15 +34,11 @@ import org.geoquilt.tiling.sampling.Sample;
  * #savepoint}.
  */
 public final class Load implements AutoCloseable {
-  /** Looks for duplicate keys in a table of a snapshot, and throws if it finds one. */
-  public interface KeySearch {
-    void run(Table table, Snapshot snapshot);
-  }
-
   private final Catalog catalog;
   private final Transport transport;
   private final PartSorters sorters;
   private final WriteSet writes;
+  private final UniqueKeyCheck keys;
   private final LoadCommitter committer;
 
   /** The tables that are kept from compaction, each with the snapshot from which on. */
@@ -71,7 +68,9 @@ public final class Load implements AutoCloseable {
             lease.id(),
             room,
             (table, part) -> writes.put(writes.edit(table).adding(part)));
-    committer = new LoadCommitter(catalog, lease, writes, sorters, preparation, transport, began);
+    keys = new UniqueKeyCheck(writes, room);
+    committer =
+        new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
   }
 
   /** The tables as this load has left them so far, though some of its rows may be lacking. */
@@ -83,15 +82,18 @@ public final class Load implements AutoCloseable {
    * Reads a later snapshot from now on, as READ COMMITTED does with each statement. The caller
    * keeps that one pinned instead. It fails if others have committed what the load conflicts with.
    */
-  public void rebase(Snapshot later) {
+  public void rebase(Snapshot later, LoadQueries queries) {
     if (later.version() != writes.base().version()) {
       completeEdits();
+      if (RowConflicts.arePossible(writes, later)) {
+        committer.checkDeletions(queries);
+      }
       writes.rebase(later);
     }
     frozen.replaceAll((_, _) -> later);
   }
 
-  /** Whether others have committed what keeps it from being rebased, and so from committing. */
+  /** Whether others have committed what may keep it from being rebased, and so from committing. */
   public boolean conflictsWith(Snapshot later) {
     completeEdits();
     try {
@@ -116,11 +118,13 @@ public final class Load implements AutoCloseable {
   public Runnable savepoint() {
     Runnable ofSorters = sorters.savepoint();
     Runnable ofWrites = writes.savepoint();
+    Runnable ofKeys = keys.savepoint();
     Runnable ofCommitter = committer.savepoint();
     Set<Long> keptFrozen = Set.copyOf(frozen.keySet());
     return () -> {
       ofWrites.run();
       ofSorters.run();
+      ofKeys.run();
       ofCommitter.run();
       frozen.keySet().retainAll(keptFrozen);
     };
@@ -128,7 +132,10 @@ public final class Load implements AutoCloseable {
 
   /** Sends the rows written so far to the workers, and returns a snapshot that includes them. */
   public Snapshot snapshot() {
-    boolean onlyAtNewReplicas = committer.replicateForReading();
+    return readable(committer.replicateForReading());
+  }
+
+  private Snapshot readable(boolean onlyAtNewReplicas) {
     Snapshot own = writes.applyToBase();
     return onlyAtNewReplicas ? own.withLayout(committer.layout()) : own;
   }
@@ -148,6 +155,7 @@ public final class Load implements AutoCloseable {
 
   /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
   public void redefine(Table table) {
+    keys.noteDefinition(table);
     writes.redefine(table);
   }
 
@@ -254,6 +262,7 @@ public final class Load implements AutoCloseable {
   /** Adds valid rows, with all the table's columns. */
   public void append(long table, Batch rows) {
     sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows, PartSorter::append);
+    keys.noteRows(table, rows);
     writes.statistics().add(writes.edit(table).table(), rows);
   }
 
@@ -264,6 +273,7 @@ public final class Load implements AutoCloseable {
         schemaOf(table),
         rows,
         (sorter, batch) -> sorter.append(batch, rowIds));
+    keys.noteRows(table, rows);
     writes.statistics().add(writes.edit(table).table(), rows);
   }
 
@@ -283,12 +293,13 @@ public final class Load implements AutoCloseable {
 
   /** Begins an attempt at a statement whose rows the workers write, with so many ids for them. */
   public ParallelWrite beginParallelWrite(long table, long rowIds) {
+    keys.noteUnknownRows(table);
     return new ParallelWrite(catalog, transport, writes, sorters, committer, table, rowIds);
   }
 
   /**
    * Deletes rows, each given once: its id and then, if the table has one, its tiled geometry. The
-   * commit fails with 40001 if another load has deleted from the table since this one's snapshot.
+   * commit fails with 40001 if another load has deleted one of them since this one's snapshot.
    */
   public void delete(long table, Batch rows) {
     sorters.add(
@@ -311,9 +322,22 @@ public final class Load implements AutoCloseable {
     committer.noteRestore();
   }
 
-  /** Says that a key of the table gets values that did not come from its counter. */
+  /** Says that a key of the table is about to get values that did not come from its counter. */
   public void noteChosenKeys(long table) {
-    committer.noteChosenKeys(table);
+    keys.noteChosenValues(table);
+  }
+
+  /** Runs an UPDATE that assigns to no column of any key, so that its keys need no check. */
+  public long keepingKeys(Supplier<Long> update) {
+    return keys.keepingKeys(update);
+  }
+
+  /**
+   * Fails with 23505 if a key that was written since the last call occurs twice in what this load
+   * sees. It may then be rebased and checked again. The commit checks whatever this has not.
+   */
+  public void checkKeys(LoadQueries queries) {
+    keys.checkStatement(queries, () -> readable(committer.replicateSealed()), this::snapshot);
   }
 
   /** Takes the rows that were added since the last call for a sample of so many times as many. */
@@ -337,9 +361,9 @@ public final class Load implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed.
    *     23G01 if another load has committed the label
    */
-  public LoadRecord commit(LoadRequest request, KeySearch search) {
+  public LoadRecord commit(LoadRequest request, LoadQueries queries) {
     try {
-      return committer.commit(request, search);
+      return committer.commit(request, queries);
     } catch (RuntimeException | OutOfMemoryError failure) {
       if (failure instanceof SqlException || !committer.mayBeVisible()) {
         throw failure;
@@ -354,11 +378,7 @@ public final class Load implements AutoCloseable {
 
   /** For a load of no user's, whose tables have no keys. */
   public LoadRecord commit(String label) {
-    return commit(
-        LoadRequest.of(label),
-        (table, _) -> {
-          throw new IllegalStateException(table.name() + " has a key");
-        });
+    return commit(LoadRequest.of(label), LoadQueries.NONE);
   }
 
   /**
@@ -374,6 +394,7 @@ public final class Load implements AutoCloseable {
     transport.close();
     lease.close();
     committer.retractUnlessVisible();
+    keys.close();
     sorters.close();
   }
 }

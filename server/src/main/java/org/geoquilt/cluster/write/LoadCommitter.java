@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.write.Load.KeySearch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
@@ -28,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>A label that has been committed before ends it with 23G01. The last step checks that again.
  *   <li>{@link QuorumWriter} gets the parts synced on two replicas of every tile that they touch.
- *   <li>Keys are searched for duplicates, where {@link UniqueKeyCheck} says that there may be any.
+ *   <li>If others have written to its tables meanwhile, queries look for {@link RowConflicts} and
+ *       for the duplicates of {@link UniqueKeyCheck}.
  *   <li>{@link #publish} applies the write set to the latest version, by one compare-and-set in the
  *       catalog. That is the commit point, and where conflicts are found.
  * </ol>
@@ -42,14 +42,14 @@ final class LoadCommitter {
   /** Each round sends only what a new layout or a restart left lacking, so they get shorter. */
   private static final int MAX_COMMIT_ROUNDS = 20;
 
-  /** A search is repeated when another load commits first, which one of several writers does. */
-  private static final int MAX_KEY_SEARCHES = 100;
+  /** The queries are repeated when another load commits first, as one of several writers does. */
+  private static final int MAX_VALIDATIONS = 100;
 
   /** A load that is slower to commit than a stream of others would lose every race for the head. */
   private static final int LOST_RACES = 30;
 
-  /** Another load may have written the same keys since they were searched. */
-  private static final class StaleKeySearchException extends RuntimeException {
+  /** Another load may have written the same rows or keys since the queries ran. */
+  private static final class StaleValidationException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
@@ -64,7 +64,7 @@ final class LoadCommitter {
   private final PartSorters sorters;
   private final LoadPreparation preparation;
   private final QuorumWriter writer;
-  private final UniqueKeyCheck keys = new UniqueKeyCheck();
+  private final UniqueKeyCheck keys;
   private final SerialCounters counters;
   private final long began;
   private boolean mayBeVisible;
@@ -76,6 +76,7 @@ final class LoadCommitter {
       Lease lease,
       WriteSet writes,
       PartSorters sorters,
+      UniqueKeyCheck keys,
       LoadPreparation preparation,
       Transport transport,
       long began) {
@@ -83,6 +84,7 @@ final class LoadCommitter {
     this.lease = lease;
     this.writes = writes;
     this.sorters = sorters;
+    this.keys = keys;
     this.preparation = preparation;
     this.began = began;
     writer = new QuorumWriter(catalog, transport);
@@ -97,11 +99,9 @@ final class LoadCommitter {
   Runnable savepoint() {
     Runnable ofCounters = counters.savepoint();
     boolean restored = restores;
-    Runnable ofKeys = keys.savepoint();
     return () -> {
       ofCounters.run();
       restores = restored;
-      ofKeys.run();
     };
   }
 
@@ -109,29 +109,27 @@ final class LoadCommitter {
     restores = true;
   }
 
-  void noteChosenKeys(long table) {
-    keys.noteChosenValues(table);
-  }
-
-  /** See {@link Load#commit(LoadRequest, KeySearch)}. */
-  LoadRecord commit(LoadRequest asked, KeySearch search) {
+  /** See {@link Load#commit(LoadRequest, LoadQueries)}. */
+  LoadRecord commit(LoadRequest asked, LoadQueries queries) {
     catalog.checkNotCommitted(asked.label());
     sorters.sealAll();
     LoadRequest request =
         asked.withRows(writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
     counters.separateOverflows();
     List<StagedPart> staged = seal();
-    for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
-      searchKeys(staged, request.label(), search);
+    for (int round = 0; round < MAX_VALIDATIONS; round++) {
+      if (round > 0 || needsQueries(catalog.latest())) {
+        runQueries(staged, request.label(), queries);
+      }
       try {
         return replicateAndPublish(staged, request);
-      } catch (StaleKeySearchException _) {
-        LOG.debug("load {} searches its keys again", lease.id());
+      } catch (StaleValidationException _) {
+        LOG.debug("load {} is validated again", lease.id());
       }
     }
     throw new SqlException(
         SqlState.SERIALIZATION_FAILURE,
-        "could not serialize access: other transactions kept writing to a table that has a key",
+        "could not serialize access: other transactions kept writing to the same table",
         "Nothing was changed. Run the transaction again.",
         null);
   }
@@ -142,7 +140,13 @@ final class LoadCommitter {
    * @return whether they must be read by the latest layout, and not by that of the load's snapshot
    */
   boolean replicateForReading() {
-    List<StagedPart> staged = seal();
+    seal();
+    return replicateSealed();
+  }
+
+  /** Does the same for the rows that are in parts already. */
+  boolean replicateSealed() {
+    List<StagedPart> staged = staged();
     return replicate(staged) && !replicateToOldReplicas(staged);
   }
 
@@ -151,20 +155,23 @@ final class LoadCommitter {
     return writer.layout();
   }
 
-  private void searchKeys(List<StagedPart> staged, String label, KeySearch search) {
-    if (writes.edits().stream().noneMatch(UniqueKeyCheck::concerns)) {
-      return;
-    }
+  private boolean needsQueries(Snapshot head) {
+    return RowConflicts.arePossible(writes, head) || keys.needsSearch(head);
+  }
+
+  private void runQueries(List<StagedPart> staged, String label, LoadQueries queries) {
     try (SnapshotPin pin = replicateAndPin(staged)) {
       // If an earlier attempt has committed meanwhile, its rows are no duplicates.
       catalog.checkNotCommitted(label);
-      for (TableEdit edit : writes.edits()) {
-        if (keys.needsSearch(edit, pin.snapshot())) {
-          Snapshot next = writes.applyTo(pin.snapshot());
-          search.run(next.table(edit.table().id()).orElseThrow(), next);
-          keys.noteSearch(edit, pin.snapshot());
-        }
-      }
+      RowConflicts.requireNone(writes, pin.snapshot(), queries);
+      keys.checkCommit(pin.snapshot(), queries);
+    }
+  }
+
+  /** Fails with 40001 if others have by now deleted a row that the load deletes. */
+  void checkDeletions(LoadQueries queries) {
+    try (SnapshotPin pin = replicateAndPin(seal())) {
+      RowConflicts.requireNone(writes, pin.snapshot(), queries);
     }
   }
 
@@ -210,6 +217,10 @@ final class LoadCommitter {
     sorters.sealAll();
     Sampler rows = sorters.takeSampler();
     prepare(rows.weight(), rows::sample);
+    return staged();
+  }
+
+  private List<StagedPart> staged() {
     return writes.edits().stream()
         .flatMap(edit -> edit.added().stream())
         .map(sorters::staged)
@@ -285,7 +296,7 @@ final class LoadCommitter {
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;
-    } catch (QuorumLostException | StaleKeySearchException e) {
+    } catch (QuorumLostException | StaleValidationException e) {
       mayBeVisible = false;
       throw e;
     } finally {
@@ -298,11 +309,11 @@ final class LoadCommitter {
   /** The next version, or an error if the write set conflicts with what others have committed. */
   private Snapshot validate(Snapshot head) {
     writes.requireGuarded(head);
+    if (needsQueries(head)) {
+      throw new StaleValidationException();
+    }
     Snapshot next = writes.applyTo(head);
     ViewConflicts.requireNone(next, writes.applyToBase(), head);
-    if (writes.edits().stream().anyMatch(edit -> keys.needsSearch(edit, head))) {
-      throw new StaleKeySearchException();
-    }
     return writes.statistics().applyTo(keys.mark(next), writes.edits());
   }
 

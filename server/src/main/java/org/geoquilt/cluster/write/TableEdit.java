@@ -68,7 +68,6 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
 
   /**
    * This edit, by a load that has seen a later state of the table and found no conflict with it.
-   * The count of key writes stays, since only the commit searches for duplicates.
    */
   TableEdit havingSeen(Table later) {
     int deletions = Math.toIntExact(later.deletions() - table.deletions());
@@ -110,7 +109,7 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     return snapshot;
   }
 
-  private Snapshot applyTo(Snapshot snapshot) {
+  Snapshot applyTo(Snapshot snapshot) {
     if (kind == Kind.CREATE) {
       return snapshot.withTable(defined.withParts(added));
     }
@@ -132,7 +131,9 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     }
     // Tombstones name row ids, which compaction keeps; only another deletion can spoil them.
     boolean deletes = kind == Kind.TRUNCATE || added.stream().anyMatch(Part::tombstones);
-    if (deletes && current.deletions() != table.deletions()) {
+    if (kind == Kind.TRUNCATE
+        ? current.deletions() != table.deletions()
+        : RowConflicts.arePossible(this, current)) {
       throw conflict("deleted from");
     }
     List<Part> parts =

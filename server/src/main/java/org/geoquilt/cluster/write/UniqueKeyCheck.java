@@ -1,66 +1,263 @@
 package org.geoquilt.cluster.write;
 
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.TableRule;
+import org.geoquilt.cluster.write.KeySearch.Wanted;
+import org.geoquilt.data.vector.Batch;
 
 /**
- * Optimistic validation of unique keys: decides in which tables a load must look for duplicate keys
- * before it may follow a version.
+ * Keeps a load's keys unique, in two steps. Each statement checks its own keys against what the
+ * load sees, so that a duplicate fails that statement. The commit checks the load's keys against
+ * the parts that others have committed since, and whatever no statement has checked.
  *
- * <p>Values that the client chose may collide with any row, so a search is good only while the
- * table keeps its rows. A serial column's own numbers collide only with values that another client
- * chose and committed after this load's snapshot: earlier ones had already moved the counter.
+ * <p>Values that the client chose may collide with any row. Numbers that came fresh from a counter
+ * collide only with values that another client chose and committed after this load's snapshot,
+ * since earlier ones had already moved the counter. So statements do not check those.
  */
-final class UniqueKeyCheck {
-  private final Set<Long> chosen = new HashSet<>();
+final class UniqueKeyCheck implements AutoCloseable {
+  /** The rows of a table whose keys are yet to be checked against what the load sees. */
+  private enum Unchecked {
+    NONE,
+    NEW_ROWS,
+    ALL_ROWS
+  }
 
-  /** Each table as others had left it when it was last searched. */
-  private final Map<Long, Table> searched = new HashMap<>();
+  /**
+   * What is known of one table's keys.
+   *
+   * @param seen a committed state of the table, whose rows the checked keys do not collide with
+   * @param chosen whether any value did not come fresh from a counter
+   */
+  private record Progress(Table seen, boolean chosen, Unchecked unchecked) {
+    Progress leaving(Unchecked more) {
+      return new Progress(seen, true, unchecked == Unchecked.ALL_ROWS ? unchecked : more);
+    }
+  }
+
+  private final WriteSet writes;
+  private final SortSpace room;
+  private final Map<Long, Progress> progress = new HashMap<>();
+  private final Map<Long, KeyFilter> filters = new HashMap<>();
+  private long filterBytes;
+  private boolean keepingKeys;
+
+  UniqueKeyCheck(WriteSet writes, SortSpace room) {
+    this.writes = writes;
+    this.room = room;
+  }
+
+  /** Runs a statement each of whose new rows has the keys of a row that it deletes. */
+  <T> T keepingKeys(Supplier<T> statement) {
+    keepingKeys = true;
+    try {
+      return statement.get();
+    } finally {
+      keepingKeys = false;
+    }
+  }
 
   void noteChosenValues(long table) {
-    chosen.add(table);
+    if (hasNewKeys(table)) {
+      progress.put(table, progress(table).leaving(Unchecked.NEW_ROWS));
+    }
   }
 
-  /** Returns what forgets the tables that are noted from now on. */
-  Runnable savepoint() {
-    Set<Long> kept = Set.copyOf(chosen);
-    return () -> chosen.retainAll(kept);
+  /** Says that the gateway adds these rows, after {@link #noteChosenValues} if that applies. */
+  void noteRows(long table, Batch rows) {
+    if (hasNewKeys(table) && progress(table).chosen) {
+      noteChosenValues(table);
+      filter(table).add(UniqueKey.of(writes.edit(table).defined()), rows);
+    } else {
+      noteUnknownRows(table);
+    }
   }
 
-  /** Whether any version could call for a search. */
-  static boolean concerns(TableEdit edit) {
-    return !edit.removes() && !edit.defined().rules(TableRule.Key.class).isEmpty();
+  /** Says that rows are added which the gateway does not see, or need not look at. */
+  void noteUnknownRows(long table) {
+    if (hasNewKeys(table)) {
+      filter(table).addUnknown();
+      if (progress(table).chosen) {
+        noteChosenValues(table);
+      }
+    }
   }
 
-  boolean needsSearch(TableEdit edit, Snapshot head) {
+  /** Says that a table is about to get this definition. */
+  void noteDefinition(Table next) {
+    Table old = writes.edit(next.id()).defined();
+    if (UniqueKey.hasMore(next, old)) {
+      progress.put(next.id(), progress(next.id()).leaving(Unchecked.ALL_ROWS));
+    }
+    if (UniqueKey.hasMore(next, old) || UniqueKey.hasMore(old, next)) {
+      filter(next.id()).invalidate();
+    }
+  }
+
+  private boolean hasNewKeys(long table) {
+    return !keepingKeys && hasKeys(writes.edit(table));
+  }
+
+  private static boolean hasKeys(TableEdit edit) {
+    return !edit.removes() && !UniqueKey.of(edit.defined()).isEmpty();
+  }
+
+  private Progress progress(long table) {
+    return progress.computeIfAbsent(
+        table,
+        _ -> new Progress(current(writes.edit(table), writes.base()), false, Unchecked.NONE));
+  }
+
+  private KeyFilter filter(long table) {
+    return filters.computeIfAbsent(table, _ -> new KeyFilter(this::tryReserve));
+  }
+
+  private boolean tryReserve(long bytes) {
+    boolean granted = room.tryCache(bytes);
+    filterBytes += granted ? bytes : 0;
+    return granted;
+  }
+
+  /**
+   * Fails with 23505 if a key that was written since the last call occurs twice in what the load
+   * sees. It may then be called again, on a later snapshot.
+   *
+   * @param sealed gives what the load sees, but for the rows that are in no part yet
+   * @param whole gives all that it sees
+   */
+  void checkStatement(LoadQueries queries, Supplier<Snapshot> sealed, Supplier<Snapshot> whole) {
+    for (Map.Entry<Long, Progress> each : progress.entrySet()) {
+      long id = each.getKey();
+      Unchecked unchecked = each.getValue().unchecked;
+      if (unchecked != Unchecked.NONE) {
+        Table table = writes.applyToBase().table(id).orElse(null);
+        if (table != null
+            && hasKeys(writes.edit(id))
+            && (unchecked == Unchecked.ALL_ROWS || mayRepeat(table, queries, sealed))) {
+          searchExactly(id, unchecked, queries, whole.get());
+        }
+        each.setValue(new Progress(each.getValue().seen, true, Unchecked.NONE));
+      }
+      filter(id).endStatement();
+    }
+  }
+
+  private boolean mayRepeat(Table table, LoadQueries queries, Supplier<Snapshot> sealed) {
+    KeyFilter filter = filter(table.id());
+    if (filter.hasMatch()) {
+      return true;
+    }
+    Set<Part> own = Set.copyOf(writes.edit(table.id()).added());
+    List<Part> unknown = filter.unknownAmong(withRows(table.parts()), own);
+    if (unknown.isEmpty()) {
+      return false;
+    }
+    Snapshot snapshot = unknown.stream().anyMatch(own::contains) ? sealed.get() : writes.base();
+    return filter.mayOccurIn(
+        unknown, UniqueKey.of(table), key -> new KeySearch(queries, snapshot, table, key));
+  }
+
+  private void searchExactly(long id, Unchecked unchecked, LoadQueries queries, Snapshot snapshot) {
+    Table table = snapshot.table(id).orElseThrow();
+    List<Part> own = withRows(writes.edit(id).added());
+    for (UniqueKey key : table.rows() > 1 ? UniqueKey.of(table) : List.<UniqueKey>of()) {
+      new KeySearch(queries, snapshot, table, key)
+          .requireUnique(
+              unchecked == Unchecked.ALL_ROWS
+                  ? new Wanted.All()
+                  : filter(id).statementKeys(key, own));
+    }
+    filter(id).completeWith(own);
+  }
+
+  /** Whether {@link #checkCommit} must search before the load may follow this version. */
+  boolean needsSearch(Snapshot head) {
+    return writes.edits().stream().anyMatch(edit -> needsSearch(edit, head));
+  }
+
+  private boolean needsSearch(TableEdit edit, Snapshot head) {
+    Progress known = progress.get(edit.table().id());
+    if (known == null || !hasKeys(edit)) {
+      return false;
+    }
     Table now = current(edit, head);
-    Table before = searched.get(now.id());
-    if (chosen.contains(now.id())) {
-      return concerns(edit) && (before == null || !now.hasRowsOf(before));
-    }
-    return concerns(edit)
-        && edit.added().stream().anyMatch(part -> !part.tombstones())
-        && (before == null ? edit.table() : before).keyWrites() != now.keyWrites();
+    boolean othersWrote =
+        known.chosen ? !now.hasRowsOf(known.seen) : now.keyWrites() != known.seen.keyWrites();
+    return known.unchecked != Unchecked.NONE
+        || (othersWrote && !partsSince(known.seen, now).isEmpty());
   }
 
-  void noteSearch(TableEdit edit, Snapshot head) {
-    searched.put(edit.table().id(), current(edit, head));
+  /**
+   * Fails with 23505 if the version after this one would have a duplicate key.
+   *
+   * @param head pinned, with a layout by which the write set's parts can be read
+   */
+  void checkCommit(Snapshot head, LoadQueries queries) {
+    for (TableEdit edit : writes.edits()) {
+      if (needsSearch(edit, head)) {
+        long id = edit.table().id();
+        Progress known = progress.get(id);
+        Snapshot next = writes.applyTo(head);
+        Table table = next.table(id).orElseThrow();
+        Wanted own = new Wanted.Stored(withRows(edit.added()));
+        List<Part> since = partsSince(known.seen, current(edit, head));
+        for (UniqueKey key : UniqueKey.of(table)) {
+          KeySearch search = new KeySearch(queries, next, table, key);
+          // Those who wrote meanwhile did not know of a key that this load adds.
+          if (known.unchecked == Unchecked.ALL_ROWS || UniqueKey.hasMore(table, edit.table())) {
+            search.requireUnique(new Wanted.All());
+          } else if (known.unchecked == Unchecked.NEW_ROWS || search.findsAny(own, since)) {
+            search.requireUnique(own);
+          }
+        }
+        progress.put(id, new Progress(current(edit, head), known.chosen, Unchecked.NONE));
+      }
+    }
   }
 
-  /** The load's version, marked so that other loads see where it chose values. */
-  Snapshot mark(Snapshot next) {
-    for (Table table : next.tables()) {
-      next = chosen.contains(table.id()) ? next.withTable(table.counting(0, 1)) : next;
-    }
-    return next;
+  /** A merged part counts as new, since it may hold new rows beside the old ones. */
+  private static List<Part> partsSince(Table seen, Table now) {
+    Set<Part> old = Set.copyOf(seen.parts());
+    return withRows(now.parts()).stream().filter(part -> !old.contains(part)).toList();
+  }
+
+  private static List<Part> withRows(List<Part> parts) {
+    return parts.stream().filter(part -> !part.tombstones()).toList();
   }
 
   private static Table current(TableEdit edit, Snapshot head) {
     return head.table(edit.table().id()).orElse(edit.table());
+  }
+
+  /** The load's version, marked so that other loads see where it chose values. */
+  Snapshot mark(Snapshot next) {
+    for (Map.Entry<Long, Progress> each : progress.entrySet()) {
+      if (each.getValue().chosen && next.table(each.getKey()).isPresent()) {
+        next = next.withTable(next.table(each.getKey()).orElseThrow().counting(0, 1));
+      }
+    }
+    return next;
+  }
+
+  /** Returns what forgets all that is noted from now on. */
+  Runnable savepoint() {
+    Map<Long, Progress> kept = Map.copyOf(progress);
+    Map<Long, Runnable> ofFilters = new HashMap<>();
+    filters.forEach((table, filter) -> ofFilters.put(table, filter.savepoint()));
+    return () -> {
+      progress.clear();
+      progress.putAll(kept);
+      filters.forEach((table, filter) -> ofFilters.getOrDefault(table, filter::abandon).run());
+    };
+  }
+
+  @Override
+  public void close() {
+    room.uncache(filterBytes);
   }
 }

@@ -49,13 +49,13 @@ public final class DmlStatements {
     Table table = context.writable(insert.table());
     PlannedQuery query = context.plan(insert);
     if (insert.returning().isEmpty()) {
-      return new StatementResult.Done("INSERT 0 " + appendAll(load, table, query));
+      return new StatementResult.Done("INSERT 0 " + checked(appendAll(load, table, query)));
     }
     Returning returning = new Returning(insert, table);
     BatchSource rows =
         new LazySource(
             () -> {
-              execution(load, insertion(table, query)).throughGateway(returning::keep);
+              checked(execution(load, insertion(table, query)).throughGateway(returning::keep));
               return context.memory().holding(returning.rows());
             },
             () -> {});
@@ -77,7 +77,18 @@ public final class DmlStatements {
     Table table = context.writable(update.table());
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.UPDATE, context.plan(update).plan(), false);
-    return new StatementResult.Done("UPDATE " + execution(load, changes).run());
+    WriteExecution execution = execution(load, changes);
+    long rows =
+        DuplicateKeys.arePossibleByUpdate(table, update.columns())
+            ? checked(execution.run())
+            : load.keepingKeys(execution::run);
+    return new StatementResult.Done("UPDATE " + rows);
+  }
+
+  /** Ends a statement that has written so many rows, unless one has a duplicate key. */
+  private long checked(long rows) {
+    context.transaction().checkKeys();
+    return rows;
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
@@ -101,8 +112,10 @@ public final class DmlStatements {
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
     RowSink sink = new RowSink(load, table, rules.checker());
-    return copyIn(
-        reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
+    StatementResult.CopyIn lines =
+        copyIn(reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
+    return new StatementResult.CopyIn(
+        reader.columnCount(), data -> checked(lines.receiver().applyAsLong(data)));
   }
 
   /** Every dump of a whole PostGIS database has this COPY, mostly without a line. */
@@ -119,7 +132,7 @@ public final class DmlStatements {
         });
   }
 
-  static StatementResult copyIn(
+  static StatementResult.CopyIn copyIn(
       CopyReader reader, StatementContext context, Runnable checkpoint, Consumer<Batch> append) {
     return new StatementResult.CopyIn(
         reader.columnCount(),

@@ -12,6 +12,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.LoadQueries;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -42,6 +43,7 @@ public final class Transaction implements AutoCloseable {
   private final Settings settings;
   private final AccessControl access;
   private final SessionMemory memory;
+  private final LoadQueries queries;
   private final TransactionLabel label;
   private Instant started = Instant.now();
   private boolean hadStatement;
@@ -65,7 +67,12 @@ public final class Transaction implements AutoCloseable {
   private UserChanges userChanges;
 
   public Transaction(
-      GatewayServices services, Settings settings, AccessControl access, SessionMemory memory) {
+      GatewayServices services,
+      Settings settings,
+      AccessControl access,
+      SessionMemory memory,
+      LoadQueries queries) {
+    this.queries = queries;
     this.access = access;
     this.memory = memory;
     this.services = services;
@@ -141,7 +148,7 @@ public final class Transaction implements AutoCloseable {
   private void readFrom(Snapshot snapshot) {
     settings.settleModes();
     if (load != null) {
-      load.rebase(snapshot);
+      load.rebase(snapshot, queries);
     }
   }
 
@@ -270,6 +277,24 @@ public final class Transaction implements AutoCloseable {
     return begun;
   }
 
+  /** Fails with 23505 if the statement at hand has written a duplicate key. */
+  public void checkKeys() {
+    if (load == null) {
+      return;
+    }
+    try {
+      load.checkKeys(queries);
+    } catch (SqlException failure) {
+      if (!lagging || failure.state() != SqlState.UNIQUE_VIOLATION) {
+        throw failure;
+      }
+      // Others may have deleted that key since the snapshot of an earlier statement.
+      catchUp();
+      snapshots.current();
+      load.checkKeys(queries);
+    }
+  }
+
   /** Returns the error to report for a failed statement; see {@link TransactionLabel#explain}. */
   public SqlException explain(SqlException failure) {
     return label.explain(failure);
@@ -377,7 +402,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Commits its changes, if it has any. A load that succeeds clears the session's label. */
-  public void commit(Load.KeySearch keys) {
+  public void commit() {
     try {
       if (userChanges != null) {
         services.catalog().checkNotCommitted(label.name());
@@ -385,7 +410,7 @@ public final class Transaction implements AutoCloseable {
       } else if (soleCommit != null) {
         soleCommit.accept(label.request(access.name(), List.of()));
       } else if (load != null) {
-        commitLoad(keys);
+        commitLoad();
       }
     } catch (SqlException failure) {
       throw label.explain(failure);
@@ -396,7 +421,7 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private void commitLoad(Load.KeySearch keys) {
+  private void commitLoad() {
     access.require(Optional.of(Role.LOADER));
     access.confirm();
     // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
@@ -412,7 +437,7 @@ public final class Transaction implements AutoCloseable {
             + load.id()
             + (request.label() == null ? "" : " " + Quoting.forLog(request.label()));
     try {
-      LoadRecord stored = load.commit(request, keys);
+      LoadRecord stored = load.commit(request, queries);
       LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
       services.activity().loaded(stored.rows());
     } catch (SqlException e) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.replication.RemoteReplicas;
@@ -237,7 +238,8 @@ class LoadTest {
       load.append(keyed, points(0, 100));
       load.commit(
           LoadRequest.UNLABELLED,
-          (found, snapshot) -> {
+          (_, snapshot, _, _) -> {
+            Table found = snapshot.table(keyed).orElseThrow();
             for (String name : snapshot.layout().workers()) {
               List<PartRef> parts = found.parts().stream().map(Part::ref).toList();
               assertThat(workers.get(name).store.held(parts)).isEqualTo(KeyRanges.ALL);

@@ -1,0 +1,247 @@
+package org.geoquilt.cluster.write;
+
+import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.cluster.write.KeySearch.Wanted;
+import org.geoquilt.data.order.ValueOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.Vector;
+
+/**
+ * The hashes of the keys that a load has written to one table, at the gateway. They let most
+ * statements prove their keys new without sending any row to the workers, and often without a
+ * query.
+ *
+ * <p>Like a Bloom filter, it only rules duplicates out. It keeps the hashes of rows that were
+ * deleted or rolled back, and a match costs an exact search.
+ */
+final class KeyFilter {
+  /** Every filter has room for so many hashes. More need a share of the gateway's heap. */
+  private static final int ASSURED_HASHES = 1 << 12;
+
+  private static final int MAX_HASHES = 1 << 20;
+  private static final long BYTES_PER_HASH = 2L * Long.BYTES;
+
+  /** A statement's keys go to the workers with the query, if they are no larger than this. */
+  private static final long MAX_LISTED_BYTES = 256 << 10;
+
+  /** Reading so many keys into the filter costs about as much as one probe of the workers. */
+  private static final long KEYS_PER_PROBE = 8192;
+
+  /** The values of a key's first column in some stored parts. */
+  private record Span(Set<Part> parts, LongSummaryStatistics values) {}
+
+  private final LongPredicate grantsBytes;
+  private LongOpenHashSet hashes = new LongOpenHashSet();
+  private int capacity = ASSURED_HASHES;
+
+  /** Whether it has the keys of all the load's own rows, but for those of {@link #earlierParts}. */
+  private boolean complete = true;
+
+  /** The ids of the parts that the load had when the filter was last emptied. */
+  private Set<Long> earlierParts = Set.of();
+
+  /** The ids of the stored parts whose keys were read into it. */
+  private final Set<Long> readParts = new HashSet<>();
+
+  private final Map<UniqueKey, Span> spans = new HashMap<>();
+  private int generation;
+  private long probes;
+
+  /** The keys of the statement at hand, unless they are too many. */
+  private final Map<UniqueKey, List<Batch>> listed = new HashMap<>();
+
+  private long statementBytes;
+  private long statementRows;
+  private boolean matched;
+
+  /** {@code grantsBytes} is asked for more of the heap. */
+  KeyFilter(LongPredicate grantsBytes) {
+    this.grantsBytes = grantsBytes;
+  }
+
+  /** Adds rows of the statement at hand, with all the table's columns. */
+  void add(List<UniqueKey> keys, Batch rows) {
+    statementRows += rows.size();
+    for (UniqueKey key : keys) {
+      Batch values = rows.select(key.positions());
+      if (statementBytes <= MAX_LISTED_BYTES) {
+        values = values.flat();
+        statementBytes += HeapSize.of(values);
+        listed.computeIfAbsent(key, _ -> new ArrayList<>()).add(values);
+      }
+      if (complete && hasRoomFor(rows.size())) {
+        addHashes(key, values);
+      } else {
+        complete = false;
+      }
+    }
+  }
+
+  /** Says that the statement at hand has rows which the filter was not given. */
+  void addUnknown() {
+    complete = false;
+    statementBytes = MAX_LISTED_BYTES + 1;
+  }
+
+  private boolean hasRoomFor(long more) {
+    long wanted = hashes.size() + more;
+    while (capacity < wanted
+        && wanted <= MAX_HASHES
+        && grantsBytes.test(capacity * BYTES_PER_HASH)) {
+      capacity *= 2;
+    }
+    return wanted <= capacity;
+  }
+
+  private void addHashes(UniqueKey key, Batch values) {
+    for (int row = 0; row < values.size(); row++) {
+      matched |= !hasNull(values, row) && !hashes.add(hash(key, values, row));
+    }
+  }
+
+  /** Equal keys have equal hashes. Short codes would often share the 32 bits of a Java string. */
+  private static long hash(UniqueKey key, Batch values, int row) {
+    long hash = key.positions().hashCode();
+    for (int column = 0; column < key.types().size(); column++) {
+      long bits =
+          switch (ValueOrder.key(key.types().get(column), values.column(column).get(row))) {
+            case Long number -> number;
+            case String text -> Hashing.murmur3_128().hashUnencodedChars(text).asLong();
+            case Object other -> other.hashCode();
+          };
+      hash = HashCommon.murmurHash3(HashCommon.murmurHash3(hash) + bits);
+    }
+    return hash;
+  }
+
+  private static boolean hasNull(Batch values, int row) {
+    for (Vector column : values.columns()) {
+      if (column.isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Of a table's parts of rows, those whose keys it lacks. */
+  List<Part> unknownAmong(List<Part> parts, Set<Part> own) {
+    return parts.stream()
+        .filter(part -> !own.contains(part) || earlierParts.contains(part.id()))
+        .filter(part -> !readParts.contains(part.id()))
+        .toList();
+  }
+
+  /** Whether the statement's keys may repeat any that the filter has, or should have. */
+  boolean hasMatch() {
+    return matched || !complete;
+  }
+
+  /**
+   * Whether these stored parts may have one of the statement's keys. It probes them until the
+   * probes have cost as much as reading their keys would, and then reads those.
+   */
+  boolean mayOccurIn(List<Part> parts, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
+    long stored = parts.stream().mapToLong(Part::rows).sum();
+    if (stored <= probes * KEYS_PER_PROBE + statementRows && hasRoomFor(stored * keys.size())) {
+      keys.forEach(key -> in.apply(key).read(parts, values -> addHashes(key, values.flat())));
+      parts.forEach(part -> readParts.add(part.id()));
+      probes = 0;
+      return matched;
+    }
+    return statementBytes > MAX_LISTED_BYTES
+        || keys.stream().anyMatch(key -> probe(in.apply(key), parts));
+  }
+
+  /** New ids mostly lie beyond all that are stored, which needs no query once that is known. */
+  private boolean probe(KeySearch search, List<Part> parts) {
+    Wanted.Listed wanted = listed(search.key());
+    if (search.key().types().getFirst().isInteger()) {
+      Span stored = spans.get(search.key());
+      if (stored != null && stored.parts.containsAll(parts)) {
+        LongSummaryStatistics own = KeySearch.span(wanted.keys().column(0));
+        if (own.getMin() > stored.values.getMax() || own.getMax() < stored.values.getMin()) {
+          return false;
+        }
+      } else if (probes > 0 && Long.bitCount(probes) == 1) {
+        // It is asked for ever more rarely, since other loads may keep outdating it.
+        spans.put(search.key(), new Span(Set.copyOf(parts), search.span(parts)));
+      }
+    }
+    probes++;
+    return search.findsAny(wanted, parts);
+  }
+
+  private Wanted.Listed listed(UniqueKey key) {
+    return new Wanted.Listed(Batch.concat(key.types(), listed.getOrDefault(key, List.of())));
+  }
+
+  /** Values among which are all those of the statement, given the load's parts of rows. */
+  Wanted statementKeys(UniqueKey key, List<Part> own) {
+    return statementBytes <= MAX_LISTED_BYTES
+        ? listed(key)
+        : new Wanted.Stored(own.stream().filter(p -> !earlierParts.contains(p.id())).toList());
+  }
+
+  /** Starts afresh if it is incomplete. All the load's rows must be in these parts. */
+  void completeWith(List<Part> own) {
+    if (!complete) {
+      hashes = new LongOpenHashSet();
+      readParts.clear();
+      earlierParts = Set.copyOf(own.stream().map(Part::id).toList());
+      complete = true;
+      generation++;
+    }
+  }
+
+  void endStatement() {
+    listed.clear();
+    statementBytes = 0;
+    statementRows = 0;
+    matched = false;
+  }
+
+  /** Makes the next statement search exactly, and start the filter afresh. */
+  void invalidate() {
+    complete = false;
+    generation++;
+  }
+
+  /**
+   * Returns what to run after a rollback to this point. That may take rows out of a part and back
+   * into a sorter, so the filter must not have been emptied meanwhile.
+   */
+  Runnable savepoint() {
+    int then = generation;
+    boolean midStatement = statementRows > 0 || statementBytes > 0;
+    return () -> {
+      if (midStatement) {
+        abandon();
+        addUnknown();
+      } else if (generation != then) {
+        abandon();
+      } else {
+        endStatement();
+      }
+    };
+  }
+
+  /** Ends the statement at hand, and forgets which parts it has seen. */
+  void abandon() {
+    endStatement();
+    earlierParts = Set.of();
+    invalidate();
+  }
+}

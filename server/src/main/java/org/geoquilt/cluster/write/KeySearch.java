@@ -1,0 +1,183 @@
+package org.geoquilt.cluster.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Values;
+
+/**
+ * The queries that look for some values of one key in one table. Keys have no index, so each is a
+ * scan of the key's columns with a semi-join.
+ *
+ * @param snapshot has the table, with a layout by which all the parts that are given can be read
+ */
+record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey key) {
+  /** The values that are looked for. */
+  sealed interface Wanted {
+    /** Rows at the gateway, with the key's columns. */
+    record Listed(Batch keys) implements Wanted {}
+
+    /** The keys of these parts, deleted rows included. */
+    record Stored(List<Part> parts) implements Wanted {}
+
+    /** Every value. */
+    record All() implements Wanted {}
+  }
+
+  /** The id under which a query reads the wanted parts, as a table of their own. */
+  private static final long WANTED_TABLE = Long.MAX_VALUE;
+
+  /** To group a table costs less than to join it with more than this share of its rows. */
+  private static final double LARGE_SHARE = 0.25;
+
+  /** Whether these parts have one of the values. Deleted rows count, so true is only a hint. */
+  boolean findsAny(Wanted wanted, List<Part> parts) {
+    Plan found = new Limit(matching(wanted), 0, 1);
+    return queries.firstRows(found, only(parts, wanted), purpose()).isPresent();
+  }
+
+  /** Gives the keys of these parts, deleted rows included. */
+  void read(List<Part> parts, Consumer<Batch> keys) {
+    queries.run(scan(table.id()), only(parts, new Wanted.All()), purpose(), keys);
+  }
+
+  /** The least and the greatest value of the key's first column, an integer, in these parts. */
+  LongSummaryStatistics span(List<Part> parts) {
+    Type type = key.types().getFirst();
+    Plan ends =
+        new Aggregate(
+            scan(table.id()),
+            List.of(),
+            List.of(PlanBuilder.call("min", type, 0), PlanBuilder.call("max", type, 0)));
+    Batch row = queries.firstRows(ends, only(parts, new Wanted.All()), purpose()).orElseThrow();
+    LongSummaryStatistics span = span(row.column(0));
+    span.combine(span(row.column(1)));
+    return span;
+  }
+
+  /** The same of some integers. If all are NULL, the least is above the greatest. */
+  static LongSummaryStatistics span(Vector values) {
+    return IntStream.range(0, values.size())
+        .filter(row -> !values.isNull(row))
+        .mapToLong(row -> (Long) values.get(row))
+        .summaryStatistics();
+  }
+
+  /** Fails with 23505 if two live rows of the table share one of the values. */
+  void requireUnique(Wanted wanted) {
+    boolean large =
+        wanted instanceof Wanted.Stored(List<Part> parts)
+            && parts.stream().mapToLong(Part::rows).sum() >= LARGE_SHARE * table.rows();
+    Plan groups =
+        new Aggregate(
+            matching(large ? new Wanted.All() : wanted),
+            PlanBuilder.positions(0, key.types().size()),
+            List.of(PlanBuilder.call("count", Type.BIGINT)));
+    Expr repeated = Expressions.call(">", PlanBuilder.lastColumn(groups), PlanBuilder.bigint(1));
+    Plan first = new Limit(PlanBuilder.filter(groups, repeated), 0, 1);
+    queries
+        .firstRows(first, only(table.parts(), wanted), purpose())
+        .ifPresent(
+            duplicate -> {
+              throw violation(duplicate);
+            });
+  }
+
+  /** The key's columns of the rows that have a wanted value. A key with a NULL equals none. */
+  private Plan matching(Wanted wanted) {
+    Plan rows = scan(table.id());
+    List<Expr> columns = PlanBuilder.columns(rows);
+    return switch (wanted) {
+      case Wanted.All _ ->
+          PlanBuilder.filter(
+              rows, columns.stream().map(each -> Expressions.call("is_not_null", each)).toList());
+      case Wanted.Stored _ -> semiJoin(rows, scan(WANTED_TABLE));
+      case Wanted.Listed(Batch keys) when keys.size() == 1 ->
+          PlanBuilder.filter(rows, equalities(columns, constants(keys)));
+      case Wanted.Listed(Batch keys) ->
+          semiJoin(PlanBuilder.filter(rows, bounds(columns, keys)), new Values(key.types(), keys));
+    };
+  }
+
+  private Plan semiJoin(Plan rows, Plan wanted) {
+    List<Expr> right = PlanBuilder.columns(key.types(), key.types().size());
+    return new Join(
+        JoinKind.SEMI, rows, wanted, Expr.and(equalities(PlanBuilder.columns(rows), right)));
+  }
+
+  private static List<Expr> equalities(List<Expr> left, List<Expr> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(column -> Expressions.call("=", left.get(column), right.get(column)))
+        .toList();
+  }
+
+  private List<Expr> constants(Batch row) {
+    return IntStream.range(0, key.types().size())
+        .<Expr>mapToObj(at -> new Expr.Constant(row.column(at).get(0), key.types().get(at)))
+        .toList();
+  }
+
+  /** A segment tests the bounds of an integer column without unpacking it. */
+  private static List<Expr> bounds(List<Expr> columns, Batch keys) {
+    List<Expr> bounds = new ArrayList<>();
+    for (int at = 0; at < columns.size(); at++) {
+      if (columns.get(at).type().isInteger()) {
+        LongSummaryStatistics range = span(keys.column(at));
+        bounds.add(Expressions.call(">=", columns.get(at), PlanBuilder.bigint(range.getMin())));
+        bounds.add(Expressions.call("<=", columns.get(at), PlanBuilder.bigint(range.getMax())));
+      }
+    }
+    return bounds;
+  }
+
+  private Plan scan(long id) {
+    return new Scan(id, table.name(), key.positions(), key.types(), Expr.TRUE);
+  }
+
+  /** A snapshot in which the table has just these parts. */
+  private Snapshot only(List<Part> parts, Wanted wanted) {
+    Snapshot narrowed = snapshot.withTable(table.withParts(parts));
+    return wanted instanceof Wanted.Stored(List<Part> own)
+        ? narrowed.withTable(
+            new Table(WANTED_TABLE, table.name(), table.columns(), own)
+                .withStatistics(table.statistics()))
+        : narrowed;
+  }
+
+  private String purpose() {
+    return "search for duplicates in " + key.name();
+  }
+
+  private SqlException violation(Batch rows) {
+    List<String> values =
+        IntStream.range(0, key.columns().size())
+            .mapToObj(at -> TextFormat.print(key.types().get(at), rows.column(at).get(0)))
+            .toList();
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"" + key.name() + "\"",
+        "Key (%s)=(%s) occurs more than once. Nothing was changed."
+            .formatted(String.join(", ", key.columns()), String.join(", ", values)),
+        null);
+  }
+}

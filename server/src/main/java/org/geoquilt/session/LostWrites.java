@@ -1,0 +1,97 @@
+package org.geoquilt.session;
+
+import org.geoquilt.catalog.Role;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.sql.statement.Statement;
+
+/**
+ * Keeps a client from taking a COMMIT that stores nothing for success. Once an error has cost a
+ * transaction block its writes, COMMIT fails with 40000. PostgreSQL answers with the tag ROLLBACK
+ * or with a warning, which QGIS, GDAL and most drivers do not look at.
+ *
+ * <p>The rule outlasts the block. QGIS answers a failed read with ROLLBACK, tells its user nothing,
+ * and goes on as if the block were open: it sets a savepoint before each write, and commits. So the
+ * loss is forgotten only when the client shows that it knows, by a BEGIN or by a write for which it
+ * has set no savepoint.
+ */
+final class LostWrites {
+  /** Whether the client has sent a write in the transaction at hand, whatever then came of it. */
+  private boolean sentWrite;
+
+  /** The first error of that transaction. Only its message, since a cause may quote any amount. */
+  private String error;
+
+  /** The error that cost an earlier block its writes, or null. */
+  private String loss;
+
+  /** Whether a SAVEPOINT has shown since then that the client takes that block for open. */
+  private boolean seemsOpen;
+
+  void noteSent(Statement statement) {
+    sentWrite |= isWrite(statement);
+  }
+
+  /** Text that could not be parsed counts as a write. */
+  void noteUnparsed() {
+    sentWrite = true;
+  }
+
+  private static boolean isWrite(Statement statement) {
+    return statement instanceof Statement.UserManagement
+        || RequiredRoles.neededFor(statement, "").filter(role -> role != Role.READER).isPresent();
+  }
+
+  void noteError(SqlException failure) {
+    error = error == null ? failure.getMessage() : error;
+  }
+
+  /** The block has gone back to before its errors. */
+  void forgetErrors() {
+    error = null;
+  }
+
+  /** Says that the transaction at hand has ended, and whether it was a block that failed. */
+  void endTransaction(boolean failedBlock) {
+    if (failedBlock && sentWrite) {
+      loss = error;
+    }
+    sentWrite = false;
+    error = null;
+  }
+
+  /** Says that the COMMIT of a block with writes has failed, and has stored nothing. */
+  void noteFailedCommit(SqlException failure) {
+    loss = failure.getMessage();
+  }
+
+  void noteSavepoint() {
+    seemsOpen = loss != null;
+  }
+
+  void forgetLoss() {
+    loss = null;
+    seemsOpen = false;
+  }
+
+  /** Refuses a write that the client takes for a part of the lost block. It would commit alone. */
+  void admit(Statement statement) {
+    if (isWrite(statement)) {
+      if (seemsOpen) {
+        checkCanCommit();
+      }
+      forgetLoss();
+    }
+  }
+
+  void checkCanCommit() {
+    if (loss != null) {
+      throw new SqlException(
+          SqlState.TRANSACTION_ROLLBACK,
+          "the transaction was rolled back, because of an earlier error: " + loss,
+          "None of its changes is stored. Begin another.",
+          null);
+    }
+  }
+}
