@@ -185,3 +185,14 @@ Nothing in `faults/` has changed, and the other tests have only gained lines.
 A tester who changed none of them read the others at d1ba03a2. The tests that only lost their mark as expected failures are stricter, and `UnsupportedSyntaxTest` is as strict, since its removed case is now supported and tested.
 The first change of `EarlierDefinitionsTest` was right for the undoing of a fix, but missed a case, which the second has.
 Another read the last two at 2ad77365, and found both stricter.
+
+## The fault check, for labels that refuse every retry
+
+A tester who did not write the changes read `faults/blackbox` and `faults/check` against cab2c210. They were read, not run against planted bugs.
+
+- Reused labels: stricter. Another load was allowed to be stored or refused in any way; now it must get 23G01 and leave no row.
+- Retries: stricter. 23G01 counts as an acknowledgement, so its rows must be there. Two successes under one label, and a 23G01 before any attempt that could have committed, are new violations.
+- A committed load never vanishes: stricter, since the exception for 20,000 loads is gone.
+- The ledger: as strict. A write that is wrongly accepted after a refused marker shows as six rows.
+- The upgrade: **narrower**. It now waits until no `load --machines` is running, so nothing tests a load that the earlier release left half done.
+  Such a load cannot be resumed any more. It should still fail and show no row, and no check says so.
