@@ -8,12 +8,13 @@ import static org.geoquilt.bench.atlas.Land.WEST;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.LocalDate;
-import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.geoquilt.bench.atlas.Land.Stream;
 import org.geoquilt.bench.atlas.Outlines.Disc;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -23,12 +24,14 @@ import org.locationtech.jts.geom.Geometry;
  * later.
  */
 public final class Atlas {
+  /** The first day of the data. Days are counted from it. */
+  public static final LocalDate EPOCH = LocalDate.of(2017, 1, 1);
+
   /** A city cell holds LOTS x LOTS parcels. */
   private static final int LOTS = 18;
 
   private static final int SPECIES = 2_000;
   private static final int RIVERS = 8;
-  private static final LocalDate EPOCH = LocalDate.of(2017, 1, 1);
   private static final int DAYS = 3_652;
   private static final List<String> RURAL_USES =
       List.of("forest", "forest", "range", "crop", "crop", "wetland");
@@ -40,11 +43,26 @@ public final class Atlas {
   /** A parcel's corners and the middles of its sides, in half sides from its first corner. */
   private static final int[] PARCEL_STEPS = {0, 0, 1, 0, 2, 0, 2, 1, 2, 2, 1, 2, 0, 2, 0, 1};
 
-  private static final HexFormat HEX = HexFormat.of().withUpperCase();
+  /** How far a parcel's vertex is moved at most, in half sides. */
+  private static final double JITTER = 0.24;
+
   private static final int IDS_PER_WRITE = 1024;
 
   /** Every {@code step}-th id from {@code first} up to, and without, {@code end}. */
   public record Ids(long first, long end, long step) {}
+
+  /** A block of a grid's squares, by the numbers of its outermost columns and rows. */
+  private record Squares(int west, int east, int south, int north) {
+    /** Those that may meet a box once their vertices are moved and rounded. */
+    static Squares near(Envelope box, double side) {
+      double reach = JITTER / 2 + 0.001;
+      return new Squares(
+          (int) Math.floor((box.getMinX() - WEST) / side - reach),
+          (int) Math.floor((box.getMaxX() - WEST) / side + reach),
+          (int) Math.floor((box.getMinY() - SOUTH) / side - reach),
+          (int) Math.floor((box.getMaxY() - SOUTH) / side + reach));
+    }
+  }
 
   private final Land land;
 
@@ -53,6 +71,10 @@ public final class Atlas {
       throw new IllegalArgumentException("the scale must be from 0.0001 to 4");
     }
     land = new Land(scale, seed);
+  }
+
+  SplitMix64 random(Stream stream, long index) {
+    return land.random(stream, index);
   }
 
   public long seed() {
@@ -71,6 +93,11 @@ public final class Atlas {
       case BURNS -> Math.round(2e6 * land.scale);
       case RESERVES -> Math.round(3e5 * land.scale);
     };
+  }
+
+  /** The ids from here on are the {@link Feed}'s. Late loads use those below. */
+  public long firstFeedId(AtlasTable table) {
+    return 16 * ids(table);
   }
 
   /** One of some equal parts of a table, counted from 0. */
@@ -105,8 +132,7 @@ public final class Atlas {
       for (long id = first; id < first + count; id += ids.step) {
         AtlasRow row = row(table, id);
         if (row != null) {
-          lines.append(id).append(',').append(row.attributes).append(',');
-          lines.append(HEX.formatHex(row.shape.ewkb())).append('\n');
+          lines.append(row.csv()).append('\n');
         }
       }
       out.write(lines.toString().getBytes(US_ASCII));
@@ -117,22 +143,65 @@ public final class Atlas {
   /** The row with this id, or null. */
   public AtlasRow row(AtlasTable table, long id) {
     return switch (table) {
-      case SIGHTINGS -> sighting(id);
+      case SIGHTINGS -> sighting(id).row();
       case PARCELS -> parcel(id);
       case BURNS -> burn(id);
       case RESERVES -> reserve(id);
     };
   }
 
-  private AtlasRow sighting(long id) {
+  /** The sighting with this id, without the cost of making its text. */
+  public Sighting sighting(long id) {
     SplitMix64 random = land.random(Stream.SIGHTING, id);
-    AtlasShape place = sightingPlace(random);
-    return new AtlasRow(
-        id, random.zipf(SPECIES) + "," + day(random) + "," + random.zipf(200), place);
+    AtlasShape.Point place = sightingPlace(random);
+    return new Sighting(
+        id,
+        (int) random.zipf(SPECIES),
+        (int) random.below(DAYS),
+        (int) random.zipf(200),
+        place.x(),
+        place.y());
+  }
+
+  /** The box that the parcels cover. Some sightings, burns and reserves reach beyond it. */
+  public Envelope bounds() {
+    return new Envelope(WEST, WEST + land.width, SOUTH, SOUTH + land.height);
+  }
+
+  /** All parcels that meet a box, and a few of their neighbours. */
+  public List<AtlasRow> parcelsNear(Envelope box) {
+    List<AtlasRow> parcels = new ArrayList<>();
+    Squares cells = Squares.near(box, CELL);
+    for (int row = Math.max(0, cells.south); row <= Math.min(cells.north, land.rows - 1); row++) {
+      for (int column = Math.max(0, cells.west);
+          column <= Math.min(cells.east, land.columns - 1);
+          column++) {
+        int cell = row * land.columns + column;
+        if (land.isUrban(cell)) {
+          addLots(cell, Squares.near(box, CELL / LOTS), parcels);
+        } else {
+          parcels.add(parcel(cell));
+        }
+      }
+    }
+    return parcels;
+  }
+
+  private void addLots(int cell, Squares lots, List<AtlasRow> parcels) {
+    long firstId = land.cells() + (long) land.cityIndex(cell) * LOTS * LOTS;
+    int west = cell % land.columns * LOTS;
+    int south = cell / land.columns * LOTS;
+    for (int up = Math.max(0, lots.south - south); up < LOTS && south + up <= lots.north; up++) {
+      for (int across = Math.max(0, lots.west - west);
+          across < LOTS && west + across <= lots.east;
+          across++) {
+        parcels.add(parcel(firstId + (long) up * LOTS + across));
+      }
+    }
   }
 
   /** 40% in cities (a tenth of those on a few exact spots), 25% by reserves, the rest anywhere. */
-  private AtlasShape sightingPlace(SplitMix64 random) {
+  private AtlasShape.Point sightingPlace(SplitMix64 random) {
     double kind = random.unit();
     if (kind < 0.40) {
       SplitMix64 place = kind < 0.04 ? land.random(Stream.HOTSPOT, random.zipf(1_000)) : random;
@@ -178,8 +247,8 @@ public final class Atlas {
       long across = 2 * column + PARCEL_STEPS[i];
       long up = 2 * row + PARCEL_STEPS[i + 1];
       SplitMix64 vertex = land.random(stream, (across << 32) | up);
-      ring[i] = WEST + side / 2 * (across + vertex.between(-0.24, 0.24));
-      ring[i + 1] = SOUTH + side / 2 * (up + vertex.between(-0.24, 0.24));
+      ring[i] = WEST + side / 2 * (across + vertex.between(-JITTER, JITTER));
+      ring[i + 1] = SOUTH + side / 2 * (up + vertex.between(-JITTER, JITTER));
     }
     return new AtlasShape.Polygon(List.of(ring));
   }

@@ -50,7 +50,7 @@ sealed interface AtlasShape {
         .putInt(SRID);
   }
 
-  private static double round(double degrees) {
+  static double round(double degrees) {
     return Math.rint(degrees * 1e7) / 1e7;
   }
 }

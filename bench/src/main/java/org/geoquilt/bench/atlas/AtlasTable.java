@@ -20,7 +20,7 @@ public enum AtlasTable {
   }
 
   /** The names of the columns, as the first line of a CSV file. */
-  String header() {
+  public String header() {
     return header;
   }
 }

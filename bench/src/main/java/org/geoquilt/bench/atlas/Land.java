@@ -1,5 +1,6 @@
 package org.geoquilt.bench.atlas;
 
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** The map that all four tables share: a grid of cells, a few of which are cities. */
@@ -21,7 +22,8 @@ final class Land {
     ZONE,
     BURN,
     RESERVE,
-    GIANT
+    GIANT,
+    FEED
   }
 
   final double scale;
@@ -68,6 +70,11 @@ final class Land {
 
   int cityCells() {
     return cityCells.length;
+  }
+
+  /** The inverse of {@link #cityCell}. */
+  int cityIndex(int cell) {
+    return Arrays.binarySearch(cityCells, cell);
   }
 
   int cityCell(int index) {
