@@ -1,22 +1,54 @@
 package org.geoquilt.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.bench.mix.Mix;
+import org.geoquilt.bench.peak.Gateways;
+import org.geoquilt.bench.peak.Peak;
+import org.geoquilt.bench.peak.PeakTraffic;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "mix", description = "The main job: analysts at peak while new rows arrive.")
+@Command(
+    name = "mix",
+    description = {
+      "The main job: analysts ask while new rows arrive.",
+      "With --rate or --feed it is Peak, which checks sampled answers and every write."
+    })
 final class MixCommand implements Callable<Integer> {
+  private static final int USUAL_ANALYSTS = 40;
+  private static final int PEAK_ANALYSTS = 400;
+  private static final int PEAK_SAMPLES = 20;
+
   @Mixin ServerOption target;
   @Mixin AtlasOptions data;
 
-  @Option(names = "--analysts", description = "Clients, with no think time.")
-  int analysts = 40;
+  @Option(
+      names = "--analysts",
+      description = "Connections that send queries. Default: 40, or 400 with --rate.")
+  Integer analysts;
+
+  @Option(
+      names = "--rate",
+      description = "Queries a second, at random moments. Without it, analysts have no think time.")
+  Double rate;
+
+  @Option(names = "--feed", description = "Loads of about 100 sightings a second.")
+  Double feed;
+
+  @Option(names = "--writers", description = "Connections that send the feed.")
+  int writers = 64;
+
+  @Option(
+      names = "--corrections",
+      description = "Updates and deletes by id a second. Default: a tenth of --feed.")
+  Double corrections;
 
   @Option(names = "--seconds", description = "For how long they send queries.")
   int seconds = 120;
@@ -29,8 +61,10 @@ final class MixCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "Afterwards, ask for so many sampled answers again, each on its own snapshot.")
-  int verify;
+      description =
+          "Afterwards, check so many sampled answers, each on its own snapshot. Default: 0, or 20"
+              + " with --rate or --feed.")
+  Integer verify;
 
   @Option(
       names = "--reference",
@@ -40,18 +74,45 @@ final class MixCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    boolean peak = rate != null || feed != null || corrections != null;
+    return peak ? runPeak() : runClosedLoop();
+  }
+
+  private int runPeak() throws IOException, InterruptedException {
+    if (reference != null) {
+      throw new IllegalArgumentException(
+          "--reference cannot be used with --rate or --feed, which compute the right answers");
+    }
+    double loads = requireNonNullElse(feed, 0.0);
+    PeakTraffic traffic =
+        new PeakTraffic(
+            requireNonNullElse(analysts, rate == null ? USUAL_ANALYSTS : PEAK_ANALYSTS),
+            requireNonNullElse(rate, PeakTraffic.NO_THINK_TIME),
+            writers,
+            loads,
+            requireNonNullElse(corrections, loads / 10),
+            Duration.ofSeconds(loadEvery),
+            Duration.ofSeconds(seconds),
+            PeakTraffic.USUAL_PATIENCE,
+            trafficSeed,
+            requireNonNullElse(verify, PEAK_SAMPLES));
+    return new Peak(Gateways.of(target.server()), data.atlas(), traffic, System.out).run() ? 0 : 1;
+  }
+
+  private int runClosedLoop() throws IOException, SQLException, InterruptedException {
+    int samples = requireNonNullElse(verify, 0);
     BenchServer server = target.server();
     BenchServer judge = reference == null ? server : BenchServer.parse(reference);
     Mix.Traffic traffic =
         new Mix.Traffic(
-            analysts,
+            requireNonNullElse(analysts, USUAL_ANALYSTS),
             Duration.ofSeconds(seconds),
             Duration.ofSeconds(loadEvery),
             trafficSeed,
-            verify);
+            samples);
     Mix mix = new Mix(server, data.atlas(), traffic, System.out);
     boolean answered = mix.run();
-    boolean right = verify == 0 || mix.verify(judge);
+    boolean right = samples == 0 || mix.verify(judge);
     return answered && right ? 0 : 1;
   }
 }

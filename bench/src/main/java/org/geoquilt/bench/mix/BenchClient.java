@@ -20,19 +20,26 @@ import org.postgresql.copy.PGCopyOutputStream;
 /** One connection, for one thread. */
 public final class BenchClient implements AutoCloseable {
   /** Rows as CSV, with a header. */
-  interface Csv {
+  public interface Csv {
     void writeTo(OutputStream out) throws IOException;
   }
 
   private final Connection connection;
 
-  BenchClient(Connection connection) {
+  public BenchClient(Connection connection) {
     this.connection = connection;
   }
 
   public void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  /** Runs a statement that changes rows, and returns how many it changed. */
+  public int update(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.executeUpdate(sql);
     }
   }
 
@@ -71,7 +78,8 @@ public final class BenchClient implements AutoCloseable {
     copy(table.sqlName(), out -> atlas.writeCsv(table, part, parts, out, progress));
   }
 
-  void copy(String table, Csv rows) throws SQLException {
+  /** Loads rows by {@code COPY}. */
+  public void copy(String table, Csv rows) throws SQLException {
     PGCopyOutputStream out =
         new PGCopyOutputStream(
             connection.unwrap(PGConnection.class), "COPY " + table + " FROM STDIN CSV HEADER");

@@ -64,9 +64,19 @@ public record BenchServer(
 
   /** A connection. Clients are spread over the gateways by number, and pass over dead ones. */
   public BenchClient connect(int number) throws SQLException {
+    return new BenchClient(open(number, "atlas", simpleQueries()));
+  }
+
+  /** A connection like those of {@link #connect}, to one gateway and no other. */
+  public Connection openOnly(int gateway) throws SQLException {
+    return new BenchServer(List.of(gateways.get(gateway)), database, user, password, tls)
+        .open(0, "atlas", simpleQueries());
+  }
+
+  private static Properties simpleQueries() {
     Properties properties = new Properties();
     properties.setProperty("preferQueryMode", "simple");
-    return new BenchClient(open(number, "atlas", properties));
+    return properties;
   }
 
   /** A plain JDBC connection to the first gateway that answers. */

@@ -1,6 +1,7 @@
 package org.geoquilt.bench.mix;
 
 import java.sql.SQLException;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasTable;
@@ -10,46 +11,62 @@ import org.geoquilt.bench.atlas.AtlasTable;
  * burns. Ids only grow, so the number of loads made names a snapshot, and a test of ids recreates
  * it later on any server.
  */
-record LateLoads(Atlas atlas) {
+public record LateLoads(Atlas atlas) {
   private static final int PARTS = 1000;
   private static final Pattern GROWING_TABLE = Pattern.compile("(FROM|JOIN) (sightings|burns) ");
 
   /** How many of these loads a server has had, counting its first rows as 2,000 of them. */
-  int made(BenchClient client) throws SQLException {
-    int part = partsIn(client, AtlasTable.SIGHTINGS);
-    long burns = client.number("SELECT max(id) FROM burns") + 1;
+  public int made(BenchClient client) throws SQLException {
+    long sightings = idsIn(client, AtlasTable.SIGHTINGS);
+    int part = (int) Math.ceilDiv(sightings * PARTS, atlas.ids(AtlasTable.SIGHTINGS));
+    long burns = idsIn(client, AtlasTable.BURNS);
     return burns < idLimit(AtlasTable.BURNS, 2 * part) ? 2 * part - 1 : 2 * part;
   }
 
-  private int partsIn(BenchClient client, AtlasTable table) throws SQLException {
-    long ids = client.number("SELECT max(id) FROM " + table.sqlName()) + 1;
-    return (int) Math.ceilDiv(ids * PARTS, atlas.ids(table));
+  private long idsIn(BenchClient client, AtlasTable table) throws SQLException {
+    String sql = "SELECT max(id) + 1 FROM %s WHERE id < %d";
+    return client.number(sql.formatted(table.sqlName(), atlas.firstFeedId(table)));
+  }
+
+  /** The table of the load that follows so many others. */
+  public static AtlasTable table(int made) {
+    return made % 2 == 0 ? AtlasTable.SIGHTINGS : AtlasTable.BURNS;
+  }
+
+  /** The ids of the load that follows so many others. */
+  public Atlas.Ids ids(int made) {
+    return atlas.ids(table(made), made / 2, PARTS);
   }
 
   /** Makes the load that follows so many others. */
   void makeNext(BenchClient client, int made) throws SQLException {
-    AtlasTable table = made % 2 == 0 ? AtlasTable.SIGHTINGS : AtlasTable.BURNS;
-    client.copy(atlas, table, made / 2, PARTS, _ -> {});
+    client.copy(atlas, table(made), made / 2, PARTS, _ -> {});
   }
 
-  /** A query that sees only the rows of the first so many loads. */
+  /** A query that sees only the first so many loads, and what earlier runs of Peak have fed. */
   String asOf(String sql, int made) {
+    return restricted(
+        sql, table -> "id < " + idLimit(table, made) + " OR id >= " + atlas.firstFeedId(table));
+  }
+
+  private static String restricted(String sql, Function<AtlasTable, String> condition) {
     return GROWING_TABLE
         .matcher(sql)
         .replaceAll(
             match -> {
               String name = match.group(2);
               AtlasTable table = name.equals("burns") ? AtlasTable.BURNS : AtlasTable.SIGHTINGS;
-              return "$1 (SELECT * FROM $2 WHERE id < " + idLimit(table, made) + ") ";
+              return "$1 (SELECT * FROM $2 WHERE " + condition.apply(table) + ") ";
             });
   }
 
   /** A query that sees none of these loads. */
   String beforeAny(String sql) {
-    return asOf(sql, 2 * PARTS);
+    return restricted(sql, table -> "id < " + atlas.ids(table));
   }
 
-  private long idLimit(AtlasTable table, int made) {
+  /** The id after a table's last, once so many loads are made. */
+  public long idLimit(AtlasTable table, int made) {
     int parts = table == AtlasTable.SIGHTINGS ? (made + 1) / 2 : made / 2;
     return atlas.ids(table) * parts / PARTS;
   }

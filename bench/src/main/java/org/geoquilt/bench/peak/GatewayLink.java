@@ -1,0 +1,82 @@
+package org.geoquilt.bench.peak;
+
+import java.sql.SQLException;
+import org.geoquilt.bench.mix.BenchClient;
+
+/**
+ * One client's connection, which is opened again after it breaks, to the next gateway that answers.
+ * It is for one thread, but any other may close it.
+ */
+final class GatewayLink implements AutoCloseable {
+  private final Gateways gateways;
+  private int gateway;
+  private volatile BenchClient client;
+  private volatile boolean closed;
+
+  /** Clients are spread over the gateways by their numbers. */
+  GatewayLink(Gateways gateways, int number) {
+    this.gateways = gateways;
+    gateway = number % gateways.count();
+  }
+
+  /** Whether an error leaves it unknown what the server did, as a lost connection does. */
+  static boolean isOutcomeUnknown(SQLException error) {
+    String state = error.getSQLState();
+    return state == null || state.startsWith("08") || state.startsWith("57P");
+  }
+
+  int gateway() {
+    return gateway;
+  }
+
+  BenchClient client() throws SQLException {
+    for (int tried = 1; client == null && !closed; tried++) {
+      try {
+        client = new BenchClient(gateways.connector().open(gateway));
+      } catch (SQLException e) {
+        gateway = (gateway + 1) % gateways.count();
+        if (tried == gateways.count()) {
+          throw e;
+        }
+      }
+    }
+    BenchClient open = client;
+    if (closed || open == null) {
+      disconnect();
+      throw new SQLException("the run is over", "08003");
+    }
+    return open;
+  }
+
+  /** Makes the link ready for the next request, after one has failed. */
+  void recoverFrom(SQLException error) {
+    try {
+      if (isOutcomeUnknown(error) || client == null) {
+        disconnect();
+      } else {
+        client().execute("ROLLBACK");
+      }
+    } catch (SQLException e) {
+      disconnect();
+    }
+  }
+
+  private void disconnect() {
+    BenchClient open = client;
+    client = null;
+    if (open != null) {
+      try {
+        open.abort();
+      } catch (SQLException e) {
+        // The connection is given up either way.
+      }
+    }
+  }
+
+  /** Fails the request that is running, and all later ones. */
+  @Override
+  public void close() {
+    closed = true;
+    disconnect();
+  }
+}

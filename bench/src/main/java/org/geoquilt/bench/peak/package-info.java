@@ -1,0 +1,9 @@
+/**
+ * Runs and checks Peak: Atlas's queries, a feed of small loads, corrections by id and the late
+ * loads, all at once and at given rates.
+ *
+ * <p>While it is timed, the client only records: each write in the {@code WriteLog}, and what
+ * queries saw of the writes as {@code Observation}s. It judges that record afterwards. A run ends
+ * in bounded time whatever the server does. It assumes that nobody else writes to the tables.
+ */
+package org.geoquilt.bench.peak;

@@ -1,0 +1,302 @@
+package org.geoquilt.bench.peak;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.geoquilt.bench.atlas.Atlas;
+import org.geoquilt.bench.atlas.AtlasTable;
+import org.geoquilt.bench.mix.AtlasLoader;
+import org.geoquilt.bench.mix.BenchClient;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.bench.mix.Mix;
+import org.geoquilt.bench.peak.FaultyConnections.Plant;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Peak's client passes a sound cluster, and finds each fault that is planted in front of one. */
+@Tag("slow")
+class PeakTest {
+  private static final Atlas ATLAS = new Atlas(0.0001, 7);
+  private static final Duration LENGTH = Duration.ofSeconds(4);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Plant NO_FAULT = (sql, server) -> server.run(sql);
+  private static final String INSERT_SIGHTINGS = "INSERT INTO sightings";
+  private static final List<String> FAULTS =
+      List.of("wrong", "lost", "unseen", "doubled", "torn", "phantom");
+
+  private static final PeakTraffic EVERYTHING =
+      new PeakTraffic(40, 30, 16, 10, 4, Duration.ofSeconds(2), LENGTH, PATIENCE, 1, 20);
+  private static final PeakTraffic FEED_ONLY = writesOnly(5, 0);
+  private static final PeakTraffic CORRECTIONS_ONLY = writesOnly(0, 3);
+
+  private static TestCluster cluster;
+  private static BenchServer server;
+
+  /** What a run returned and printed. */
+  private record Outcome(boolean passed, String printed) {
+    String field(String name) {
+      String line = printed.substring(printed.lastIndexOf("\nPEAK ") + "\nPEAK ".length()).strip();
+      Map<String, String> fields = Splitter.on(' ').withKeyValueSeparator('=').split(line);
+      return fields.get(name);
+    }
+
+    long count(String name) {
+      return Long.parseLong(field(name));
+    }
+
+    void assertPassed() {
+      assertThat(passed).as(printed).isTrue();
+      assertThat(FAULTS).as(printed).allMatch(fault -> count(fault) == 0);
+    }
+
+    /** The run failed with exactly one fault of this kind. */
+    void assertFound(String fault) {
+      assertThat(passed).as(printed).isFalse();
+      assertThat(count(fault)).as(printed).isEqualTo(1);
+    }
+  }
+
+  private static PeakTraffic writesOnly(double feed, double corrections) {
+    return new PeakTraffic(0, 0, 16, feed, corrections, Duration.ZERO, LENGTH, PATIENCE, 1, 0);
+  }
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(3);
+    String gateway = "127.0.0.1:" + cluster.port(1);
+    server = new BenchServer(List.of(gateway), "geoquilt", "geoquilt", TestCluster.PASSWORD);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void loadAtlas() throws SQLException, InterruptedException {
+    for (AtlasTable table : AtlasTable.values()) {
+      execute("DROP TABLE IF EXISTS " + table.sqlName());
+    }
+    new AtlasLoader(server, ATLAS, 1).load(new PrintStream(OutputStream.nullOutputStream()));
+  }
+
+  /** Runs a statement behind the client's back, and without its label. */
+  private static void execute(String sql) throws SQLException {
+    try (BenchClient client = server.connect(0)) {
+      client.execute(sql);
+    }
+  }
+
+  private static Outcome run(PeakTraffic traffic, Plant plant) throws InterruptedException {
+    return run(FaultyConnections.plant(Gateways.of(server), plant), traffic);
+  }
+
+  private static Outcome run(Gateways gateways, PeakTraffic traffic) throws InterruptedException {
+    ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    boolean passed =
+        new Peak(gateways, ATLAS, traffic, new PrintStream(printed, true, UTF_8)).run();
+    return new Outcome(passed, printed.toString(UTF_8));
+  }
+
+  /** A fault in the first statement of some kind, and in no other. */
+  private static Plant once(Predicate<String> kind, Plant fault) {
+    AtomicBoolean planted = new AtomicBoolean();
+    return (sql, sound) ->
+        kind.test(sql) && !planted.getAndSet(true) ? fault.run(sql, sound) : sound.run(sql);
+  }
+
+  private static Plant once(String prefix, Plant fault) {
+    return once(sql -> sql.startsWith(prefix), fault);
+  }
+
+  @Test
+  void testSoundClusterPassesRunAfterRun() throws SQLException, InterruptedException {
+    Outcome first = run(EVERYTHING, NO_FAULT);
+    Outcome second = run(EVERYTHING, NO_FAULT);
+
+    for (Outcome outcome : List.of(first, second)) {
+      outcome.assertPassed();
+      assertThat(outcome.count("answers_checked")).as(outcome.printed).isPositive();
+      assertThat(outcome.count("writes_checked")).as(outcome.printed).isPositive();
+      assertThat(outcome.field("rows_after")).isNotEqualTo(outcome.field("rows_before"));
+    }
+    assertThat(second.field("rows_before")).isEqualTo(first.field("rows_after"));
+
+    Mix.Traffic closedLoop = new Mix.Traffic(2, LENGTH, Duration.ofSeconds(1), 1, 10);
+    Mix mix = new Mix(server, ATLAS, closedLoop, System.out);
+    assertThat(mix.run() && mix.verify(server)).isTrue();
+  }
+
+  @Test
+  void testFindsAnswerThatIsAlwaysWrong() throws InterruptedException {
+    Plant dropsSomeRows =
+        (sql, sound) ->
+            sound.run(
+                sql.contains("ST_Intersects")
+                    ? sql.replace(
+                        "FROM sightings s", "FROM (SELECT * FROM sightings WHERE id % 100 > 0) s")
+                    : sql);
+
+    Outcome outcome = run(EVERYTHING, dropsSomeRows);
+
+    assertThat(outcome.passed).isFalse();
+    assertThat(outcome.count("wrong")).as(outcome.printed).isPositive();
+  }
+
+  @Test
+  void testFindsAnswerThatIgnoresTheFeed() throws InterruptedException {
+    run(FEED_ONLY, NO_FAULT).assertPassed();
+    String withoutFeed =
+        "FROM (SELECT * FROM sightings WHERE id < %d) s"
+            .formatted(ATLAS.firstFeedId(AtlasTable.SIGHTINGS));
+
+    Outcome outcome =
+        run(EVERYTHING, (sql, sound) -> sound.run(sql.replace("FROM sightings s", withoutFeed)));
+
+    assertThat(outcome.passed).isFalse();
+    assertThat(outcome.count("wrong")).as(outcome.printed).isPositive();
+  }
+
+  @Test
+  void testFindsLostLoad() throws InterruptedException {
+    run(FEED_ONLY, once(INSERT_SIGHTINGS, (_, _) -> false)).assertFound("lost");
+  }
+
+  @Test
+  void testFindsDoubledLoad() throws InterruptedException {
+    Plant twice =
+        (sql, sound) -> {
+          execute(sql);
+          return sound.run(sql);
+        };
+
+    run(FEED_ONLY, once(INSERT_SIGHTINGS, twice)).assertFound("doubled");
+  }
+
+  @Test
+  void testFindsLoadWithoutItsLastRow() throws InterruptedException {
+    Plant shortened = (sql, sound) -> sound.run(sql.substring(0, sql.lastIndexOf(", (")));
+
+    run(FEED_ONLY, once(INSERT_SIGHTINGS, shortened)).assertFound("torn");
+  }
+
+  @Test
+  void testFindsLoadWithoutItsBurn() throws InterruptedException {
+    run(FEED_ONLY, once("INSERT INTO burns", (_, _) -> false)).assertFound("torn");
+  }
+
+  @Test
+  void testFindsRefusedLoadThatWasStored() throws InterruptedException {
+    Plant refusedAfterwards =
+        (sql, sound) -> {
+          sound.run(sql);
+          throw new SQLException("planted", "58000");
+        };
+
+    run(FEED_ONLY, once(INSERT_SIGHTINGS, refusedAfterwards)).assertFound("phantom");
+  }
+
+  @Test
+  void testFindsLoadThatIsSeenLate() throws InterruptedException {
+    Plant hidesTheFeed =
+        (sql, sound) ->
+            sound.run(sql.replace("FROM sightings WHERE", "FROM sightings WHERE false AND"));
+    Predicate<String> isProbe = sql -> sql.contains("FEED_SIGHTINGS") && !sql.contains("id < ");
+
+    Outcome outcome =
+        run(
+            FEED_ONLY,
+            (sql, sound) -> (isProbe.test(sql) ? hidesTheFeed : NO_FAULT).run(sql, sound));
+
+    assertThat(outcome.passed).isFalse();
+    assertThat(outcome.count("unseen")).as(outcome.printed).isPositive();
+    assertThat(outcome.count("lost")).as(outcome.printed).isZero();
+  }
+
+  @Test
+  void testFindsLostCorrection() throws InterruptedException {
+    run(CORRECTIONS_ONLY, once("DELETE", (_, _) -> 1)).assertFound("lost");
+  }
+
+  @Test
+  void testFindsDoubledCorrection() throws InterruptedException {
+    Plant twice = (sql, sound) -> sound.run(sql.replace("+ 1000", "+ 2000"));
+
+    Outcome outcome = run(CORRECTIONS_ONLY, twice);
+
+    assertThat(outcome.passed).isFalse();
+    assertThat(outcome.count("doubled")).as(outcome.printed).isPositive();
+  }
+
+  @Test
+  void testWritesOfUnknownOutcomeAreStoredOnce() throws InterruptedException {
+    AtomicInteger writes = new AtomicInteger();
+    Plant losesConnections =
+        (sql, sound) -> {
+          if (!sql.matches("(?s)(INSERT|UPDATE|DELETE).*")) {
+            return sound.run(sql);
+          }
+          int turn = writes.getAndIncrement() % 4;
+          Object result = turn == 1 ? null : sound.run(sql);
+          if (turn <= 1) {
+            throw new SQLException("planted", "08006");
+          }
+          return result;
+        };
+
+    Outcome outcome = run(writesOnly(4, 1), losesConnections);
+
+    outcome.assertPassed();
+    assertThat(outcome.count("failed")).as(outcome.printed).isPositive();
+    assertThat(outcome.count("unresolved")).as(outcome.printed).isZero();
+  }
+
+  @Test
+  void testServerThatNeverAnswersMissesEveryQuery() throws InterruptedException {
+    CountDownLatch end = new CountDownLatch(1);
+    Plant hangs =
+        (sql, sound) -> {
+          if (sql.contains("ST_") && !sql.contains("UNION ALL")) {
+            Uninterruptibles.awaitUninterruptibly(end);
+          }
+          return sound.run(sql);
+        };
+    PeakTraffic traffic =
+        new PeakTraffic(2, 100, 1, 0, 0, Duration.ZERO, LENGTH, Duration.ofSeconds(15), 1, 0);
+
+    try {
+      Outcome outcome = run(traffic, hangs);
+
+      assertThat(outcome.count("unanswered")).as(outcome.printed).isBetween(340L, 460L);
+      assertThat(outcome.field("on_time_percent")).isEqualTo("0.0");
+      assertThat(outcome.field("query_p99")).isEqualTo("inf");
+    } finally {
+      end.countDown();
+    }
+  }
+
+  @Test
+  void testRefusesAtlasOfAnotherSeed() {
+    Peak peak = new Peak(Gateways.of(server), new Atlas(0.0001, 8), FEED_ONLY, System.out);
+
+    assertThatThrownBy(peak::run).hasMessageContaining("give --seed");
+  }
+}
