@@ -255,6 +255,36 @@ class ToolsTest {
     }
   }
 
+  @Test
+  void testQgisKeepsEditsBesideRefusalAndOtherEditor() throws Exception {
+    assertThat(qgisSaving("duplicate_key", "other_row"))
+        .contains(
+            "duplicate_key False ['b', 'c', 'x'] saved [(1, 'x'), (2, 'b'), (3, 'c')]",
+            "other_row ['theirs', 'x'] True saved [(1, 'x'), (2, 'theirs'), (3, 'c')]");
+  }
+
+  @Test
+  void testQgisReportsEditsThatLostARace() throws Exception {
+    assertThat(qgisSaving("same_row", "same_row_and_more_edits", "same_new_key", "failed_read"))
+        .contains(
+            "same_row failed failed [(1, 'theirs'), (2, 'b')]",
+            "same_row_and_more_edits False failed [(1, 'theirs'), (2, 'b')]",
+            "same_new_key failed [(1, 'a'), (2, 'b'), (3, 'theirs')]",
+            "failed_read failed [(1, 'a'), (2, 'b')]");
+  }
+
+  @Test
+  void testQgisOnlyAddsToTableWithoutKey() throws Exception {
+    assertThat(qgisSaving("no_key"))
+        .contains("no_key False ['a', 'b'] True saved [(1, 'a'), (2, 'b'), (3, 'c')]");
+  }
+
+  private List<String> qgisSaving(String... scenes) throws Exception {
+    List<String> words = new ArrayList<>(List.of("/usr/bin/python3", resource("qgis_saving.py")));
+    words.addAll(List.of(scenes));
+    return run(words.toArray(String[]::new)).lines().toList();
+  }
+
   private String psql(String... commands) throws Exception {
     List<String> words = new ArrayList<>(List.of("psql", "-X", "-At", "-v", "ON_ERROR_STOP=1"));
     for (String command : commands) {

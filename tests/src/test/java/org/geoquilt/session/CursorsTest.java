@@ -94,11 +94,10 @@ class CursorsTest {
       bob.run("UPDATE edited SET n = 3");
       assertThat(qgis.failure("DECLARE c CURSOR WITH HOLD FOR TABLE edited")).isEqualTo("40001");
       qgis.run("ROLLBACK");
-      qgis.run("UPDATE edited SET n = 4");
       assertThat(qgis.failure("SAVEPOINT s")).isEqualTo("25P01");
       qgis.run("ROLLBACK");
       assertThat(qgis.failure("UPDATE edited SET n = 5")).isEqualTo("40000");
-      assertThat(qgis.run("TABLE edited")).containsExactly("4");
+      assertThat(qgis.run("TABLE edited")).containsExactly("3");
       assertThat(qgis.failure("COMMIT")).isEqualTo("40000");
       qgis.run("BEGIN; COMMIT; DROP TABLE edited; COMMIT");
     }

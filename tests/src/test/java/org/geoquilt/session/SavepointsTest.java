@@ -51,7 +51,7 @@ class SavepointsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "INSERT INTO t VALUES (3), (9)",
+        "INSERT INTO t VALUES (8), (9)",
         "INSERT INTO t VALUES (9); TABLE t",
         "SET geoquilt.small_write_rows = 0; UPDATE t SET id = id + 10",
         "DELETE FROM t",
@@ -91,7 +91,7 @@ class SavepointsTest {
   @Test
   void aBlockThatDoesNotGoBackStoresNothing() throws SQLException {
     assertThat(ann.failure("BEGIN; DELETE FROM t; SAVEPOINT s; SELECT 1 / 0")).isEqualTo("22012");
-    ann.run("COMMIT");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
     assertThat(ann.failure("BEGIN; ROLLBACK TO s")).isEqualTo("3B001");
     assertThat(ann.failure("ROLLBACK; SAVEPOINT s")).isEqualTo("25P01");
     assertThat(bob.run(IDS)).containsExactly("1", "2");
@@ -132,7 +132,7 @@ class SavepointsTest {
 
   @Test
   void onlyTheConflictsOfWhatIsUndoneGoWithIt() throws SQLException {
-    ann.run("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s; DELETE FROM t WHERE id = 1");
+    ann.run("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s; DELETE FROM t WHERE id <= 2");
     bob.run("DELETE FROM t WHERE id = 2");
     assertThat(ann.failure(IDS)).isEqualTo("40001");
     ann.run("ROLLBACK TO s");

@@ -78,7 +78,7 @@ class TransactionsTest {
     ann.run("BEGIN; SET application_name = 'doomed'; INSERT INTO plots VALUES (3, NULL)");
     assertThat(ann.failure("INSERT INTO plots VALUES (NULL, NULL)")).isEqualTo("23502");
     assertThat(ann.failure("SELECT 1")).isEqualTo("25P02");
-    ann.run("END");
+    assertThat(ann.failure("END")).isEqualTo("40000");
     assertThat(ann.run(IDS)).containsExactly("1", "2");
     assertThat(ann.run("SHOW application_name")).doesNotContain("doomed");
   }
@@ -105,7 +105,7 @@ class TransactionsTest {
     ann.run("BEGIN; INSERT INTO plots VALUES (3, NULL)");
     bob.run("INSERT INTO plots VALUES (4, NULL)");
     ann.run("COMMIT");
-    ann.run("BEGIN; DELETE FROM plots WHERE id = 1");
+    ann.run("BEGIN; DELETE FROM plots WHERE id <= 2");
     bob.run("DELETE FROM plots WHERE id = 2");
     assertThat(ann.failure("COMMIT")).isEqualTo("40001");
     assertThat(ann.run(IDS)).containsExactly("1", "3", "4");
