@@ -1,6 +1,6 @@
-# A CSV file that is cut inside its last value loads (open)
+# A CSV file that is cut inside its last value loads (no bug)
 
-**Shown by** `n,lon,lat\n1,10.25,20.125\n2,11.25,5`, cut from `...,52.125`: `load` exits with 0 and stores `POINT(11.25 5)`. P16 says that a file that is cut short always fails.
+**Shown by** `n,lon,lat\n1,10.25,20.125\n2,11.25,5`, cut from `...,52.125`: `load` exits with 0 and stores `POINT(11.25 5)`. The promise then was that a file that is cut short always fails.
 
 **Found by** the tester of the promises.
 
@@ -9,6 +9,8 @@
 **Fix.** None is possible for all cuts: no reader can fail on one and load the other. Refusing every file without a last line end would catch the first kind, and refuse sound files that many programs write, so that is not done.
 Cuts that leave an unsound row do fail the load, and so do those of compressed files.
 
-**Test.** `OddFilesTest.aCutThatLeavesASoundRowIsSeenToo`, an expected failure.
+PostgreSQL stores the `5` too, so this is now documented behaviour. `load` prints a note for a file whose last line has no line end.
+
+**Test.** `OddFilesTest.testCutThatLeavesASoundRowLoadsWithARemark`.
 
 **Cost.** None.

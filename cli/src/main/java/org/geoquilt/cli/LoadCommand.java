@@ -18,7 +18,6 @@ import org.geoquilt.client.load.GatewayFailover;
 import org.geoquilt.client.load.LoadProgress;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.client.read.InputFile;
-import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.data.type.Geometries;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +51,11 @@ final class LoadCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "TABLE", description = "Created, or else added to.")
   String table;
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "Of any formats.")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Of any formats, or a folder of them.")
   List<Path> files;
 
   /**
@@ -83,31 +86,10 @@ final class LoadCommand implements Callable<Integer> {
   Path rejects;
 
   @Option(
-      names = "--from-srid",
-      paramLabel = "EPSG",
-      description = "The files' coordinate system. Default: what each says, or else 4326.")
-  Integer fromSrid;
-
-  @Option(
       names = "--srid",
       paramLabel = "EPSG",
       description = "The coordinate system of a new table; 0 keeps the numbers as they are.")
   int srid = Geometries.WGS_84;
-
-  @Option(
-      names = "--wkt",
-      paramLabel = "COLUMN",
-      description = "Where the geometry is, if not in wkt, geom or geometry.")
-  String wkt;
-
-  @Option(
-      names = "--longitude",
-      paramLabel = "COLUMN",
-      description = "Where X is, if not in decimalLongitude, longitude, lon, lng or x.")
-  String longitude;
-
-  @Option(names = "--latitude", paramLabel = "COLUMN", description = "Where Y is, likewise.")
-  String latitude;
 
   @Option(
       names = "--label",
@@ -123,6 +105,7 @@ final class LoadCommand implements Callable<Integer> {
               + " that was cut short resumes under its --label.")
   int writers = 1;
 
+  @Mixin ReadingOptions reading;
   @Mixin MachineOptions share;
   @Mixin ServerOption target;
   @Spec CommandSpec spec;
@@ -132,6 +115,7 @@ final class LoadCommand implements Callable<Integer> {
     requireConsistentOptions();
     FileLoad load = load();
     LoadReport report = new LoadReport(load.label(), table);
+    load.files().forEach(report::remarks);
     if (isBulk()) {
       return loadInBulk(load, report);
     }
@@ -156,6 +140,8 @@ final class LoadCommand implements Callable<Integer> {
 
   private void requireConsistentOptions() {
     require(label == null || !label.isEmpty(), "--label must not be empty");
+    require(
+        reading.headerLine == null || reading.headerLine >= 1, "--header-line must be at least 1");
     require(writers >= 1, "--writers must be at least 1");
     require(
         share.machine >= 1 && share.machine <= share.machines,
@@ -211,9 +197,8 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private FileLoad load() throws IOException {
-    InputOptions hints = new InputOptions(fromSrid, wkt, longitude, latitude);
-    List<InputFile> inputs = files.stream().map(file -> new InputFile(file, hints)).toList();
-    for (Path file : files) {
+    List<InputFile> inputs = reading.open(files);
+    for (Path file : inputs.stream().map(InputFile::path).toList()) {
       if (rejects != null && Files.exists(rejects) && Files.isSameFile(rejects, file)) {
         throw new IllegalArgumentException("--rejects would overwrite " + file);
       }

@@ -2,6 +2,7 @@ package org.geoquilt.cli;
 
 import java.util.List;
 import org.geoquilt.client.load.FileLoad;
+import org.geoquilt.client.read.InputFile;
 
 /** Tells a person what became of a load. */
 record LoadReport(String label, String table) {
@@ -11,6 +12,11 @@ record LoadReport(String label, String table) {
     if (!columns.isEmpty()) {
       System.out.printf("Created %s (%s).%n", table, String.join(", ", columns));
     }
+  }
+
+  void remarks(InputFile file) {
+    file.remarks()
+        .forEach(remark -> System.err.println("geoquilt: note: " + file.path() + ": " + remark));
   }
 
   /** The files are null if none were asked for. */

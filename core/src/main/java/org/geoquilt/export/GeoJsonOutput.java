@@ -10,8 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.GeometryConversions;
+import org.geoquilt.geometry.StraightEdges;
 import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection. The first spatial column is the geometry, in longitude and latitude. */
@@ -64,11 +68,31 @@ public final class GeoJsonOutput implements RowWriter {
     json.writeEndObject();
     json.writeFieldName("geometry");
     json.writeRawValue(
-        spatial >= 0 && values.get(spatial) instanceof Geometry shape
-            ? functions.asGeoJson(shape)
-            : "null");
+        spatial >= 0 && values.get(spatial) instanceof Geometry shape ? geometry(shape) : "null");
     json.writeEndObject();
     json.writeRaw('\n');
+  }
+
+  /** GeoJSON has no M and only straight edges. A shape that would become another is refused. */
+  private String geometry(Geometry shape) {
+    Column column = columns.get(spatial);
+    if (Dimensions.of(shape).hasM()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "GeoJSON cannot hold the M of " + column.name(),
+          "Write GeoParquet or CSV, or drop it with ST_Force2D or ST_Force3D.",
+          null);
+    }
+    if (column.type() == Type.GEOGRAPHY && !StraightEdges.followGeodesics(shape)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "GeoJSON has only planar edges, and the spherical ones of "
+              + column.name()
+              + " would run elsewhere",
+          "Write GeoParquet, shorten the edges with ST_Segmentize, or cast to geometry for the vertices alone.",
+          null);
+    }
+    return functions.asGeoJson(shape);
   }
 
   private void property(Type type, Object value) throws IOException {

@@ -85,7 +85,7 @@ class FilesTest {
   void pairsXOnlyWithY() throws Exception {
     workspace.load("numbered", workspace.write("numbered.csv", "X,Lat,Long_\n1,38.5,-122.25\n"));
     workspace.load("paired", workspace.write("both.csv", "lat,x,y\n38.5,1,2\n"));
-    assertThat(workspace.csv("SELECT * FROM numbered")).containsExactly("1,38.5,-122.25");
+    assertThat(workspace.csv("SELECT * FROM numbered")).containsExactly("1,POINT(-122.25 38.5)");
     assertThat(workspace.csv("SELECT * FROM paired")).containsExactly("38.5,POINT(1 2)");
   }
 

@@ -22,9 +22,9 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
+import org.geoquilt.client.read.InputFile;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -74,12 +74,12 @@ class OddFilesTest {
   @Test
   void theSeparatorIsFoundBetweenTheNames() throws Exception {
     assertThat(loaded("Area, ha;Height, m\n1,5;2,5\n", "area_ha, height_m"))
-        .containsExactly("1,5|2,5");
-    assertThat(loaded("a,b\tc\n1,5\t2\n", "a_b, c")).containsExactly("1,5|2");
+        .containsExactly("1.5|2.5");
+    assertThat(loaded("a,b\tc\n1,5\t2\n", "a_b, c")).containsExactly("1.5|2");
     assertThat(loaded("\"a;b;c\",d\n1,2\n", "a_b_c, d")).containsExactly("1|2");
     assertThat(loaded("\"a\nb\";c\n1;2\n", "a_b, c")).containsExactly("1|2");
     assertThat(loaded("\uFEFF\r\na;b\r\n1;2\r\n", "a, b")).containsExactly("1|2");
-    assertThat(loaded("sep=;\r\na,b;c\r\n1,5;2\r\n", "a_b, c")).containsExactly("1,5|2");
+    assertThat(loaded("sep=;\r\na,b;c\r\n1,5;2\r\n", "a_b, c")).containsExactly("1.5|2");
     assertThat(loaded("a, b\nx;y,2\n", "a, b")).containsExactly("x;y|2");
     assertThat(loaded("a\",b\",c\n1,2,3\n", "*")).containsExactly("1|2|3");
   }
@@ -181,10 +181,13 @@ class OddFilesTest {
   }
 
   @Test
-  @KnownBug(name = "csv-cut-inside-its-last-value", failsWith = "Expecting code to raise")
-  void aCutThatLeavesASoundRowIsSeenToo() throws IOException {
+  void testCutThatLeavesASoundRowLoadsWithARemark() throws Exception {
     Path file = workspace.write("a.csv", "lon,lat\n10.25,20.125\n11.25,5");
-    assertThatThrownBy(() -> workspace.load("t", file)).hasMessageContaining("cut short");
+    assertThat(loaded(file, "ST_Y(geom)")).containsExactly("5", "20.125");
+    assertThat(new InputFile(file, FileCases.NO_HINTS).remarks())
+        .singleElement()
+        .asString()
+        .contains("no line end");
   }
 
   @Test

@@ -36,17 +36,22 @@ public record Workspace(TestCluster cluster, Path directory) {
       boolean replace,
       boolean makeValid,
       Path rejects,
-      String label) {
+      String label,
+      InputOptions hints) {
     Request replacing() {
-      return new Request(table, files, true, makeValid, rejects, label);
+      return new Request(table, files, true, makeValid, rejects, label, hints);
+    }
+
+    Request reading(InputOptions others) {
+      return new Request(table, files, replace, makeValid, rejects, label, others);
     }
 
     Request makingValid() {
-      return new Request(table, files, replace, true, rejects, label);
+      return new Request(table, files, replace, true, rejects, label, hints);
     }
 
     Request rejectingTo(Path file) {
-      return new Request(table, files, replace, makeValid, file, label);
+      return new Request(table, files, replace, makeValid, file, label, hints);
     }
   }
 
@@ -55,7 +60,14 @@ public record Workspace(TestCluster cluster, Path directory) {
   }
 
   Request request(String table, Path... files) {
-    return new Request(table, List.of(files), false, false, null, UUID.randomUUID().toString());
+    return new Request(
+        table,
+        List.of(files),
+        false,
+        false,
+        null,
+        UUID.randomUUID().toString(),
+        new InputOptions(null, null, null, null));
   }
 
   FileLoad.Loaded load(String table, Path... files) throws IOException, SQLException {
@@ -68,8 +80,8 @@ public record Workspace(TestCluster cluster, Path directory) {
 
   FileLoad.Outcome run(Request request, UnaryOperator<Connection> network)
       throws IOException, SQLException {
-    InputOptions none = new InputOptions(null, null, null, null);
-    List<InputFile> files = request.files.stream().map(file -> new InputFile(file, none)).toList();
+    List<InputFile> files =
+        request.files.stream().map(file -> new InputFile(file, request.hints)).toList();
     try (Connection connection = cluster.connect()) {
       return new FileLoad(
               request.table,

@@ -12,12 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.RowVisitor;
 import org.geoquilt.data.format.Ewkb;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
@@ -67,8 +67,8 @@ final class FileTarget implements Target, RowVisitor {
   }
 
   @Override
-  public void heading(List<Column> fields, boolean located) {
-    fields.forEach(field -> Objects.requireNonNull(field.name()));
+  public void heading(Heading heading) {
+    heading.fields().forEach(field -> Objects.requireNonNull(field.name()));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package org.geoquilt.client.export;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Strings;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
@@ -15,17 +13,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.geoquilt.client.AtomicFile;
+import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
-import org.geoquilt.data.format.StoredValues;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.export.RowWriter;
-import org.postgresql.jdbc.PgResultSet;
 
 /** One query, and the form of its result. It runs in a transaction that cannot write. */
 public record Export(String sql, ExportFormat format) {
@@ -39,8 +34,10 @@ public record Export(String sql, ExportFormat format) {
   public long toFile(Connection connection, Path file, RowCounter progress)
       throws IOException, SQLException {
     try (AtomicFile unpublished = new AtomicFile(file)) {
-      begin(connection, progress);
-      long rows = fill(unpublished, connection, progress);
+      long rows;
+      try (OutputStream out = open(unpublished)) {
+        rows = write(connection, out, file.toAbsolutePath().getParent(), progress);
+      }
       unpublished.publish();
       return rows;
     }
@@ -60,10 +57,20 @@ public record Export(String sql, ExportFormat format) {
       }
       progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
       LongAdder rows = new LongAdder();
-      readers.inShards(
-          sql,
-          files.size(),
-          (number, reader) -> rows.add(fill(files.get(number), reader, progress)));
+      try (Closer outputs = Closer.create()) {
+        ConcurrentMap<Integer, DecimalRange> ranges = new ConcurrentHashMap<>();
+        List<ExportPart> parts = new ArrayList<>();
+        for (AtomicFile file : files) {
+          OutputStream out = outputs.register(open(file));
+          Path directory = name.toAbsolutePath().getParent();
+          parts.add(outputs.register(new ExportPart(format, out, directory, ranges)));
+        }
+        readers.inShards(
+            sql,
+            files.size(),
+            (number, reader) -> rows.add(fetch(reader, parts.get(number), progress)));
+        ParallelClients.run(parts.size(), number -> parts.get(number).finish());
+      }
       AtomicFile.publishAll(files);
       return rows.sum();
     }
@@ -81,74 +88,38 @@ public record Export(String sql, ExportFormat format) {
                 extension.isEmpty() ? "" : "." + extension));
   }
 
-  private long fill(AtomicFile file, Connection connection, RowCounter progress)
-      throws IOException, SQLException {
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file.path()))) {
-      return run(connection, out, progress);
-    }
+  private static OutputStream open(AtomicFile file) throws IOException {
+    return new BufferedOutputStream(Files.newOutputStream(file.path()));
   }
 
   /** Says how many rows it wrote. */
   public long to(Connection connection, OutputStream out, RowCounter progress)
       throws IOException, SQLException {
-    begin(connection, progress);
-    return run(connection, out, progress);
+    return write(connection, out, Path.of(System.getProperty("java.io.tmpdir")), progress);
   }
 
-  private static void begin(Connection connection, RowCounter progress) throws SQLException {
+  private long write(
+      Connection connection, OutputStream out, Path spoolDirectory, RowCounter progress)
+      throws IOException, SQLException {
     // The driver fetches rows a few at a time only inside a transaction.
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
     progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
+    try (ExportPart part = new ExportPart(format, out, spoolDirectory, new ConcurrentHashMap<>())) {
+      long rows = fetch(connection, part, progress);
+      part.finish();
+      return rows;
+    }
   }
 
-  private long run(Connection connection, OutputStream out, RowCounter progress)
+  private long fetch(Connection connection, ExportPart part, RowCounter progress)
       throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(FETCHED_ROWS);
       try (ResultSet result = statement.executeQuery(sql)) {
-        return write(result, out, progress);
+        return part.fetch(result, progress);
       }
     }
-  }
-
-  private long write(ResultSet result, OutputStream out, RowCounter progress)
-      throws IOException, SQLException {
-    List<Column> columns = columns(result);
-    RowWriter writer = format.open(columns, out);
-    long rows = 0;
-    for (; result.next(); rows++) {
-      List<Object> values = new ArrayList<>(columns.size());
-      for (Column column : columns) {
-        String text = result.getString(values.size() + 1);
-        values.add(text == null ? null : stored(column.type(), text));
-      }
-      writer.row(values);
-      progress.row();
-    }
-    writer.finish();
-    return rows;
-  }
-
-  /** A result may hold what the rules for input would refuse or change. */
-  private static Object stored(Type type, String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    return StoredValues.parse(type, bytes, 0, bytes.length);
-  }
-
-  private static List<Column> columns(ResultSet result) throws SQLException {
-    List<Column> columns = new ArrayList<>();
-    for (int at = 1; at <= result.getMetaData().getColumnCount(); at++) {
-      int oid = result.unwrap(PgResultSet.class).getColumnOID(at);
-      Type type =
-          Arrays.stream(Type.values())
-              .filter(each -> each.oid() == oid && each != Type.RECORD && each != Type.RECORD_ARRAY)
-              .findFirst()
-              .map(Type::lasting)
-              .orElse(Type.TEXT);
-      columns.add(new Column(result.getMetaData().getColumnLabel(at), type));
-    }
-    return columns;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.export.CsvOutput;
@@ -39,7 +40,9 @@ public enum ExportFormat {
                     "end " + file + " in .parquet, .geojson or .csv, or give --format"));
   }
 
-  RowWriter open(List<Column> columns, OutputStream out) throws IOException {
+  /** The ranges are those of the numeric columns, by position. Only Parquet needs them. */
+  RowWriter open(List<Column> columns, Map<Integer, DecimalRange> ranges, OutputStream out)
+      throws IOException {
     if (this == GEOJSON || this == GEOPARQUET) {
       Set<String> names = new HashSet<>();
       for (Column column : columns) {
@@ -53,7 +56,7 @@ public enum ExportFormat {
       case TABLE -> new TableOutput(columns, out);
       case CSV -> new CsvOutput(columns, out);
       case GEOJSON -> new GeoJsonOutput(columns, out);
-      case GEOPARQUET -> new ParquetOutput(columns, out);
+      case GEOPARQUET -> new ParquetOutput(new ParquetRows(columns, ranges), out);
     };
   }
 }

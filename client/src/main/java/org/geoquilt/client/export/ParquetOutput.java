@@ -11,7 +11,6 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.export.RowWriter;
 
 /** Parquet with Snappy, in row groups small enough to hold in memory. */
@@ -20,9 +19,9 @@ final class ParquetOutput implements RowWriter {
 
   private final ParquetWriter<List<Object>> writer;
 
-  ParquetOutput(List<Column> columns, OutputStream out) throws IOException {
+  ParquetOutput(ParquetRows rows, OutputStream out) throws IOException {
     writer =
-        new Builder(new Stream(out), new ParquetRows(columns))
+        new Builder(new Stream(out), rows)
             .withCompressionCodec(CompressionCodecName.SNAPPY)
             .withRowGroupSize(ROW_GROUP_BYTES)
             .build();

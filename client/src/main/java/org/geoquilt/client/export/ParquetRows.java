@@ -2,7 +2,10 @@ package org.geoquilt.client.export;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +28,21 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * Rows as GeoParquet 1.0. Shapes are written in longitude and latitude, the one system that needs
- * no description in PROJJSON. A type that Parquet lacks is written as text, and numeric as a
- * double.
+ * no description in PROJJSON. A type that Parquet lacks is written as text, and so is a numeric
+ * that is too wide for a DECIMAL.
  */
 final class ParquetRows extends WriteSupport<List<Object>> {
+  /** Any number of 38 digits fits. */
+  private static final int DECIMAL_BYTES = 16;
+
   private final GeometryConversions functions = new GeometryConversions();
   private final List<Column> columns;
+  private final Map<Integer, DecimalRange> ranges;
   private final Set<String> withoutSystem = new HashSet<>();
   private RecordConsumer out;
 
-  ParquetRows(List<Column> columns) {
+  ParquetRows(List<Column> columns, Map<Integer, DecimalRange> ranges) {
+    this.ranges = ranges;
     this.columns = columns;
   }
 
@@ -42,8 +50,22 @@ final class ParquetRows extends WriteSupport<List<Object>> {
   @SuppressWarnings("deprecation")
   public WriteContext init(Configuration unused) {
     Types.MessageTypeBuilder schema = Types.buildMessage();
-    columns.forEach(column -> schema.addField(field(column.type()).named(column.name())));
+    for (int at = 0; at < columns.size(); at++) {
+      Column column = columns.get(at);
+      schema.addField(
+          (isDecimal(at) ? decimalField(at) : field(column.type())).named(column.name()));
+    }
     return new WriteContext(schema.named("result"), Map.of());
+  }
+
+  private boolean isDecimal(int at) {
+    return ranges.containsKey(at) && ranges.get(at).fitsDecimal();
+  }
+
+  private Types.PrimitiveBuilder<PrimitiveType> decimalField(int at) {
+    return Types.optional(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY)
+        .length(DECIMAL_BYTES)
+        .as(LogicalTypeAnnotation.decimalType(ranges.get(at).scale(), DecimalRange.MAX_DIGITS));
   }
 
   private static Types.PrimitiveBuilder<PrimitiveType> field(Type type) {
@@ -58,7 +80,7 @@ final class ParquetRows extends WriteSupport<List<Object>> {
                   LogicalTypeAnnotation.timestampType(
                       type == Type.TIMESTAMPTZ, LogicalTypeAnnotation.TimeUnit.MICROS));
       case REAL -> Types.optional(PrimitiveTypeName.FLOAT);
-      case DOUBLE, NUMERIC -> Types.optional(PrimitiveTypeName.DOUBLE);
+      case DOUBLE -> Types.optional(PrimitiveTypeName.DOUBLE);
       case BYTEA, GEOMETRY, GEOGRAPHY -> Types.optional(PrimitiveTypeName.BINARY);
       default -> Types.optional(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
     };
@@ -75,7 +97,11 @@ final class ParquetRows extends WriteSupport<List<Object>> {
     for (int at = 0; at < columns.size(); at++) {
       if (values.get(at) != null) {
         out.startField(columns.get(at).name(), at);
-        write(columns.get(at), values.get(at));
+        if (isDecimal(at)) {
+          out.addBinary(decimal((BigDecimal) values.get(at), ranges.get(at).scale()));
+        } else {
+          write(columns.get(at), values.get(at));
+        }
         out.endField(columns.get(at).name(), at);
       }
     }
@@ -88,11 +114,20 @@ final class ParquetRows extends WriteSupport<List<Object>> {
       case SMALLINT, INTEGER, DATE -> out.addInteger(Math.toIntExact((Long) value));
       case BIGINT, TIMESTAMP, TIMESTAMPTZ -> out.addLong((Long) value);
       case REAL -> out.addFloat(((Double) value).floatValue());
-      case DOUBLE, NUMERIC -> out.addDouble(((Number) value).doubleValue());
+      case DOUBLE -> out.addDouble((Double) value);
       case BYTEA -> out.addBinary(Binary.fromConstantByteArray((byte[]) value));
       case GEOMETRY, GEOGRAPHY -> out.addBinary(shape(column, (Geometry) value));
       default -> out.addBinary(Binary.fromString(TextFormat.print(column.type(), value)));
     }
+  }
+
+  /** The digits as an integer in two's complement, with the highest byte first. */
+  private static Binary decimal(BigDecimal number, int scale) {
+    byte[] digits = number.setScale(scale, RoundingMode.UNNECESSARY).unscaledValue().toByteArray();
+    byte[] padded = new byte[DECIMAL_BYTES];
+    Arrays.fill(padded, (byte) (number.signum() < 0 ? -1 : 0));
+    System.arraycopy(digits, 0, padded, DECIMAL_BYTES - digits.length, digits.length);
+    return Binary.fromConstantByteArray(padded);
   }
 
   private Binary shape(Column column, Geometry shape) {

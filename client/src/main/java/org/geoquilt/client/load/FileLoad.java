@@ -82,13 +82,14 @@ public record FileLoad(
 
   private Outcome load(Connection connection, String digest, RowCounter progress)
       throws IOException, SQLException {
+    List<InputFile> inputs = filesFor(connection);
     TargetTable target = new TargetTable(connection, table);
     List<Column> columns = target.columns();
     long total = RowCounter.UNKNOWN_TOTAL;
     boolean creates = columns.isEmpty();
     if (creates) {
       progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-      SchemaInference inference = new SchemaInference(files, progress);
+      SchemaInference inference = new SchemaInference(inputs, progress);
       columns = inference.columns(srid);
       total = inference.rows();
     }
@@ -103,8 +104,11 @@ public record FileLoad(
     try (BadRows bad = new BadRows(rejects)) {
       long rows =
           new RowSender(target, columns, bad, progress::row)
-              .send(this, files, ColumnNaming.of(columns));
+              .send(this, inputs, ColumnNaming.of(columns));
       Loaded loaded = new Loaded(rows, bad.publish(), creates ? described(columns) : List.of());
+      if (replace && !creates && rows == 0) {
+        throw nothingLeft(loaded.rejected());
+      }
       return commit(connection, loaded);
     }
   }
@@ -122,7 +126,7 @@ public record FileLoad(
     CommittedLoad.find(connection, label)
         .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
     progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-    List<Column> columns = new SchemaInference(files, progress).columns(srid);
+    List<Column> columns = new SchemaInference(filesFor(connection), progress).columns(srid);
     target.create(columns);
     return described(columns);
   }
@@ -135,7 +139,24 @@ public record FileLoad(
       throw new IllegalArgumentException(
           "create the table " + table + " first: one machine's files may not show all its types");
     }
-    return new FileRowSource(this, columns, writers, machines);
+    FileLoad ofRole =
+        new FileLoad(table, filesFor(connection), srid, replace, makeValid, rejects, label);
+    return new FileRowSource(ofRole, columns, writers, machines);
+  }
+
+  private IllegalArgumentException nothingLeft(long rejected) {
+    return new IllegalArgumentException(
+        "--replace would leave %s empty, since %s. Nothing was changed; TRUNCATE empties a table."
+            .formatted(
+                table,
+                rejected == 0
+                    ? "the files have no rows"
+                    : "every row was rejected, for the reasons in " + rejects));
+  }
+
+  /** The files, whose dates are in the order of the role's DateStyle unless an option gives one. */
+  private List<InputFile> filesFor(Connection connection) throws SQLException {
+    return DateStyles.applyRole(files, connection);
   }
 
   private static List<String> described(List<Column> columns) {

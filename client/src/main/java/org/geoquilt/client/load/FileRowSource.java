@@ -54,7 +54,7 @@ public final class FileRowSource implements RowSource {
   /** In the order of the files, and not in that in which the writers come to them. */
   private void nameFields(InputFile file) {
     try {
-      naming.nextFile().of(file.firstHeading());
+      naming.nextFile().of(file.firstHeading().fields());
     } catch (IllegalArgumentException _) {
       // Its writer reports it, and the other shares are stored.
     }
@@ -100,8 +100,7 @@ public final class FileRowSource implements RowSource {
           int wanted = Math.ceilDiv(workers * SAMPLED_FOR_EACH_WORKER, machines * some.size());
           samples[number] = new RowSample(wanted, SAMPLED_BYTES / some.size(), read);
           for (InputFile file : files(shares.indexOf(some.get(number)))) {
-            samples[number].read(
-                file, new RowFitter(columns, naming, load.srid(), load.makeValid()));
+            samples[number].read(file, new RowFitter(load, file, columns, naming));
           }
         });
     return new Forecast(

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.client.read.ValueOptions;
 
 /**
  * Fingerprints of a load's files and options, which tell the same command from another. They are
@@ -44,8 +45,30 @@ final class InputDigest {
       Stream.of(hints.srid(), hints.wkt(), hints.longitude(), hints.latitude())
           .forEach(hint -> content.add(Objects.toString(hint, "")));
       content.add(hashOf(file));
+      optionalParts(file).forEach(content::add);
     }
     return content.toString();
+  }
+
+  /** Each is left out at its default, so that a later option changes no earlier fingerprint. */
+  private static Stream<String> optionalParts(InputFile file) {
+    ValueOptions values = file.hints().values();
+    return Stream.of(
+            part("header-line", values.headerLine()),
+            part("date-order", values.dateOrder()),
+            part("decimal-mark", values.decimalMark()),
+            part("round", values.round() ? true : null),
+            part("no-geometry", file.hints().noGeometry() ? true : null),
+            values.nulls().stream().flatMap(text -> part("null", text)),
+            values.textColumns().stream().flatMap(column -> part("text", column)),
+            file.partitionKeys().entrySet().stream()
+                .flatMap(
+                    key -> part("key", key.getKey() + "=" + Objects.toString(key.getValue(), ""))))
+        .flatMap(parts -> parts);
+  }
+
+  private static Stream<String> part(String name, Object value) {
+    return Stream.ofNullable(value).map(given -> name + "=" + given);
   }
 
   /** Says which rows the load may set aside. */

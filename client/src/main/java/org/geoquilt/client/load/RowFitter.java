@@ -2,12 +2,18 @@ package org.geoquilt.client.load;
 
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.geoquilt.client.read.Heading;
+import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
+import org.geoquilt.client.read.ShapeColumns;
+import org.geoquilt.client.read.Spellings;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.format.copy.StoredValueCheck;
@@ -17,9 +23,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.GeometryConversions;
-import org.locationtech.jts.geom.Dimension;
-import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
 /** Turns the rows of one file into the values of a table's columns. */
@@ -27,36 +30,33 @@ final class RowFitter {
   /** What a cut may leave of a number or a time. Of other types, it may leave any bad value. */
   private static final Pattern START_OF_A_NUMERAL = Pattern.compile("(?s)[-+.]+|.*[\\d\0].*");
 
-  /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
-  private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
-
-  private final GeometryConversions functions = new GeometryConversions();
   private final List<Column> columns;
   private final List<TypeModifiers> modifiers;
   private final Map<String, Integer> positions = new HashMap<>();
   private final ColumnNaming naming;
   private final ColumnNaming.OfFile names;
   private final int tiled;
-  private final int srid;
-  private final boolean makeValid;
+  private final Spellings spellings;
+  private final ShapeFitter shapes;
+  private final boolean round;
 
-  private List<Column> geometryFields = List.of();
+  private Heading heading;
 
-  /** The column of each of a row's values, or -1 for one that only makes the geometry. */
+  /** The column of each of a row's values, or -1 for one that has none of its own. */
   private int[] targets;
+
+  /** The value of a row that each column takes, or -1. */
+  private int[] sources;
 
   private List<Integer> filled;
 
   /** The spatial columns that take the geometry. */
   private int[] shaped;
 
-  /** Shapes go to {@code srid} if their column does not demand another. */
-  RowFitter(List<Column> columns, ColumnNaming naming, int srid, boolean makeValid) {
+  RowFitter(FileLoad load, InputFile file, List<Column> columns, ColumnNaming naming) {
     this.columns = columns;
-    this.makeValid = makeValid;
     modifiers = columns.stream().map(TypeModifierText::parse).toList();
     tiled = Column.tiledAmong(columns);
-    this.srid = srid;
     for (int at = 0; at < columns.size(); at++) {
       if (at != tiled) {
         positions.put(columns.get(at).name(), at);
@@ -64,34 +64,40 @@ final class RowFitter {
     }
     this.naming = naming;
     names = naming.nextFile();
+    spellings = file.spellings();
+    round = file.hints().values().round();
+    shapes = new ShapeFitter(load.srid(), load.makeValid(), round);
   }
 
-  /** They also fill the table's columns of their names, if it has such. */
-  void geometryFields(List<Column> fields) {
-    geometryFields = fields;
-  }
-
-  void heading(List<Column> fields, boolean located) {
-    if (located != (tiled >= 0)) {
+  /** The fields that make the geometry also fill the table's columns of their names. */
+  void heading(Heading heading) {
+    this.heading = heading;
+    if (tiled >= 0 && !heading.located()) {
       throw new IllegalArgumentException(
-          located
-              ? "it has a geometry, and the table has no column for one"
+          heading.doubt() != null
+              ? heading.doubt()
               : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
     }
-    int[] own = names.of(fields).stream().mapToInt(this::position).toArray();
+    List<String> ownNames = names.of(heading.fields());
+    int[] own =
+        IntStream.range(0, ownNames.size()).map(at -> position(ownNames.get(at), at)).toArray();
     int[] also =
-        geometryFields.stream()
+        heading.geometryFields().stream()
             .mapToInt(field -> positions.getOrDefault(naming.usual(field.name()), -1))
             .map(at -> Ints.contains(own, at) ? -1 : at)
             .toArray();
+    if (tiled < 0 && heading.located() && (also.length == 0 || Ints.contains(also, -1))) {
+      throw new IllegalArgumentException("it has a geometry, and the table has no column for one");
+    }
     targets = Ints.concat(own, also);
+    sources = IntStream.range(0, columns.size()).map(at -> Ints.indexOf(targets, at)).toArray();
     shaped =
         IntStream.concat(IntStream.of(tiled), IntStream.of(also))
             .filter(at -> at >= 0 && columns.get(at).type().isSpatial())
             .toArray();
     filled =
         IntStream.range(0, columns.size())
-            .filter(at -> !columns.get(at).serial() || Ints.contains(targets, at))
+            .filter(at -> !columns.get(at).serial() || sources[at] >= 0)
             .boxed()
             .toList();
   }
@@ -101,55 +107,110 @@ final class RowFitter {
     return filled.stream().map(columns::get).toList();
   }
 
-  private int position(String name) {
-    if (!positions.containsKey(name)) {
+  /**
+   * A field without a name, as a spreadsheet leaves after the last, needs a column only for a
+   * value.
+   */
+  private int position(String name, int field) {
+    if (!positions.containsKey(name) && !heading.field(field).name().isBlank()) {
       throw new IllegalArgumentException("the table has no column \"" + name + "\"");
     }
-    return positions.get(name);
+    return positions.getOrDefault(name, -1);
   }
 
-  /** The text of each column's value. Throws SqlException if the gateway would refuse the row. */
+  /** The text of each column's value. Throws SqlException if the row cannot be stored as it is. */
   String[] fit(InputRow row) {
     requireWhole(row);
-    Geometry shape = row.shape().get();
-    String[] texts = new String[columns.size()];
-    for (int field = 0; field < targets.length; field++) {
-      if (targets[field] >= 0) {
-        texts[targets[field]] = row.values().get(field);
-      }
-    }
-    for (int at : filled) {
-      Column column = columns.get(at);
-      boolean isGeometry = Ints.contains(shaped, at);
-      try {
-        Object value =
-            isGeometry
-                ? placed(shape, sridOf(at))
-                : texts[at] == null ? null : TextFormat.parse(column.type(), encodable(texts[at]));
-        StoredValueCheck.check(column, modifiers.get(at).coerce(value));
-        if (isGeometry && value != null) {
-          texts[at] = TextFormat.print(column.type(), value);
-        }
-      } catch (SqlException e) {
+    Geometry shape = tiled < 0 && !row.values().isEmpty() ? null : row.shape().get();
+    for (int field = 0; field < heading.fields().size(); field++) {
+      String value = row.values().get(field);
+      if (targets[field] < 0 && value != null && !value.isBlank()) {
         throw new SqlException(
-            e.state(), "column " + column.name() + ": " + e.getMessage(), null, e);
+            SqlState.BAD_COPY_FORMAT, "the value \"" + value + "\" has no name in the header");
       }
     }
-    return filled.stream().map(at -> texts[at]).toArray(String[]::new);
+    String[] texts = new String[filled.size()];
+    Arrays.setAll(texts, at -> text(filled.get(at), row, shape));
+    return texts;
+  }
+
+  private String text(int at, InputRow row, Geometry geometry) {
+    Column column = columns.get(at);
+    try {
+      if (Ints.contains(shaped, at)) {
+        return shapeText(at, geometry, heading.declaredShape());
+      }
+      String text = sources[at] < 0 ? null : standard(row, sources[at], column.type());
+      if (text != null
+          && column.type().isSpatial()
+          && heading.field(sources[at]).type().isSpatial()) {
+        Column field = heading.field(sources[at]);
+        int srid = Integer.parseInt(field.modifiers().getLast());
+        return shapeText(at, ShapeColumns.parse(text, srid), field.type());
+      }
+      if (text != null && column.type().element() != null) {
+        text = arrayText(at, text, row);
+      }
+      Object parsed = text == null ? null : TextFormat.parse(column.type(), encodable(text));
+      Object stored = modifiers.get(at).coerce(parsed);
+      StoredValueCheck.check(column, stored);
+      if (text != null && !round) {
+        ExactValues.require(column.type(), text, parsed, stored);
+      }
+      return text;
+    } catch (SqlException e) {
+      throw new SqlException(e.state(), "column " + column.name() + ": " + e.getMessage(), null, e);
+    }
+  }
+
+  private String standard(InputRow row, int field, Type type) {
+    String text = spellings.standard(heading, field, row.values().get(field), type, row.place());
+    return text != null && type.isInteger() ? ExactValues.asInteger(text, round) : text;
+  }
+
+  /** The elements of an array follow the rules of single values. */
+  private String arrayText(int at, String text, InputRow row) {
+    Type type = columns.get(at).type().element();
+    if (type.isSpatial()) {
+      return text;
+    }
+    List<String> elements = new ArrayList<>();
+    for (Object element : (List<?>) TextFormat.parse(Type.TEXT_ARRAY, encodable(text))) {
+      String standard =
+          spellings.standardElement(
+              heading.field(sources[at]), (String) element, type, row.place());
+      if (standard != null && !round) {
+        Object parsed = TextFormat.parse(type, standard);
+        ExactValues.require(type, standard, parsed, parsed);
+      }
+      elements.add(standard);
+    }
+    return TextFormat.print(Type.TEXT_ARRAY, elements);
+  }
+
+  private String shapeText(int at, Geometry shape, Type declared) {
+    Column column = columns.get(at);
+    Geometry fitted =
+        shape == null ? null : shapes.fit(shape, declared, column.type(), modifiers.get(at));
+    if (fitted != null && column.type() == Type.GEOGRAPHY) {
+      fitted = Geometries.toGeography(fitted);
+    }
+    StoredValueCheck.check(column, modifiers.get(at).coerce(fitted));
+    return fitted == null ? null : TextFormat.print(column.type(), fitted);
   }
 
   /** It goes before anything else that is wrong with the row, for which it could be set aside. */
   private void requireWhole(InputRow row) {
-    if (row.doubtful() < 0) {
+    if (row.doubtful() < 0 || targets[row.doubtful()] < 0) {
       return;
     }
     Type type = columns.get(targets[row.doubtful()]).type();
-    String text = row.values().get(row.doubtful());
     try {
-      var _ = TextFormat.parse(type, encodable(text));
+      String text = standard(row, row.doubtful(), type);
+      var _ = text == null ? null : TextFormat.parse(type, encodable(text));
     } catch (SqlException e) {
       boolean numeral = type.storage() != Type.Storage.OBJECT || type == Type.NUMERIC;
-      if (!numeral || START_OF_A_NUMERAL.matcher(text).matches()) {
+      if (!numeral || START_OF_A_NUMERAL.matcher(row.values().get(row.doubtful())).matches()) {
         throw row.cutShort(e);
       }
     }
@@ -164,27 +225,5 @@ final class RowFitter {
       throw new SqlException(
           SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"", null, e);
     }
-  }
-
-  private int sridOf(int column) {
-    return modifiers.get(column) instanceof TypeModifiers.Shape shape && shape.srid() != 0
-        ? shape.srid()
-        : srid;
-  }
-
-  private Geometry placed(Geometry shape, int srid) {
-    if (shape == null) {
-      return null;
-    }
-    if (shape.getSRID() == Geometries.WGS_84
-        && srid != 0
-        && !shape.isEmpty()
-        && !LON_LAT.covers(shape.getEnvelopeInternal())) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "not longitude and latitude; if the file is in another system, give --from-srid");
-    }
-    Geometry moved = functions.transform(shape, srid);
-    return makeValid && moved.getDimension() == Dimension.A ? functions.makeValid(moved) : moved;
   }
 }

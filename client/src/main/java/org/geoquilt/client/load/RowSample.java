@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
+import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.RowVisitor;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 
 /**
@@ -39,13 +39,8 @@ final class RowSample {
     file.read(
         new RowVisitor() {
           @Override
-          public void heading(List<Column> fields, boolean located) {
-            fitter.heading(fields, located);
-          }
-
-          @Override
-          public void geometryFields(List<Column> fields) {
-            fitter.geometryFields(fields);
+          public void heading(Heading heading) {
+            fitter.heading(heading);
           }
 
           @Override

@@ -3,6 +3,7 @@ package org.geoquilt.client.load;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.RowVisitor;
@@ -16,7 +17,7 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
       throws IOException, SQLException {
     CsvCopy copy = new CsvCopy(target, columns);
     for (InputFile file : files) {
-      file.read(visitor(file, new RowFitter(columns, naming, load.srid(), load.makeValid()), copy));
+      file.read(visitor(file, new RowFitter(load, file, columns, naming), copy));
     }
     return copy.end();
   }
@@ -32,14 +33,9 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
   private RowVisitor visitor(InputFile file, RowFitter fitter, CsvCopy copy) {
     return new RowVisitor() {
       @Override
-      public void heading(List<Column> fields, boolean located) {
-        fitter.heading(fields, located);
+      public void heading(Heading heading) {
+        fitter.heading(heading);
         copy.fill(fitter.filled());
-      }
-
-      @Override
-      public void geometryFields(List<Column> fields) {
-        fitter.geometryFields(fields);
       }
 
       @Override

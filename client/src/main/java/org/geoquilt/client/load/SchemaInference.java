@@ -7,15 +7,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.RowVisitor;
+import org.geoquilt.client.read.Spellings;
 import org.geoquilt.client.read.TypeInference;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
@@ -24,49 +30,109 @@ import org.locationtech.jts.geom.Point;
  * hold them.
  */
 final class SchemaInference implements RowVisitor {
-  private final RowCounter progress;
-  private final Map<String, Type> types = new LinkedHashMap<>();
-  private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)\\s*(nan|[-+]?inf(inity)?)\\s*");
 
-  /** The columns with an integer that a double would round. */
-  private final Set<String> wide = new HashSet<>();
+  /**
+   * Such as a dash, a question mark or a spreadsheet's error. Only its author knows what it means.
+   */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?i)\\s*([-\u2013\u2014.?*_]+|#[A-Z/0]+[!?]|n\\.[ad]\\.|missing|nil)\\s*");
+
+  /** What is known of one column. */
+  private static final class Guess {
+    Type type = Type.UNKNOWN;
+    boolean isNamed;
+    boolean hasValue;
+
+    /** Whether it has an integer that a double would round. */
+    boolean isWide;
+
+    boolean hasNotFinite;
+
+    /** The first placeholder, with its file and place; or null. */
+    String placeholder;
+
+    /** For each file, a check of its first value that may have two meanings in some type. */
+    final Map<InputFile, Consumer<Type>> doubts = new LinkedHashMap<>();
+
+    Type settled() {
+      if (hasNotFinite) {
+        boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
+        return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
+      }
+      return type == Type.DOUBLE && isWide ? Type.NUMERIC : type == Type.UNKNOWN ? Type.TEXT : type;
+    }
+  }
+
+  private final RowCounter progress;
+  private final Map<String, Guess> guesses = new LinkedHashMap<>();
+  private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
+  private final Set<String> unusedTextColumns = new HashSet<>();
 
   private boolean located;
   private boolean points;
   private boolean otherShapes;
+  private boolean spherical;
+
+  /** Whether a file that does not declare spherical edges has a line or a polygon. */
+  private boolean planarEdges;
+
   private long rows;
 
+  private InputFile file;
   private ColumnNaming.OfFile naming;
-  private List<Column> fields;
-  private List<String> names;
+  private Heading heading;
+  private List<Guess> ofFields;
 
   SchemaInference(List<InputFile> files, RowCounter progress) {
     this.progress = progress;
+    files.forEach(each -> unusedTextColumns.addAll(each.hints().values().textColumns()));
     ColumnNaming ofAll = new ColumnNaming(Set.of());
-    for (InputFile file : files) {
+    for (InputFile next : files) {
+      file = next;
       naming = ofAll.nextFile();
       file.read(this);
     }
+    if (!unusedTextColumns.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--text names " + unusedTextColumns + ", but the columns are " + guesses.keySet());
+    }
+    guesses.forEach(SchemaInference::requireCertain);
+  }
+
+  private static void requireCertain(String column, Guess guess) {
+    Type type = guess.settled();
+    if (guess.placeholder != null && type != Type.TEXT) {
+      throw new IllegalArgumentException(
+          ("%s stands among the %s values of %s; give it with --null if it means NULL, or keep the"
+                  + " column as it is written with --text %3$s")
+              .formatted(guess.placeholder, type.sqlName(), column));
+    }
+    guess.doubts.forEach((file, check) -> file.blame(() -> check.accept(type)));
   }
 
   long rows() {
     return rows;
   }
 
+  /** Further spatial columns come after the geometry, since the first one places the rows. */
   List<Column> columns(int srid) {
     List<Column> columns = new ArrayList<>();
-    types.forEach((name, type) -> columns.add(new Column(name, settled(name, type))));
+    List<Column> spatial = new ArrayList<>();
+    guesses.forEach(
+        (name, guess) -> {
+          if (guess.isNamed || guess.hasValue || guesses.size() == 1) {
+            Type type = guess.settled();
+            (type.isSpatial() ? spatial : columns).add(new Column(name, type));
+          }
+        });
     if (located) {
-      columns.add(new Column(ColumnNaming.GEOMETRY, Type.GEOMETRY, modifiers(srid), false));
+      boolean isGeography = spherical && !planarEdges && Geometries.canBeGeography(srid);
+      Type type = isGeography ? Type.GEOGRAPHY : Type.GEOMETRY;
+      columns.add(new Column(ColumnNaming.GEOMETRY, type, modifiers(srid), false));
     }
+    columns.addAll(spatial);
     return columns;
-  }
-
-  private Type settled(String name, Type type) {
-    if (type == Type.DOUBLE && wide.contains(name)) {
-      return Type.NUMERIC;
-    }
-    return type == Type.UNKNOWN ? Type.TEXT : type;
   }
 
   /** Only points get their own kind: a later file may have a multi-part line or polygon. */
@@ -79,12 +145,25 @@ final class SchemaInference implements RowVisitor {
   }
 
   @Override
-  public void heading(List<Column> fields, boolean located) {
-    this.located |= located;
-    this.fields = fields;
-    names = naming.of(fields);
-    for (int at = 0; at < fields.size(); at++) {
-      types.merge(names.get(at), fields.get(at).type(), TypeInference::common);
+  public void heading(Heading heading) {
+    if (heading.doubt() != null) {
+      throw new IllegalArgumentException(heading.doubt());
+    }
+    this.heading = heading;
+    located |= heading.located();
+    spherical |= heading.declaredShape() == Type.GEOGRAPHY;
+    List<String> names = naming.of(heading.fields());
+    List<String> textColumns = file.hints().values().textColumns();
+    ofFields = new ArrayList<>();
+    for (String name : names) {
+      Column field = heading.field(ofFields.size());
+      Guess guess = guesses.computeIfAbsent(name, _ -> new Guess());
+      boolean isText = textColumns.contains(name) || textColumns.contains(field.name());
+      unusedTextColumns.remove(name);
+      unusedTextColumns.remove(field.name());
+      guess.type = TypeInference.common(guess.type, isText ? Type.TEXT : field.type());
+      guess.isNamed |= !field.name().isBlank();
+      ofFields.add(guess);
     }
   }
 
@@ -98,16 +177,41 @@ final class SchemaInference implements RowVisitor {
       // The second reading reports it.
       return;
     }
-    for (int at = 0; at < fields.size(); at++) {
+    for (int at = 0; at < ofFields.size(); at++) {
       String value = row.values().get(at);
-      Type type = fields.get(at).type();
-      if (type == Type.UNKNOWN && types.get(names.get(at)) != Type.TEXT) {
-        type = TypeInference.of(value);
-        types.merge(names.get(at), type, TypeInference::common);
+      if (value != null) {
+        ofFields.get(at).hasValue |= !value.isBlank();
+        if (ofFields.get(at).type != Type.TEXT) {
+          note(ofFields.get(at), at, value, row.place());
+        }
       }
-      if (type == Type.BIGINT && value != null && !TypeInference.survivesDouble(value)) {
-        wide.add(names.get(at));
+    }
+  }
+
+  private void note(Guess guess, int at, String value, String place) {
+    Type type = heading.field(at).type();
+    Spellings spellings = file.spellings();
+    if (type == Type.UNKNOWN) {
+      type = spellings.typeOf(heading, at, value);
+      if (type == Type.TEXT && NOT_FINITE.matcher(value).matches()) {
+        guess.hasNotFinite = true;
+        return;
       }
+      if (type == Type.TEXT && heading.csv() != null && PLACEHOLDER.matcher(value).matches()) {
+        if (guess.placeholder == null) {
+          guess.placeholder = "%s: %s: \"%s\"".formatted(file.path(), place, value);
+        }
+        return;
+      }
+      guess.type = TypeInference.common(guess.type, type);
+    }
+    if (type == Type.BIGINT && value.length() > TypeInference.EXACT_DIGITS) {
+      guess.isWide |= !TypeInference.survivesDouble(value.replaceAll("[^-\\d]", ""));
+    }
+    if (!guess.doubts.containsKey(file) && Spellings.mayBeUnclear(value, type)) {
+      Heading ofValue = heading;
+      guess.doubts.put(
+          file, settled -> spellings.requireCertain(ofValue, at, value, settled, place));
     }
   }
 
@@ -116,6 +220,8 @@ final class SchemaInference implements RowVisitor {
       dimensions.add(Dimensions.of(shape));
       points |= shape instanceof Point;
       otherShapes |= !(shape instanceof Point);
+      planarEdges |=
+          heading.declaredShape() != Type.GEOGRAPHY && shape.getDimension() > Dimension.P;
     }
   }
 }

@@ -7,12 +7,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/**
- * How a CSV file is written, as its start tells.
- *
- * @param declared whether a line such as Excel's {@code sep=;} stands before the header
- */
-record CsvDialect(char separator, char quote, boolean declared) {
+/** How the fields of a CSV file are separated and quoted, as its start tells. */
+record CsvDialect(char separator, char quote) {
   /** GBIF and eBird never quote a field, and their quotation marks need not pair up. */
   private static final List<String> UNQUOTED_HEADERS =
       List.of("gbifID\t", "GLOBAL UNIQUE IDENTIFIER\t");
@@ -30,23 +26,27 @@ record CsvDialect(char separator, char quote, boolean declared) {
   /** Tabs beside another mark, or at the end, only align the columns. */
   private static final Pattern PADDING = Pattern.compile("(?<=[,;]) *\t[ \t]*|\t[ \t]*(?=[,;]|$)");
 
+  /** A quoted field, which the text's end may cut. */
+  static final Pattern QUOTED = Pattern.compile("(?<=^|[,;|\t\r\n])(?:\"[^\"]*+(?:\"|\\z))++");
+
   private static final Pattern DECLARATION = Pattern.compile("(?i)(\"?)sep=([^\"])\\1[\r\n]");
 
-  /** The text may end anywhere after the header. */
-  static CsvDialect of(String start) {
-    String text = BLANK_LINES.matcher(start).replaceFirst("");
-    Matcher declaration = DECLARATION.matcher(text);
-    if (declaration.lookingAt()) {
-      return new CsvDialect(declaration.group(2).charAt(0), '"', true);
-    }
+  /** What a first line such as Excel's {@code sep=;} says; or null. */
+  static CsvDialect declaredIn(String start) {
+    Matcher declaration = DECLARATION.matcher(BLANK_LINES.matcher(start).replaceFirst(""));
+    return declaration.lookingAt() ? new CsvDialect(declaration.group(2).charAt(0), '"') : null;
+  }
+
+  /** The text starts with the header, and may end anywhere after it. */
+  static CsvDialect of(String text) {
     List<String> lines = LINES.splitToList(withoutQuotedFields(text));
     if (lines.isEmpty()) {
-      return new CsvDialect(',', '"', false);
+      return new CsvDialect(',', '"');
     }
     String header = lines.getFirst();
     return UNQUOTED_HEADERS.stream().anyMatch(header::contains)
-        ? new CsvDialect('\t', NO_QUOTE, false)
-        : new CsvDialect(separator(header, lines.subList(1, lines.size())), '"', false);
+        ? new CsvDialect('\t', NO_QUOTE)
+        : new CsvDialect(separator(header, lines.subList(1, lines.size())), '"');
   }
 
   /**
@@ -63,7 +63,8 @@ record CsvDialect(char separator, char quote, boolean declared) {
                     .thenComparingInt(mark -> weight(mark, marks))
                     .thenComparingLong(mark -> fitting(mark, header, rows))
                     .thenComparingInt(mark -> -SEPARATORS.indexOf(mark)))
-            .orElse(',');
+            .orElse(
+                count('|', header) > 0 && 2 * fitting('|', header, rows) > rows.size() ? '|' : ',');
     if (best == ','
         && count(';', marks) >= Math.max(1, count(',', marks))
         && 2 * fitting(';', header, rows) > rows.size()) {
@@ -95,19 +96,6 @@ record CsvDialect(char separator, char quote, boolean declared) {
 
   /** Of each, only its quotation marks are left. */
   private static String withoutQuotedFields(String text) {
-    StringBuilder rest = new StringBuilder();
-    boolean quoted = false;
-    boolean mayOpen = true;
-    for (int at = 0; at < text.length(); at++) {
-      char next = text.charAt(at);
-      if (next == '"' && mayOpen) {
-        quoted = !quoted;
-        rest.append(next);
-      } else if (!quoted) {
-        rest.append(next);
-        mayOpen = SEPARATORS.contains(next) || next == '\r' || next == '\n';
-      }
-    }
-    return rest.toString();
+    return QUOTED.matcher(text).replaceAll("\"\"");
   }
 }

@@ -2,16 +2,16 @@ package org.geoquilt.client.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.PeekingIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.io.InputStreamReader;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Column;
@@ -27,40 +28,44 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
-/** UTF-8 text under a header, separated by commas, tabs or semicolons. An empty field is NULL. */
+/** UTF-8 text under a header. An empty field is NULL, and a row without any value is skipped. */
 final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** Stands for a quoted empty field. No decoded text has half of a surrogate pair. */
+  private static final String EMPTY_TEXT = String.valueOf(Character.MIN_LOW_SURROGATE);
 
   private CsvInput() {}
 
   static void read(InputStream in, InputOptions hints, RowVisitor visitor) throws IOException {
     LastByte source = new LastByte(in);
     BufferedReader text = decoded(source);
-    String start = start(text);
-    CsvDialect dialect = CsvDialect.of(start);
-    try (CsvReader<CsvRecord> reader = open(text, dialect)) {
-      PeekingIterator<CsvRecord> records = Iterators.peekingIterator(reader.iterator());
-      // A record does not tell a blank line from an empty name in quotes.
-      long blanks = start.lines().takeWhile(String::isBlank).count();
-      while (blanks-- > 0 && records.hasNext() && isSpace(records.peek())) {
-        records.next();
-      }
-      Iterators.advance(records, dialect.declared() ? 1 : 0);
-      if (!records.hasNext()) {
+    CsvLayout layout = CsvLayout.of(start(text), hints);
+    try (CsvReader<CsvRecord> reader = open(text, layout)) {
+      reader.skipLines(layout.headerLine() - 1);
+      Iterator<CsvRecord> all = reader.iterator();
+      if (!all.hasNext()) {
         throw new IllegalArgumentException("it is empty");
       }
-      List<String> names = records.next().getFields();
-      ShapeColumns shape = ShapeColumns.find(names, hints);
-      shape.announce(names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), visitor);
+      List<String> names = fields(all.next());
+      ShapeColumns shape = ShapeColumns.byName(names, hints);
+      List<CsvRecord> first =
+          ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
+      shape = shape.orByContent(first.stream().map(CsvInput::fields).toList());
+      visitor.heading(
+          shape.heading(
+              names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), layout));
+      Iterator<CsvRecord> records = Iterators.concat(first.iterator(), all);
       while (records.hasNext()) {
         CsvRecord record = records.next();
+        List<String> fields = fields(record);
         // Under a header of one name, a blank line is a NULL.
-        if (names.size() == 1 || !isBlank(record)) {
-          InputRow row = row(record, names.size(), shape);
+        if (names.size() == 1 || !fields.stream().allMatch(String::isBlank)) {
+          InputRow row = row(record, names, shape, hints.values().nulls());
           if (!records.hasNext() && !source.endsLine()) {
-            row = withoutLineEnd(row, record.getFields(), names.size(), shape);
+            row = withoutLineEnd(row, fields, names.size(), shape);
           }
           visitor.row(row);
         }
@@ -70,12 +75,8 @@ final class CsvInput {
     }
   }
 
-  private static boolean isSpace(CsvRecord record) {
-    return record.getFieldCount() == 1 && record.getField(0).isBlank();
-  }
-
-  private static boolean isBlank(CsvRecord record) {
-    return record.getFieldCount() == 1 && record.getField(0).isEmpty();
+  private static List<String> fields(CsvRecord record) {
+    return Lists.transform(record.getFields(), field -> field.equals(EMPTY_TEXT) ? "" : field);
   }
 
   /**
@@ -143,10 +144,17 @@ final class CsvInput {
     return start.flip().toString();
   }
 
-  private static CsvReader<CsvRecord> open(BufferedReader text, CsvDialect dialect) {
+  private static CsvReader<CsvRecord> open(BufferedReader text, CsvLayout layout) {
+    FieldModifier emptyText =
+        new FieldModifier() {
+          @Override
+          public String modify(long line, int position, boolean quoted, String field) {
+            return quoted && field.isEmpty() && !layout.quotesAll() ? EMPTY_TEXT : field;
+          }
+        };
     return CsvReader.builder()
-        .fieldSeparator(dialect.separator())
-        .quoteCharacter(dialect.quote())
+        .fieldSeparator(layout.separator())
+        .quoteCharacter(layout.quote())
         .allowUnclosedQuote(false)
         .skipEmptyLines(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -155,22 +163,36 @@ final class CsvInput {
         .build(
             CsvRecordHandler.of(
                 limits ->
-                    limits.maxFieldSize(MAX_ROW_CHARACTERS).maxRecordSize(MAX_ROW_CHARACTERS)),
+                    limits
+                        .fieldModifier(emptyText)
+                        .maxFieldSize(MAX_ROW_CHARACTERS)
+                        .maxRecordSize(MAX_ROW_CHARACTERS)),
             text);
   }
 
-  private static InputRow row(CsvRecord record, int width, ShapeColumns shape) {
+  private static InputRow row(
+      CsvRecord record, List<String> names, ShapeColumns shape, List<String> nulls) {
     String place = "line " + record.getStartingLineNumber();
-    List<String> fields = record.getFields();
+    List<String> fields = fields(record);
     Supplier<String> original = () -> String.join("\t", fields);
-    if (fields.size() == width) {
-      return shape.row(place, Lists.transform(fields, Strings::emptyToNull), original);
+    boolean isHeader = names.size() > 1 && fields.equals(names);
+    if (fields.size() == names.size() && !isHeader) {
+      return shape.row(
+          place, Lists.transform(record.getFields(), field -> value(field, nulls)), original);
     }
     Supplier<Geometry> failure =
         () -> {
           throw InputRow.bad(
-              "it has %d fields, and the header has %d".formatted(fields.size(), width));
+              isHeader
+                  ? "it repeats the header"
+                  : "it has %d fields, and the header has %d"
+                      .formatted(fields.size(), names.size()));
         };
     return new InputRow(place, List.of(), failure, original);
+  }
+
+  private static String value(String field, List<String> nulls) {
+    String text = field.equals(EMPTY_TEXT) ? "" : field;
+    return field.isEmpty() || nulls.contains(text) ? null : text;
   }
 }

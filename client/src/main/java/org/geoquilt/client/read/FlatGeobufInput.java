@@ -39,6 +39,8 @@ final class FlatGeobufInput {
       Header header = Header.getRootAsHeader(next(in).orElseThrow(EOFException::new));
       Objects.checkIndex(header.columnsLength(), header.getByteBuffer().capacity());
       Preconditions.checkArgument(header.indexNodeSize() != 1, "its index is damaged");
+      Preconditions.checkArgument(
+          !header.hasT() && !header.hasTm(), "its vertices have times, which no column can hold");
       if (header.indexNodeSize() > 0 && header.featuresCount() > 0) {
         in.skipNBytes(
             PackedRTree.calcSize(Math.toIntExact(header.featuresCount()), header.indexNodeSize()));
@@ -56,7 +58,7 @@ final class FlatGeobufInput {
             .mapToObj(header::columns)
             .map(column -> new Column(Strings.nullToEmpty(column.name()), typeOf(column.type())))
             .toList();
-    visitor.heading(fields, true);
+    visitor.heading(Heading.ofFeatures(fields));
     long count = 0;
     for (Optional<ByteBuffer> bytes = next(in); bytes.isPresent(); bytes = next(in)) {
       Feature feature = Feature.getRootAsFeature(bytes.get());

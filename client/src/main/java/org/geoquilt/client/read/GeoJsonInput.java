@@ -10,19 +10,24 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Streams;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.GeometryConversions;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection, or features one after another. Only one feature is in memory at a time. */
@@ -40,7 +45,7 @@ final class GeoJsonInput {
   }
 
   void read(InputStream in) throws IOException {
-    visitor.heading(List.of(), true);
+    visitor.heading(Heading.ofFeatures(List.of()));
     try (JsonParser parser = JSON.createParser(new WithoutRecordSeparators(in))) {
       while (parser.nextToken() != null) {
         outermost(parser);
@@ -161,7 +166,7 @@ final class GeoJsonInput {
           fields.add(new Column(name, typeOf(value)));
           values.add(text(value));
         });
-    visitor.heading(fields, true);
+    visitor.heading(Heading.ofFeatures(fields));
     String place = "line " + line + " (feature " + ++features + ")";
     visitor.row(new InputRow(place, values, () -> shape(feature, srid), feature::toString));
   }
@@ -187,8 +192,35 @@ final class GeoJsonInput {
     }
     JsonNode geometry = feature.path("geometry");
     return feature.hasNonNull("geometry")
-        ? Geometries.withSrid(
-            functions.fromGeoJson(geometry.toString()), commonSrid(geometry, srid(feature, srid)))
+        ? Geometries.withSrid(withMeasures(geometry), commonSrid(geometry, srid(feature, srid)))
         : null;
+  }
+
+  /** A position's fourth number is its M. SQL's parser ignores it, so it is read again as a Z. */
+  private Geometry withMeasures(JsonNode geometry) {
+    Geometry shape = functions.fromGeoJson(geometry.toString());
+    int ordinates = positions(geometry).mapToInt(JsonNode::size).max().orElse(0);
+    if (ordinates <= Dimensions.XYZ.count()) {
+      return shape;
+    }
+    if (ordinates > Dimensions.XYZM.count()) {
+      throw InputRow.bad("a position has more than four numbers");
+    }
+    JsonNode copy = geometry.deepCopy();
+    positions(copy).toList().forEach(position -> ((ArrayNode) position).remove(2));
+    Iterator<Coordinate> measures =
+        List.of(functions.fromGeoJson(copy.toString()).getCoordinates()).iterator();
+    return Geometries.move(
+        Dimensions.XYZM.force(shape), 0, vertex -> vertex[3] = measures.next().getZ());
+  }
+
+  private static Stream<JsonNode> positions(JsonNode node) {
+    if (node.isObject()) {
+      return Stream.of(node.path("coordinates"), node.path("geometries"))
+          .flatMap(GeoJsonInput::positions);
+    }
+    return node.path(0).isPojo()
+        ? Stream.of(node)
+        : Streams.stream(node).flatMap(GeoJsonInput::positions);
   }
 }

@@ -1,23 +1,56 @@
 package org.geoquilt.client.read;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Geometries;
 
 /**
- * What the user says about the files. Each is null if it is to be found out.
+ * What the user says about the files. A null is to be found out from each file.
  *
  * @param srid overrules what a file says
  * @param wkt the name of a column; so are the next two
+ * @param noGeometry whether no column of a table of values is to be taken for the geometry
+ * @param noPartitionKeys whether folders such as {@code year=2020} give no columns
  */
-public record InputOptions(Integer srid, String wkt, String longitude, String latitude) {
+public record InputOptions(
+    Integer srid,
+    String wkt,
+    String longitude,
+    String latitude,
+    boolean noGeometry,
+    boolean noPartitionKeys,
+    ValueOptions values) {
   public InputOptions {
     if ((longitude == null) != (latitude == null) || (wkt != null && longitude != null)) {
       throw new IllegalArgumentException("give either --wkt, or both --longitude and --latitude");
     }
+    if (noGeometry && (wkt != null || longitude != null)) {
+      throw new IllegalArgumentException("--no-geometry contradicts --wkt and --longitude");
+    }
+  }
+
+  public InputOptions(Integer srid, String wkt, String longitude, String latitude) {
+    this(srid, wkt, longitude, latitude, false, false, ValueOptions.DEFAULTS);
+  }
+
+  public InputOptions with(ValueOptions others) {
+    return new InputOptions(srid, wkt, longitude, latitude, noGeometry, noPartitionKeys, others);
+  }
+
+  /** The columns that the user has named as the geometry. */
+  List<String> geometryColumns() {
+    return Stream.of(wkt, longitude, latitude).filter(Objects::nonNull).toList();
   }
 
   /** The SRID of a file that must be in longitude and latitude unless the user says otherwise. */
   int sridOrLonLat() {
     return srid == null ? Geometries.WGS_84 : srid;
+  }
+
+  /** Whether coordinates are known to be degrees, and so have no thousands. */
+  boolean inDegrees() {
+    return sridOrLonLat() != 0 && Geometries.canBeGeography(sridOrLonLat());
   }
 
   /** The SRID of a file that names its system, as "EPSG:3857" or "urn:ogc:def:crs:OGC::CRS84". */

@@ -3,49 +3,73 @@ package org.geoquilt.client.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
-import org.apache.parquet.schema.Type;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 
-/** GeoParquet with WKB; or plain Parquet, whose geometry is found as that of CSV is. */
+/**
+ * Parquet. A column is spatial if GeoParquet's metadata or its own type says so. Only in a file
+ * without such a column is the geometry found as that of CSV is.
+ */
 final class ParquetInput {
   private static final String LON_LAT = "OGC:CRS84";
   private static final String BY_KEY = "projjson:";
 
-  private ParquetInput() {}
+  private final ParquetRecords file;
+  private final InputOptions hints;
+  private final JsonNode geo;
+  private final List<org.apache.parquet.schema.Type> fields;
+  private final List<String> names;
+
+  private ParquetInput(ParquetRecords file, InputOptions hints) throws IOException {
+    this.file = file;
+    this.hints = hints;
+    geo = ParquetValues.JSON.readTree(file.metadata("geo").orElse("{}"));
+    String boxes = description(primaryName()).at("/covering/bbox/xmin/0").asText(null);
+    fields =
+        file.fields().stream()
+            .filter(field -> field.isPrimitive() || !field.getName().equals(boxes))
+            .toList();
+    names = fields.stream().map(field -> field.getName()).toList();
+  }
 
   static void read(Path path, InputOptions hints, RowVisitor visitor) throws IOException {
     try (ParquetRecords file = new ParquetRecords(path)) {
-      JsonNode geo = ParquetValues.JSON.readTree(file.metadata("geo").orElse("{}"));
-      String primary = geo.path("primary_column").asText(null);
-      JsonNode description = geo.path("columns").path(Objects.toString(primary, ""));
-      String boxes = description.at("/covering/bbox/xmin/0").asText(null);
-      List<Type> fields =
-          file.fields().stream()
-              .filter(field -> field.isPrimitive() || !field.getName().equals(boxes))
-              .toList();
-      List<String> names = fields.stream().map(Type::getName).toList();
-      ShapeColumns shape =
-          ShapeColumns.find(
-              names, primary == null ? typed(file, hints) : described(primary, description, hints));
-      shape.announce(
-          fields.stream()
-              .map(field -> new Column(field.getName(), ParquetValues.typeOf(field)))
-              .toList(),
-          visitor);
-      for (long count = 1; file.hasNext(); count++) {
-        List<String> values = file.next(record -> values(record, names));
-        visitor.row(shape.row("row " + count, values, values::toString));
-      }
+      new ParquetInput(file, hints).read(visitor);
     }
   }
 
-  private static List<String> values(Group record, List<String> names) {
+  private void read(RowVisitor visitor) throws IOException {
+    int primary = primary();
+    List<Column> columns = new ArrayList<>();
+    for (int at = 0; at < fields.size(); at++) {
+      columns.add(column(at, at == primary));
+    }
+    ShapeColumns shape =
+        primary < 0
+            ? ShapeColumns.byName(names, hints)
+            : ShapeColumns.declared(names, primary, srid(primary), hints);
+    Deque<List<String>> first = new ArrayDeque<>();
+    while (!shape.found() && first.size() < ShapeColumns.SAMPLED_ROWS && file.hasNext()) {
+      first.add(file.next(this::values));
+    }
+    shape = shape.orByContent(List.copyOf(first));
+    visitor.heading(shape.heading(columns, null));
+    for (long count = 1; !first.isEmpty() || file.hasNext(); count++) {
+      List<String> values = first.isEmpty() ? file.next(this::values) : first.remove();
+      visitor.row(shape.row("row " + count, values, values::toString));
+    }
+  }
+
+  private List<String> values(Group record) {
     List<String> values = new ArrayList<>(names.size());
     for (String name : names) {
       Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
@@ -54,29 +78,85 @@ final class ParquetInput {
     return values;
   }
 
-  /** Without GeoParquet's metadata, a column's own type may tell that it is spatial. */
-  private static InputOptions typed(ParquetRecords file, InputOptions hints) throws IOException {
-    List<String> names = file.fields().stream().map(Type::getName).toList();
-    List<Integer> found = ShapeColumns.find(names, hints).positions();
-    boolean chosen = found.size() == 1 || hints.longitude() != null;
-    for (Type field : chosen ? found.stream().map(file.fields()::get).toList() : file.fields()) {
-      String system =
-          switch (field.getLogicalTypeAnnotation()) {
-            case GeometryLogicalTypeAnnotation type -> Objects.toString(type.getCrs(), LON_LAT);
-            case GeographyLogicalTypeAnnotation type -> Objects.toString(type.getCrs(), LON_LAT);
-            case null, default -> null;
-          };
-      if (system != null) {
-        return new InputOptions(hints.sridOf(code(system, file)), field.getName(), null, null);
+  private String primaryName() {
+    return geo.path("primary_column").asText(null);
+  }
+
+  private JsonNode description(String column) {
+    return geo.path("columns").path(Objects.toString(column, ""));
+  }
+
+  /**
+   * The spatial column that is the geometry; or -1 if the file has none, or the user's is another.
+   */
+  private int primary() {
+    if (hints.noGeometry() || hints.longitude() != null) {
+      return -1;
+    }
+    if (hints.wkt() != null) {
+      int named = GeometryNames.position(names, hints.wkt());
+      return isSpatial(named) ? named : -1;
+    }
+    if (primaryName() != null) {
+      return GeometryNames.position(names, primaryName());
+    }
+    return IntStream.concat(
+            GeometryNames.shapes(names).stream().mapToInt(at -> at),
+            IntStream.range(0, names.size()))
+        .filter(this::isSpatial)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private boolean isSpatial(int at) {
+    return description(names.get(at)).isObject() || declaredSystem(at) != null;
+  }
+
+  /** A further spatial column whose shapes cannot be placed is kept as its bytes. */
+  private Column column(int at, boolean isPrimary) throws IOException {
+    String name = names.get(at);
+    if (isPrimary || (isSpatial(at) && !hints.noGeometry())) {
+      try {
+        boolean isSpherical =
+            !description(name).path("edges").asText("planar").equals("planar")
+                || fields.get(at).getLogicalTypeAnnotation()
+                    instanceof GeographyLogicalTypeAnnotation;
+        List<String> modifiers = List.of("Geometry", Integer.toString(srid(at)));
+        return new Column(name, isSpherical ? Type.GEOGRAPHY : Type.GEOMETRY, modifiers, false);
+      } catch (IllegalArgumentException e) {
+        if (isPrimary) {
+          throw e;
+        }
       }
     }
-    return hints;
+    return new Column(name, ParquetValues.typeOf(fields.get(at)));
+  }
+
+  private int srid(int at) throws IOException {
+    JsonNode description = description(names.get(at));
+    String encoding = description.path("encoding").asText("WKB");
+    if (!encoding.equals("WKB")) {
+      throw new IllegalArgumentException("its geometry is encoded as " + encoding + ", not as WKB");
+    }
+    return hints.sridOf(
+        description.has("crs")
+            ? code(description.get("crs"))
+            : code(Objects.toString(declaredSystem(at), LON_LAT)));
+  }
+
+  /** The system of a column of Parquet's own spatial types, and null for any other. */
+  private String declaredSystem(int at) {
+    return switch (fields.get(at).getLogicalTypeAnnotation()) {
+      case GeometryLogicalTypeAnnotation type -> Objects.toString(type.getCrs(), LON_LAT);
+      case GeographyLogicalTypeAnnotation type -> Objects.toString(type.getCrs(), LON_LAT);
+      case null, default -> null;
+    };
   }
 
   /**
    * A type names its system by a code, by PROJJSON, or by the key under which the file has that.
    */
-  private static String code(String system, ParquetRecords file) throws IOException {
+  private String code(String system) throws IOException {
     String text =
         system.startsWith(BY_KEY)
             ? file.metadata(system.substring(BY_KEY.length())).orElse("")
@@ -88,15 +168,5 @@ final class ParquetInput {
 
   private static String code(JsonNode projJson) {
     return projJson.at("/id/authority").asText() + ":" + projJson.at("/id/code").asText();
-  }
-
-  private static InputOptions described(String primary, JsonNode description, InputOptions hints) {
-    String encoding = description.path("encoding").asText();
-    if (!encoding.equals("WKB")) {
-      throw new IllegalArgumentException("its geometry is encoded as " + encoding + ", not as WKB");
-    }
-    int srid =
-        description.has("crs") ? hints.sridOf(code(description.get("crs"))) : hints.sridOrLonLat();
-    return new InputOptions(srid, primary, null, null);
   }
 }

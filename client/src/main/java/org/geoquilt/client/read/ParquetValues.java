@@ -32,6 +32,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotat
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntervalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
@@ -80,6 +81,7 @@ final class ParquetValues {
       case TimestampLogicalTypeAnnotation time ->
           time.isAdjustedToUTC() ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
       case JsonLogicalTypeAnnotation _ -> Type.JSON;
+      case IntervalLogicalTypeAnnotation _ -> Type.INTERVAL;
       default -> Type.TEXT;
     };
   }
@@ -164,7 +166,7 @@ final class ParquetValues {
           new BigInteger(
               Long.toUnsignedString(number & (-1L >>> (Long.SIZE - integer.getBitWidth()))));
       case DecimalLogicalTypeAnnotation decimal -> BigDecimal.valueOf(number, decimal.getScale());
-      case DateLogicalTypeAnnotation _ -> LocalDate.ofEpochDay(number).toString();
+      case DateLogicalTypeAnnotation _ -> TextFormat.print(Type.DATE, number);
       case TimeLogicalTypeAnnotation time -> {
         Duration elapsed = duration(number, time.getUnit());
         yield elapsed.equals(Duration.ofDays(1))
@@ -203,8 +205,18 @@ final class ParquetValues {
           new BigDecimal(new BigInteger(bytes.getBytes()), decimal.getScale());
       case Float16LogicalTypeAnnotation _ -> Float.float16ToFloat(littleEndian(bytes).getShort());
       case UUIDLogicalTypeAnnotation _ -> new UUID(buffer.getLong(), buffer.getLong()).toString();
+      case IntervalLogicalTypeAnnotation _ -> ofInterval(littleEndian(bytes));
       case null, default -> new Bytes(bytes.getBytes());
     };
+  }
+
+  /** Months, days and milliseconds, each without a sign. */
+  private static String ofInterval(ByteBuffer bytes) {
+    return "%s months %s days %s seconds"
+        .formatted(
+            Integer.toUnsignedString(bytes.getInt()),
+            Integer.toUnsignedString(bytes.getInt()),
+            BigDecimal.valueOf(Integer.toUnsignedLong(bytes.getInt()), 3));
   }
 
   private static ByteBuffer littleEndian(Binary bytes) {

@@ -3,74 +3,105 @@ package org.geoquilt.client.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
 /**
  * The columns of a table that make its geometry.
  *
  * @param positions none; or one of WKT or hexadecimal WKB; or a longitude and a latitude
+ * @param rivals other columns that could as well be the geometry, and so must have the same shapes
+ * @param suspects the names of columns that may be the geometry, if none was found
  * @param srid of the shapes that do not carry their own
  */
-record ShapeColumns(List<Integer> positions, int srid) {
-  private static final List<String> SHAPES =
-      List.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
-  private static final List<String> LONGITUDES =
-      List.of("decimallongitude", "longitude", "lon", "lng", "long");
-  private static final List<String> LATITUDES = List.of("decimallatitude", "latitude", "lat");
+public record ShapeColumns(
+    List<String> names,
+    List<Integer> positions,
+    List<Integer> rivals,
+    List<String> suspects,
+    int srid,
+    InputOptions hints) {
+  /** So many rows are looked at for a column of shapes whose name does not tell. */
+  static final int SAMPLED_ROWS = 100;
 
-  static ShapeColumns find(List<String> names, InputOptions hints) {
-    List<Integer> shape = first(names, SHAPES).stream().toList();
-    Optional<List<Integer>> pair =
-        pair(names, LONGITUDES, LATITUDES).or(() -> pair(names, List.of("x"), List.of("y")));
-    List<Integer> named =
-        Stream.of(hints.wkt(), hints.longitude(), hints.latitude())
+  private static final Pattern START_OF_A_SHAPE =
+      Pattern.compile(
+          "(?i)\\s*(SRID=|(MULTI)?(POINT|LINESTRING|POLYGON)\\W*[ZM]*\\s*\\(|GEOMETRYCOLLECTION|(\\\\x)?0[01]\\p{XDigit}{40})");
+
+  static ShapeColumns byName(List<String> names, InputOptions hints) {
+    List<Integer> positions = GeometryNames.find(names, hints);
+    boolean guessed = hints.geometryColumns().isEmpty() && !hints.noGeometry();
+    List<Integer> rivals =
+        guessed ? GeometryNames.shapes(names).stream().skip(1).toList() : List.of();
+    List<String> suspects =
+        guessed && positions.isEmpty() ? GeometryNames.suspects(names) : List.of();
+    return new ShapeColumns(names, positions, rivals, suspects, hints.sridOrLonLat(), hints);
+  }
+
+  /** The column that the file itself declares to be its geometry. */
+  static ShapeColumns declared(List<String> names, int position, int srid, InputOptions hints) {
+    return new ShapeColumns(names, List.of(position), List.of(), List.of(), srid, hints);
+  }
+
+  boolean found() {
+    return !positions.isEmpty();
+  }
+
+  /** If the names told nothing, the only column whose first values are all shapes. */
+  ShapeColumns orByContent(List<List<String>> rows) {
+    if (found() || hints.noGeometry()) {
+      return this;
+    }
+    List<Integer> shapes =
+        IntStream.range(0, names.size()).filter(at -> holdsShapes(rows, at)).boxed().toList();
+    if (shapes.size() == 1) {
+      return declared(names, shapes.getFirst(), srid, hints);
+    }
+    List<String> candidates =
+        shapes.isEmpty() ? suspects : shapes.stream().map(names::get).toList();
+    return new ShapeColumns(names, positions, rivals, candidates, srid, hints);
+  }
+
+  private boolean holdsShapes(List<List<String>> rows, int at) {
+    List<String> values =
+        rows.stream()
+            .filter(row -> row.size() == names.size())
+            .map(row -> given(row.get(at)))
             .filter(Objects::nonNull)
-            .map(name -> position(names, name))
             .toList();
-    List<Integer> guessed = shape.isEmpty() ? pair.orElse(shape) : shape;
-    return new ShapeColumns(named.isEmpty() ? guessed : named, hints.sridOrLonLat());
+    return 2 * values.stream().filter(ShapeColumns::isShape).count() > values.size();
   }
 
-  private static Optional<List<Integer>> pair(
-      List<String> names, List<String> across, List<String> up) {
-    return first(names, across).flatMap(x -> first(names, up).map(y -> List.of(x, y)));
+  static boolean isShape(String text) {
+    try {
+      return START_OF_A_SHAPE.matcher(text).lookingAt() && parse(text, 0) != null;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
-  private static int position(List<String> names, String name) {
-    return names.contains(name)
-        ? names.indexOf(name)
-        : first(names, List.of(name))
-            .orElseThrow(
-                () -> new IllegalArgumentException("no column \"" + name + "\" among " + names));
-  }
-
-  private static Optional<Integer> first(List<String> names, List<String> wanted) {
-    return wanted.stream()
-        .flatMap(
-            name ->
-                IntStream.range(0, names.size())
-                    .filter(at -> names.get(at).strip().equalsIgnoreCase(name))
-                    .boxed())
-        .findFirst();
-  }
-
-  void announce(List<Column> columns, RowVisitor visitor) {
-    visitor.geometryFields(positions.stream().map(columns::get).toList());
-    visitor.heading(others(columns), !positions.isEmpty());
+  Heading heading(List<Column> columns, CsvLayout csv) {
+    String doubt =
+        suspects.isEmpty()
+            ? null
+            : ("it is not clear how %s make a geometry; name its columns with --longitude and"
+                    + " --latitude or --wkt (and another system with --from-srid), or give --no-geometry")
+                .formatted(suspects);
+    return new Heading(
+        others(columns), positions.stream().map(columns::get).toList(), found(), doubt, csv);
   }
 
   InputRow row(String place, List<String> values, Supplier<String> original) {
     List<String> ordered = others(values);
     positions.forEach(at -> ordered.add(values.get(at)));
-    return new InputRow(place, ordered, () -> shape(values), original);
+    return new InputRow(place, ordered, () -> shape(place, values), original);
   }
 
   private <T> List<T> others(List<T> all) {
@@ -83,24 +114,66 @@ record ShapeColumns(List<Integer> positions, int srid) {
     return others;
   }
 
-  private Geometry shape(List<String> values) {
-    String first = positions.isEmpty() ? null : values.get(positions.getFirst());
-    String last = positions.isEmpty() ? null : values.get(positions.getLast());
-    if (first == null && last == null) {
-      return null;
+  private Geometry shape(String place, List<String> values) {
+    if (positions.size() != 2) {
+      return found() ? agreedShape(place, values) : null;
     }
-    if (first == null || last == null) {
+    String x = given(values.get(positions.getFirst()));
+    String y = given(values.get(positions.getLast()));
+    if ((x == null) != (y == null)) {
       throw InputRow.bad("only one of longitude and latitude is given");
     }
-    if (positions.size() == 2) {
-      return Geometries.point(number(first), number(last), srid);
-    }
-    String withoutByteaPrefix = first.startsWith("\\x") ? first.substring(2) : first;
-    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, withoutByteaPrefix);
-    return shape.getSRID() == 0 ? Geometries.withSrid(shape, srid) : shape;
+    return x == null ? null : Geometries.point(coordinate(x), coordinate(y), srid);
   }
 
-  private static double number(String text) {
-    return (Double) TextFormat.parse(Type.DOUBLE, text);
+  /** Of columns with the same shape, one may name the system that the others leave out. */
+  private Geometry agreedShape(String place, List<String> values) {
+    String text = given(values.get(positions.getFirst()));
+    Geometry shape = text == null ? null : parse(text, 0);
+    for (int rival : rivals) {
+      if (values.get(rival) != null && isShape(values.get(rival))) {
+        Geometry other = parse(values.get(rival), shape == null ? 0 : shape.getSRID());
+        if (shape == null
+            || !shape.equalsExact(other)
+            || (shape.getSRID() != 0 && shape.getSRID() != other.getSRID())) {
+          throw new IllegalArgumentException(
+              "%s: %s and %s have different shapes; say with --wkt which is the geometry"
+                  .formatted(place, names.get(positions.getFirst()), names.get(rival)));
+        }
+        shape = Geometries.withSrid(shape, other.getSRID());
+      }
+    }
+    return shape != null && shape.getSRID() == 0 ? Geometries.withSrid(shape, srid) : shape;
+  }
+
+  /** Reads WKT or hexadecimal WKB. The SRID is for a shape that names none. */
+  public static Geometry parse(String text, int srid) {
+    String withoutByteaPrefix = text.startsWith("\\x") ? text.substring(2) : text;
+    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, withoutByteaPrefix);
+    return shape.getSRID() == 0 && srid != 0 ? Geometries.withSrid(shape, srid) : shape;
+  }
+
+  private static String given(String text) {
+    return text == null || Spellings.meansNull(text) ? null : text;
+  }
+
+  /** In degrees, which have no thousands, either mark starts the fraction. */
+  private double coordinate(String text) {
+    DecimalMark given = hints.values().decimalMark();
+    String number = text.strip().replace(DecimalMark.MINUS_SIGN, '-');
+    if (hints.inDegrees()) {
+      number = number.indexOf('.') < 0 ? number.replace(',', '.') : number;
+    } else if (given == DecimalMark.COMMA || !Spellings.isPlain(number)) {
+      String withPoint = DecimalMark.POINT.read(number);
+      String withComma = DecimalMark.COMMA.read(number);
+      if (given == null && withPoint != null && withComma != null && !withPoint.equals(withComma)) {
+        throw new IllegalArgumentException(
+            "the coordinate \"%s\" may be %s or %s; give --decimal-mark point or comma"
+                .formatted(text, withPoint, withComma));
+      }
+      boolean hasComma = withComma != null && (withPoint == null || given == DecimalMark.COMMA);
+      number = hasComma ? withComma : Objects.toString(withPoint, number);
+    }
+    return (Double) TextFormat.parse(Type.DOUBLE, number);
   }
 }

@@ -18,12 +18,23 @@ public final class TypeInference {
 
   private static final Pattern DECIMAL =
       Pattern.compile("-?((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
+
+  /** With points or hyphens, a short year needs padded fields, for 1.2.10 is a version. */
   private static final Pattern TIME =
       Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d(?<time>[T ]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?(?<zone>Z|[-+]\\d\\d(:?\\d\\d)?)?)?");
+          """
+          (?: \\d{4} (?: -\\d\\d?-\\d\\d? | /\\d\\d?/\\d\\d? | \\.\\d\\d\\.\\d\\d )
+            | \\d\\d? (?<mark>[-/.]|\\.\\s) \\d\\d? \\k<mark> \\d{4}
+            | \\d\\d?/\\d\\d?/\\d\\d | \\d\\d-\\d\\d-\\d\\d | \\d\\d\\.\\d\\d\\.\\d\\d
+            | \\d\\d? [-\\s] [a-z]{3,9} [-\\s] (?:\\d{4}|\\d\\d)
+            | [a-z]{3,9} \\s \\d\\d? ,?\\s \\d{4} )
+          (?<time> (?:T|,?\\s+) \\d\\d?:\\d\\d (?: :\\d\\d (?:\\.\\d+)? )? (?:\\s?[ap]m)?
+            (?<zone> \\s? (?: Z | UTC | GMT | [-+]\\d\\d(?::?\\d\\d)? ) )? )?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
   /** So many decimal digits always come back from a double. */
-  private static final int EXACT_DIGITS = 15;
+  public static final int EXACT_DIGITS = 15;
 
   private static final MathContext ALL_DIGITS = new MathContext(17, RoundingMode.HALF_EVEN);
 
@@ -62,14 +73,17 @@ public final class TypeInference {
             && new BigDecimal(nearest, ALL_DIGITS).compareTo(number) == 0);
   }
 
-  /** A date or a timestamp, or else text. */
+  /** A date or a timestamp, in any order of its fields, or else text. */
   static Type ofTime(String text) {
     Matcher parts = TIME.matcher(text);
     if (!parts.matches()) {
       return Type.TEXT;
     }
     Type timestamp = parts.group("zone") == null ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
-    return ifItParses(parts.group("time") == null ? Type.DATE : timestamp, text);
+    DateSpelling date = DateSpelling.of(text).orElse(null);
+    String iso =
+        date == null ? text : date.possibleOrders().stream().map(date::in).findAny().orElse("");
+    return ifItParses(parts.group("time") == null ? Type.DATE : timestamp, iso);
   }
 
   /** A type for the values of both. */
@@ -90,7 +104,7 @@ public final class TypeInference {
     return both.equals(EnumSet.of(Type.DATE, Type.TIMESTAMP)) ? Type.TIMESTAMP : Type.TEXT;
   }
 
-  private static boolean isNumber(Type type) {
+  public static boolean isNumber(Type type) {
     return type.isInteger() || type == Type.REAL || type == Type.DOUBLE || type == Type.NUMERIC;
   }
 

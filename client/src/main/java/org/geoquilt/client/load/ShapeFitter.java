@@ -1,0 +1,78 @@
+package org.geoquilt.client.load;
+
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.GeometryConversions;
+import org.geoquilt.geometry.StraightEdges;
+import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+
+/** Brings the shapes of a file into the system of their column. For one thread. */
+final class ShapeFitter {
+  /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
+  private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
+
+  private final GeometryConversions functions = new GeometryConversions();
+  private final int srid;
+  private final boolean makeValid;
+  private final boolean round;
+
+  /** Shapes go to {@code srid} if their column does not demand another. */
+  ShapeFitter(int srid, boolean makeValid, boolean round) {
+    this.srid = srid;
+    this.makeValid = makeValid;
+    this.round = round;
+  }
+
+  /** The declared type is the file's GEOMETRY or GEOGRAPHY, or another if it declares neither. */
+  Geometry fit(Geometry shape, Type declared, Type column, TypeModifiers modifiers) {
+    TypeModifiers.Shape demanded = modifiers instanceof TypeModifiers.Shape given ? given : null;
+    int target = demanded != null && demanded.srid() != 0 ? demanded.srid() : srid;
+    if (shape.getSRID() == Geometries.WGS_84
+        && target != 0
+        && !shape.isEmpty()
+        && !LON_LAT.covers(shape.getEnvelopeInternal())) {
+      throw bad("not longitude and latitude; if the file is in another system, give --from-srid");
+    }
+    if (declared == Type.GEOGRAPHY && column == Type.GEOMETRY) {
+      requireStraightEnough(shape);
+    }
+    Geometry moved = functions.transform(shape, target);
+    if (declared == Type.GEOMETRY
+        && column == Type.GEOGRAPHY
+        && !round
+        && !StraightEdges.followGeodesics(moved)) {
+      throw bad(
+          "the file's edges are planar, and as geodesics they would run elsewhere; load it into a"
+              + " geometry column, or allow that with --round");
+    }
+    if (round && demanded != null) {
+      Dimensions has = Dimensions.of(moved);
+      Dimensions room = demanded.dimensions();
+      moved = Dimensions.of(has.hasZ() && room.hasZ(), has.hasM() && room.hasM()).force(moved);
+    }
+    // The planar repair would take a polygon across the antimeridian for one that crosses itself.
+    boolean isPlanar = column == Type.GEOMETRY || declared != Type.GEOGRAPHY;
+    return makeValid && isPlanar && moved.getDimension() == Dimension.A
+        ? functions.makeValid(moved)
+        : moved;
+  }
+
+  private void requireStraightEnough(Geometry shape) {
+    boolean isClose = StraightEdges.followGeodesics(shape);
+    if (shape.getDimension() > Dimension.P && !shape.isEmpty() && !(round && isClose)) {
+      throw bad(
+          "the file's edges are spherical, and the column's are planar; load it into a geography column"
+              + (isClose ? ", or allow straight edges with --round" : ""));
+    }
+  }
+
+  private static SqlException bad(String reason) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, reason);
+  }
+}

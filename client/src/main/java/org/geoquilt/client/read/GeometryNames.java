@@ -1,0 +1,171 @@
+package org.geoquilt.client.read;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the columns of a table that their names show to be its geometry. */
+final class GeometryNames {
+  /** In each of these lists, an earlier name goes before a later. */
+  private static final List<String> SHAPES =
+      List.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
+
+  private static final List<String> LONGITUDES =
+      List.of("decimallongitude", "longitude", "lon", "lng", "long", "longitud", "longitudine");
+  private static final List<String> LATITUDES =
+      List.of("decimallatitude", "latitude", "lat", "latitud", "latitudine");
+
+  /** Words that say nothing against a column being a coordinate, as in "Latitude (deg N)". */
+  private static final Set<String> FILLERS =
+      Set.of(
+          "decimal",
+          "dec",
+          "dd",
+          "deg",
+          "degree",
+          "degrees",
+          "wgs",
+          "84",
+          "epsg",
+          "4326",
+          "gps",
+          "geo",
+          "coord",
+          "coords",
+          "coordinate",
+          "point",
+          "n",
+          "e",
+          "north",
+          "east");
+
+  private static final Splitter WORDS =
+      Splitter.on(Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=\\d)"))
+          .omitEmptyStrings();
+
+  private GeometryNames() {}
+
+  /** The position of a column of shapes, or those of X and Y; or none. */
+  static List<Integer> find(List<String> names, InputOptions hints) {
+    if (hints.noGeometry()) {
+      return List.of();
+    }
+    if (!hints.geometryColumns().isEmpty()) {
+      return hints.geometryColumns().stream().map(name -> position(names, name)).toList();
+    }
+    List<Integer> shapes = shapes(names);
+    return shapes.isEmpty() ? pair(names, hints).orElse(shapes) : shapes.subList(0, 1);
+  }
+
+  /** Whether a line with these cells would name a geometry if it were the header. */
+  static boolean areAmong(List<String> cells, InputOptions hints) {
+    return hints.geometryColumns().isEmpty()
+        ? !shapes(cells).isEmpty() || havePair(cells, hints)
+        : hints.geometryColumns().stream()
+            .allMatch(name -> matching(cells, List.of(name)).findAny().isPresent());
+  }
+
+  static boolean havePair(List<String> cells, InputOptions hints) {
+    return pair(cells, hints).isPresent();
+  }
+
+  /** Every column that has a usual name of a shape. */
+  static List<Integer> shapes(List<String> names) {
+    return matching(names, SHAPES).toList();
+  }
+
+  /** The names that look like coordinates, of a table in which no pair was found. */
+  static List<String> suspects(List<String> names) {
+    List<Integer> across = mentioning(names, LONGITUDES, List.of("easting"));
+    List<Integer> up = mentioning(names, LATITUDES, List.of("northing"));
+    boolean both = !across.isEmpty() && !up.isEmpty();
+    return Stream.concat(across.stream(), up.stream())
+        .distinct()
+        .sorted()
+        .map(names::get)
+        .filter(name -> both || (words(name).size() == 1 && !words(name).contains("long")))
+        .toList();
+  }
+
+  private static Optional<List<Integer>> pair(List<String> names, InputOptions hints) {
+    return exactPair(names, LONGITUDES, LATITUDES)
+        .or(() -> exactPair(names, List.of("x"), List.of("y")))
+        .or(() -> onlyPair(names, LONGITUDES, LATITUDES, true))
+        .or(() -> onlyPair(names, List.of("x"), List.of("y"), hints.srid() != null))
+        .or(
+            () ->
+                onlyPair(names, List.of("easting"), List.of("northing"), true)
+                    .filter(_ -> hints.srid() != null));
+  }
+
+  private static Optional<List<Integer>> exactPair(
+      List<String> names, List<String> across, List<String> up) {
+    return matching(names, across)
+        .findFirst()
+        .flatMap(x -> matching(names, up).findFirst().map(y -> List.of(x, y)));
+  }
+
+  /**
+   * The only two names with such a word, if they end in it and are otherwise the same. So "Decimal
+   * Latitude" and "site_lat" can be coordinates, but "lat_error" and one of two pairs cannot.
+   */
+  private static Optional<List<Integer>> onlyPair(
+      List<String> names, List<String> across, List<String> up, boolean anyPrefix) {
+    List<Integer> xs = mentioning(names, across, List.of());
+    List<Integer> ys = mentioning(names, up, List.of());
+    if (ys.size() != 1) {
+      return Optional.empty();
+    }
+    List<String> y = words(names.get(ys.getFirst()));
+    List<String> prefix = y.subList(0, y.size() - 1);
+    Predicate<List<String>> isPartner =
+        x -> across.contains(x.getLast()) && x.subList(0, x.size() - 1).equals(prefix);
+    List<Integer> partners = xs.stream().filter(x -> isPartner.test(words(names.get(x)))).toList();
+    return up.contains(y.getLast()) && partners.size() == 1 && (anyPrefix || prefix.isEmpty())
+        ? Optional.of(List.of(partners.getFirst(), ys.getFirst()))
+        : Optional.empty();
+  }
+
+  private static List<Integer> mentioning(
+      List<String> names, List<String> some, List<String> more) {
+    return IntStream.range(0, names.size())
+        .filter(
+            at ->
+                words(names.get(at)).stream()
+                    .anyMatch(word -> some.contains(word) || more.contains(word)))
+        .boxed()
+        .toList();
+  }
+
+  private static List<String> words(String name) {
+    return WORDS
+        .splitToStream(name)
+        .map(word -> word.toLowerCase(Locale.ROOT))
+        .filter(word -> !FILLERS.contains(word))
+        .toList();
+  }
+
+  static int position(List<String> names, String name) {
+    return names.contains(name)
+        ? names.indexOf(name)
+        : matching(names, List.of(name))
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException("no column \"" + name + "\" among " + names));
+  }
+
+  private static Stream<Integer> matching(List<String> names, List<String> wanted) {
+    return wanted.stream()
+        .flatMap(
+            name ->
+                IntStream.range(0, names.size())
+                    .filter(at -> names.get(at).strip().equalsIgnoreCase(name))
+                    .boxed());
+  }
+}

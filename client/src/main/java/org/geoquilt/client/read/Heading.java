@@ -1,0 +1,45 @@
+package org.geoquilt.client.read;
+
+import java.util.List;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+
+/**
+ * Describes the rows of a file, up to the next heading.
+ *
+ * @param fields all but the geometry. One has the type UNKNOWN if only its text can tell. A spatial
+ *     one has its SRID as its second modifier
+ * @param geometryFields the fields that the geometry is made of. Their values come last in each row
+ * @param located whether the file has a geometry
+ * @param doubt why a file without a geometry may be meant to have one; or null
+ * @param csv how a CSV file is laid out; null for other formats
+ */
+public record Heading(
+    List<Column> fields,
+    List<Column> geometryFields,
+    boolean located,
+    String doubt,
+    CsvLayout csv) {
+
+  /** For a format whose features have a geometry beside their fields. */
+  static Heading ofFeatures(List<Column> fields) {
+    return new Heading(fields, List.of(), true, null, null);
+  }
+
+  /** GEOGRAPHY if the file declares spherical edges, GEOMETRY if planar ones, and else UNKNOWN. */
+  public Type declaredShape() {
+    return geometryFields.size() == 1 && geometryFields.getFirst().type().isSpatial()
+        ? geometryFields.getFirst().type()
+        : Type.UNKNOWN;
+  }
+
+  /** The field of a row's value. */
+  public Column field(int value) {
+    return value < fields.size() ? fields.get(value) : geometryFields.get(value - fields.size());
+  }
+
+  /** Whether a row's value is its X or its Y. */
+  boolean isCoordinate(int value) {
+    return value >= fields.size() && geometryFields.size() == 2;
+  }
+}

@@ -1,0 +1,163 @@
+package org.geoquilt.client.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+
+/**
+ * Hive partitioning, as Spark, Arrow and DuckDB write it: a folder named {@code year=2020} holds a
+ * column that its files leave out.
+ */
+public final class Partitions {
+  private static final Pattern KEY = Pattern.compile("(?s)([^=]+)=(.*)");
+  private static final List<String> NULLS = List.of("__HIVE_DEFAULT_PARTITION__", "");
+
+  private Partitions() {}
+
+  /**
+   * A file itself, or the files in a folder and its subfolders. Names that start with a point or an
+   * underscore, such as {@code _SUCCESS}, are the writer's own notes and are left out.
+   */
+  public static List<Path> filesIn(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    if (Files.exists(path.resolve("_delta_log")) || Files.exists(path.resolve(".hoodie"))) {
+      throw new IllegalArgumentException(
+          path
+              + " is a Delta Lake or Hudi table, whose files hold deleted rows too; export it first");
+    }
+    try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> files =
+          all.filter(file -> !Files.isDirectory(file) && !isNote(path.relativize(file)))
+              .sorted()
+              .toList();
+      if (files.isEmpty()) {
+        throw new IllegalArgumentException(path + " has no files");
+      }
+      return files;
+    }
+  }
+
+  private static boolean isNote(Path relative) {
+    return IntStream.range(0, relative.getNameCount())
+        .anyMatch(at -> relative.getName(at).toString().matches("[._][^=]*"));
+  }
+
+  /** The keys of the folders in a path, as the user has written it. */
+  static Map<String, String> keysOf(Path file) {
+    Map<String, String> keys = new LinkedHashMap<>();
+    Path path = file.normalize();
+    for (int at = 0; at < path.getNameCount() - 1; at++) {
+      Matcher parts = KEY.matcher(path.getName(at).toString());
+      if (parts.matches()) {
+        String name = unescape(parts.group(1));
+        String value = NULLS.contains(parts.group(2)) ? null : unescape(parts.group(2));
+        if (keys.containsKey(name) && !Objects.equals(keys.get(name), value)) {
+          throw new IllegalArgumentException("its folders give " + name + " two values");
+        }
+        keys.put(name, value);
+      }
+    }
+    return keys;
+  }
+
+  /** Unlike in a web form, a plus sign or a lone percent sign stands for itself. */
+  private static String unescape(String text) {
+    return URLDecoder.decode(
+        text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+  }
+
+  /** Puts the keys after the fields of each row. A field of a key's name must agree with it. */
+  static RowVisitor adding(Map<String, String> keys, RowVisitor visitor) {
+    return keys.isEmpty() ? visitor : new WithKeys(keys, visitor);
+  }
+
+  private static final class WithKeys implements RowVisitor {
+    private final Map<String, String> keys;
+    private final RowVisitor visitor;
+    private final List<String> added = new ArrayList<>();
+    private final Map<Integer, String> repeated = new LinkedHashMap<>();
+    private int ownFields;
+
+    WithKeys(Map<String, String> keys, RowVisitor visitor) {
+      this.keys = keys;
+      this.visitor = visitor;
+    }
+
+    @Override
+    public void heading(Heading heading) {
+      ownFields = heading.fields().size();
+      added.clear();
+      repeated.clear();
+      ImmutableList.Builder<Column> fields =
+          ImmutableList.<Column>builder().addAll(heading.fields());
+      keys.forEach(
+          (name, value) ->
+              IntStream.range(0, ownFields)
+                  .filter(at -> heading.field(at).name().equalsIgnoreCase(name))
+                  .findFirst()
+                  .ifPresentOrElse(
+                      at -> repeated.put(at, name),
+                      () -> {
+                        fields.add(new Column(name, Type.UNKNOWN));
+                        added.add(value);
+                      }));
+      visitor.heading(
+          new Heading(
+              fields.build(),
+              heading.geometryFields(),
+              heading.located(),
+              heading.doubt(),
+              heading.csv()));
+    }
+
+    @Override
+    public void row(InputRow row) {
+      List<String> values = new ArrayList<>(row.values());
+      // A row that could not be split has no values, and fails by its shape.
+      if (values.size() >= ownFields) {
+        repeated.forEach((at, name) -> values.set(at, agreed(name, values.get(at), row)));
+        values.addAll(ownFields, added);
+      }
+      visitor.row(new InputRow(row.place(), values, row.shape(), row.original(), row.doubtful()));
+    }
+
+    private String agreed(String name, String own, InputRow row) {
+      String key = keys.get(name);
+      if (key == null || Spellings.meansNull(key)) {
+        return own;
+      }
+      if (own != null && !comparable(own).equalsIgnoreCase(comparable(key))) {
+        throw new IllegalArgumentException(
+            "%s: %s is \"%s\", but its folder says \"%s\"; --no-partition-keys ignores the folders"
+                .formatted(row.place(), name, own, key));
+      }
+      return Objects.toString(own, key);
+    }
+
+    /** A folder may pad a number with zeros, or spell a timestamp in another way. */
+    private static String comparable(String value) {
+      return value
+          .replaceFirst(
+              "^(\\d{4}-\\d\\d-\\d\\d)[T ](\\d\\d:\\d\\d)(:00(\\.0+)?)?(Z|\\+00)?$", "$1 $2")
+          .replaceFirst("^0*(\\d+)(\\.0+)?$", "$1");
+    }
+  }
+}

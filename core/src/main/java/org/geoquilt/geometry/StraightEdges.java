@@ -1,0 +1,47 @@
+package org.geoquilt.geometry;
+
+import net.sf.geographiclib.GeodesicData;
+import net.sf.geographiclib.GeodesicLine;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Geometry;
+
+/** Compares edges that are straight in longitude and latitude with the geodesics of a geography. */
+public final class StraightEdges {
+  /**
+   * Of an edge's length. At 45 degrees north, an edge along 6 degrees of a parallel stays within.
+   */
+  private static final double TOLERANCE = 0.01;
+
+  /** An edge that spans fewer degrees each way is within the tolerance at any latitude. */
+  private static final double SHORT_DEGREES = 1;
+
+  private StraightEdges() {}
+
+  /**
+   * Whether the middle of each straight edge is near its geodesic. That is never so for an edge
+   * that goes the other way round the world.
+   */
+  public static boolean followGeodesics(Geometry shape) {
+    for (Geometry part : Geodesy.simpleParts(shape)) {
+      for (CoordinateSequence path : Geodesy.paths(part)) {
+        for (int end = 1; end < path.size(); end++) {
+          if (!follows(path.getX(end - 1), path.getY(end - 1), path.getX(end), path.getY(end))) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean follows(double x1, double y1, double x2, double y2) {
+    if (Math.abs(x2 - x1) < SHORT_DEGREES && Math.abs(y2 - y1) < SHORT_DEGREES) {
+      return true;
+    }
+    GeodesicLine line = Geodesy.SPHERE.InverseLine(y1, x1, y2, x2);
+    GeodesicData middle = line.Position(line.Distance() / 2);
+    double gap = Geodesy.SPHERE.Inverse(middle.lat2, middle.lon2, (y1 + y2) / 2, (x1 + x2) / 2).s12;
+    // A metre covers the rounding of an edge along a pole, which has no length.
+    return gap <= TOLERANCE * line.Distance() + 1;
+  }
+}
