@@ -10,6 +10,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
@@ -18,6 +20,7 @@ import org.geoquilt.client.load.GatewayFailover;
 import org.geoquilt.client.load.LoadProgress;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.type.Geometries;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,8 +50,13 @@ import picocli.CommandLine.Spec;
     })
 final class LoadCommand implements Callable<Integer> {
   private static final String APPLICATION = "geoquilt load";
+  private static final Pattern QUALIFIED =
+      Pattern.compile("(\"[^\"]+\"|[^\".]+)\\.(\".+\"|[^\".]+)");
 
-  @Parameters(index = "0", paramLabel = "TABLE", description = "Created, or else added to.")
+  @Parameters(
+      index = "0",
+      paramLabel = "TABLE",
+      description = "Created, or else added to. It is in public, unless written as SCHEMA.TABLE.")
   String table;
 
   @Parameters(
@@ -209,7 +217,14 @@ final class LoadCommand implements Callable<Integer> {
 
   /** As SQL reads a name, so that the table is found under what the user typed. */
   private static String identifier(String typed) {
-    String name = typed.replaceFirst("^public\\.", "");
+    Matcher parts = QUALIFIED.matcher(typed);
+    return (parts.matches()
+            ? new ListedName(unquoted(parts.group(1)), unquoted(parts.group(2)))
+            : new ListedName(null, unquoted(typed)))
+        .text();
+  }
+
+  private static String unquoted(String name) {
     return name.matches("\".+\"")
         ? name.substring(1, name.length() - 1)
         : name.toLowerCase(Locale.ROOT);

@@ -1,75 +1,83 @@
 package org.geoquilt.catalog;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.tiling.Layout;
 
-/** Every table, and where its rows are, at one version of the catalog. */
-public record Snapshot(long version, List<Table> tables, Layout layout) {
-  public Snapshot {
-    tables = List.copyOf(tables);
+/**
+ * Every schema and relation, and where the rows are, at one version of the catalog.
+ *
+ * @param committedAt by the clock of the node that wrote the version, but never before the time of
+ *     an earlier version. It is the epoch if the release that wrote it recorded no times
+ */
+public record Snapshot(long version, Instant committedAt, Namespace namespace, Layout layout) {
+  /** A snapshot of nothing but these tables, which is all that a task needs. */
+  public Snapshot(long version, List<Table> tables, Layout layout) {
+    this(version, Instant.EPOCH, Namespace.EMPTY.replace(List.of(), tables), layout);
   }
 
-  /** With this table in place of the one with its id, or added. */
+  /** The tables and views of all schemas. */
+  public List<Table> tables() {
+    return namespace.tables();
+  }
+
+  /** The table or view with this {@link Table#id}. */
+  public Optional<Table> table(long id) {
+    return namespace.storedAs(id);
+  }
+
+  /** The table or view of this name in the schema public. */
+  public Optional<Table> table(String name) {
+    return namespace
+        .relation(Schema.PUBLIC.oid(), name)
+        .flatMap(relation -> namespace.table(relation.oid()));
+  }
+
+  /** The table or view that has this one's schema and name now. */
+  public Optional<Table> namesakeOf(Table earlier) {
+    return namespace
+        .relation(earlier.schema(), earlier.name())
+        .flatMap(relation -> namespace.table(relation.oid()));
+  }
+
+  /** Fails with SQLSTATE 42P01 if the schema public has no such table or view. */
+  public Table requireTable(String name) {
+    return table(name).orElseThrow(() -> SqlException.noSuchTable(name));
+  }
+
+  /** The parts of all tables. */
+  public List<Part> parts() {
+    return tables().stream().flatMap(table -> table.parts().stream()).toList();
+  }
+
+  /** With this table in place of the one that has its oid, or added. */
   public Snapshot withTable(Table table) {
-    List<Table> others = new ArrayList<>(withoutTable(table.id()).tables);
-    others.add(table);
-    others.sort(Comparator.comparingLong(Table::id));
-    return new Snapshot(version, others, layout);
+    return with(table);
   }
 
   public Snapshot withoutTable(long id) {
-    return new Snapshot(
-        version, tables.stream().filter(table -> table.id() != id).toList(), layout);
+    return table(id).map(this::without).orElse(this);
   }
 
-  /** Without the temporary tables that go by their stored names. */
-  public Snapshot withoutTemporary() {
-    return tables.stream().noneMatch(Table::isTemporary)
-        ? this
-        : new Snapshot(
-            version, tables.stream().filter(table -> !table.isTemporary()).toList(), layout);
+  public Snapshot with(CatalogObject object) {
+    return withNamespace(namespace.with(object));
   }
 
-  /** The views that read the table or view of this name. */
-  public List<Table> viewsOn(String name) {
-    return tables.stream()
-        .filter(each -> each.view().filter(view -> view.uses().contains(name)).isPresent())
-        .toList();
+  public Snapshot without(CatalogObject object) {
+    return withNamespace(namespace.without(object));
   }
 
-  /** Of all tables. */
-  public List<Part> parts() {
-    return tables.stream().flatMap(table -> table.parts().stream()).toList();
+  public Snapshot withNamespace(Namespace other) {
+    return new Snapshot(version, committedAt, other, layout);
   }
 
   public Snapshot withLayout(Layout other) {
-    return new Snapshot(version, tables, other);
+    return new Snapshot(version, committedAt, namespace, other);
   }
 
-  public Optional<Table> table(String name) {
-    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
-  }
-
-  /** Fails with SQLSTATE 42P01 if there is none, or 0A000 if PostGIS has it. */
-  public Table requireTable(String name) {
-    return table(name).orElseThrow(() -> notStored(name));
-  }
-
-  /** In PostGIS the list of reference systems is a table, and tools add to it. */
-  public static SqlException notStored(String name) {
-    return name.equals("spatial_ref_sys")
-        ? SqlException.unsupported(
-            "changing spatial_ref_sys",
-            "Use a system that it lists. Give ogr2ogr -a_srs EPSG:4326 for OGC:CRS84, and -t_srs for"
-                + " another.")
-        : SqlException.noSuchTable(name);
-  }
-
-  public Optional<Table> table(long id) {
-    return tables.stream().filter(table -> table.id() == id).findFirst();
+  public Snapshot withVersion(long other) {
+    return new Snapshot(other, committedAt, namespace, layout);
   }
 }

@@ -1,7 +1,10 @@
 package org.geoquilt.catalog;
 
+import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
@@ -10,8 +13,10 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 
 /**
- * A table at one snapshot. Its id is never used again.
+ * A table or a view at one snapshot. As in PostgreSQL, a view is a table with a rule.
  *
+ * @param id of its storage, by which scans and writes name it. An ALTER TABLE that copies the rows
+ *     gives the table another id, while its oid stays. No id is used again
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
  * @param keyWrites how many commits have written values of a key that a client chose
  * @param statistics for the optimiser alone, so tasks do not carry them
@@ -20,102 +25,134 @@ import org.geoquilt.geometry.KeyRanges;
  */
 public record Table(
     long id,
-    String name,
+    RelationIdentity identity,
     List<Column> columns,
+    ColumnIds columnIds,
     List<TableRule> rules,
     List<Part> parts,
     long deletions,
     long keyWrites,
     TableStatistics statistics,
-    Ancestry ancestry,
-    long counter) {
-  /** How the name of a session's temporary table starts. */
-  public static final String TEMPORARY = "pg_temp_";
-
+    long counter)
+    implements Relation {
   public Table {
     columns = List.copyOf(columns);
     rules = List.copyOf(rules);
     parts = List.copyOf(parts);
+    Preconditions.checkArgument(columnIds.ids().size() == columns.size(), "each column has an id");
   }
 
-  /** Of a table under its stored name, which is not the one that its session uses. */
-  public boolean isTemporary() {
-    return name.startsWith(TEMPORARY);
-  }
-
-  /** A table without rules that nothing was ever deleted from. */
+  /** A table of the schema public, without rules, that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
     this(
         id,
-        name,
+        RelationIdentity.inPublic(id, name),
         columns,
+        ColumnIds.ofNew(columns.size()),
         List.of(),
         parts,
         0,
         0,
         TableStatistics.NONE,
-        new Ancestry(id, true, 0),
         id);
+  }
+
+  @Override
+  public RelationKind kind() {
+    return view()
+        .map(view -> view.materialised() ? RelationKind.MATERIALIZED_VIEW : RelationKind.VIEW)
+        .orElse(RelationKind.TABLE);
+  }
+
+  @Override
+  public Set<Long> dependencies() {
+    return view().stream()
+        .flatMap(view -> view.sources().stream())
+        .map(ViewSource::oid)
+        .collect(Collectors.toSet());
   }
 
   public Table withParts(List<Part> others) {
     return new Table(
-        id, name, columns, rules, others, deletions, keyWrites, statistics, ancestry, counter);
+        id, identity, columns, columnIds, rules, others, deletions, keyWrites, statistics, counter);
   }
 
   public Table withStatistics(TableStatistics others) {
     return new Table(
-        id, name, columns, rules, parts, deletions, keyWrites, others, ancestry, counter);
+        id, identity, columns, columnIds, rules, parts, deletions, keyWrites, others, counter);
   }
 
   public Table withRules(List<TableRule> others) {
-    return new Table(
-        id, name, columns, others, parts, deletions, keyWrites, statistics, ancestry, counter);
+    return defined(identity, columns, columnIds, others);
   }
 
-  /** These rows, under another's name, columns and rules. */
-  public Table definedAs(Table other) {
-    return new Table(
-        id,
-        other.name,
-        other.columns,
-        other.rules,
-        parts,
-        deletions,
-        keyWrites,
-        statistics,
-        ancestry,
-        counter);
+  public Table withColumns(List<Column> others, ColumnIds ids) {
+    return defined(identity, others, ids, rules);
+  }
+
+  public Table withIdentity(RelationIdentity other) {
+    return defined(other, columns, columnIds, rules);
   }
 
   public Table named(String other) {
-    return new Table(
-        id, other, columns, rules, parts, deletions, keyWrites, statistics, ancestry, counter);
+    return withIdentity(identity.named(other));
   }
 
-  /** This table, as the successor of one whose place it takes. */
-  public Table succeeding(Ancestry other) {
-    return new Table(
-        id, name, columns, rules, parts, deletions, keyWrites, statistics, other, counter);
+  /** These rows and this oid, with another's schema, name, owner, columns and rules. */
+  public Table definedAs(Table other) {
+    return defined(other.identity.withOid(oid()), other.columns, other.columnIds, other.rules);
+  }
+
+  private Table defined(
+      RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {
+    return new Table(id, as, shape, ids, all, parts, deletions, keyWrites, statistics, counter);
   }
 
   public Table countingOn(long other) {
     return new Table(
-        id, name, columns, rules, parts, deletions, keyWrites, statistics, ancestry, other);
+        id, identity, columns, columnIds, rules, parts, deletions, keyWrites, statistics, other);
   }
 
-  /** Whatever their comments say. */
+  /** The id of the column of this name. Fails with 42703 if there is none. */
+  public int columnId(String name) {
+    return columnIds.ids().get(Column.positions(columns, List.of(name)).getFirst());
+  }
+
+  /** The column with this id, unless it has been dropped. */
+  public Optional<Column> column(int columnId) {
+    int position = columnIds.ids().indexOf(columnId);
+    return position < 0 ? Optional.empty() : Optional.of(columns.get(position));
+  }
+
+  /** Its indexes and those of its keys, less any that has yet to get its oid. */
+  public List<Index> indexes() {
+    return rules(TableRule.Indexed.class).stream()
+        .filter(rule -> !rule.isNew())
+        .map(rule -> new Index(identity.withOid(rule.oid()).named(rule.name()), oid(), rule))
+        .toList();
+  }
+
+  /** Whether both have the same name, schema, columns and {@link #bindingRules}. */
   public boolean isDefinedAs(Table other) {
-    return name.equals(other.name)
+    return name().equals(other.name())
+        && schema() == other.schema()
         && columns.equals(other.columns)
         && bindingRules().equals(other.bindingRules());
   }
 
-  /** All but the comments, and the mark of an identity that takes values. */
+  /** All but the comments, the plain indexes, and the mark of an identity that takes values. */
   public List<TableRule> bindingRules() {
     return rules.stream()
-        .filter(rule -> !(rule instanceof TableRule.Comment))
-        .filter(rule -> !(rule instanceof TableRule.Identity identity) || identity.always())
+        .filter(
+            rule -> !(rule instanceof TableRule.Comment || rule instanceof TableRule.PlainIndex))
+        .filter(rule -> !(rule instanceof TableRule.Identity how) || how.always())
+        .toList();
+  }
+
+  /** The rules that say something about the table, and bind no row. */
+  public List<TableRule> annotations() {
+    return rules.stream()
+        .filter(rule -> rule instanceof TableRule.Comment || rule instanceof TableRule.PlainIndex)
         .toList();
   }
 
@@ -166,7 +203,7 @@ public record Table(
 
   /** What its sequence would be called if it were made now. */
   public Optional<String> usualSequence() {
-    return serial().map(column -> TableRule.Sequence.usualName(name, column.name()));
+    return serial().map(column -> TableRule.Sequence.usualName(name(), column.name()));
   }
 
   public Table withSequence(TableRule.Sequence other) {
@@ -194,14 +231,14 @@ public record Table(
   public Table counting(int moreDeletions, int moreKeyWrites) {
     return new Table(
         id,
-        name,
+        identity,
         columns,
+        columnIds,
         rules,
         parts,
         deletions + moreDeletions,
         keyWrites + moreKeyWrites,
         statistics,
-        ancestry,
         counter);
   }
 

@@ -4,10 +4,83 @@ import java.util.List;
 
 /** What a table's definition says beyond the names and types of its columns. */
 public sealed interface TableRule {
-  /** No two rows agree in all these columns, unless one of the values is NULL. */
-  record Key(String name, List<String> columns, boolean primary) implements TableRule {
+  /** A rule that is also an {@link Index}, and so has an oid and takes a name in the schema. */
+  sealed interface Indexed extends TableRule {
+    /** In place of the oid, until the rule is stored. */
+    long NEW = 0;
+
+    /** Like {@link #NEW}, if the user gave no name, so that any free one will do. */
+    long NEW_UNNAMED = -1;
+
+    String name();
+
+    long oid();
+
+    /** The same rule under another oid and name. */
+    Indexed as(long otherOid, String otherName);
+
+    default boolean isNew() {
+      return oid() == NEW || oid() == NEW_UNNAMED;
+    }
+  }
+
+  /**
+   * No two rows agree in all these columns, unless one of the values is NULL.
+   *
+   * @param constraint false if it was made by CREATE UNIQUE INDEX
+   */
+  record Key(String name, List<String> columns, boolean primary, boolean constraint, long oid)
+      implements Indexed {
     public Key {
       columns = List.copyOf(columns);
+    }
+
+    /** A new constraint. */
+    public Key(String name, List<String> columns, boolean primary) {
+      this(name, columns, primary, true, NEW);
+    }
+
+    @Override
+    public Key as(long otherOid, String otherName) {
+      return new Key(otherName, columns, primary, constraint, otherOid);
+    }
+
+    public Key on(List<String> others) {
+      return new Key(name, others, primary, constraint, oid);
+    }
+  }
+
+  /**
+   * An index that is not unique. It binds no row, and nothing is built for it, since every table is
+   * already ordered by place.
+   *
+   * @param included the columns after INCLUDE
+   * @param predicate the SQL after WHERE, or empty
+   */
+  record PlainIndex(
+      String name,
+      String method,
+      List<Element> elements,
+      List<String> included,
+      String predicate,
+      long oid)
+      implements Indexed {
+    /**
+     * One column of the index.
+     *
+     * @param expression the SQL for a column or for a value that is computed from columns
+     * @param options the SQL for its collation, operator class and order, or empty
+     */
+    public record Element(String expression, String options) {}
+
+    public PlainIndex {
+      elements = List.copyOf(elements);
+      included = List.copyOf(included);
+    }
+
+    @Override
+    public PlainIndex as(long otherOid, String otherName) {
+      return new PlainIndex(otherName, method, elements, included, predicate, otherOid);
     }
   }
 
@@ -47,17 +120,17 @@ public sealed interface TableRule {
   /**
    * The rows are those of a query. A materialised view stores them, and any other has none.
    *
-   * @param uses the stored names of the tables and views that the query reads
+   * @param sources what the names in the query meant when the view was made
    * @param readable false for a materialised view that has yet to be filled
    */
-  record View(String query, List<String> uses, boolean materialised, boolean readable)
+  record View(String query, List<ViewSource> sources, boolean materialised, boolean readable)
       implements TableRule {
     public View {
-      uses = List.copyOf(uses);
+      sources = List.copyOf(sources);
     }
 
     public View filled() {
-      return new View(query, uses, materialised, true);
+      return new View(query, sources, materialised, true);
     }
   }
 }

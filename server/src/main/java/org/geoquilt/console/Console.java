@@ -7,8 +7,8 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.security.Certificates;
@@ -135,10 +135,11 @@ public final class Console implements AutoCloseable {
   private Overview overview(AccessControl access) {
     access.require(Optional.of(Role.READER));
     try (SnapshotPin pin = access.pin()) {
+      Namespace namespace = pin.snapshot().namespace();
       List<MapLayer> tables =
-          pin.snapshot().withoutTemporary().tables().stream()
-              .filter(Table::storesRows)
-              .map(MapLayer::of)
+          namespace.tables().stream()
+              .filter(table -> table.storesRows() && !namespace.isTemporary(table))
+              .map(table -> MapLayer.of(table, namespace))
               .toList();
       return new Overview(tables, ExampleQuery.over(tables));
     }
@@ -166,7 +167,7 @@ public final class Console implements AutoCloseable {
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     MapLayer layer;
     try (SnapshotPin pin = access.pin()) {
-      layer = MapLayer.of(pin.snapshot().withoutTemporary().requireTable(name));
+      layer = MapLayer.named(name, pin.snapshot().namespace());
     }
     request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(session, layer, tile).draw());
   }

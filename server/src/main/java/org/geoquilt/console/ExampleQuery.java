@@ -166,7 +166,7 @@ record ExampleQuery(String title, String sql) {
   }
 
   private static String name(MapLayer table) {
-    return Quoting.nameIfNeeded(table.name());
+    return table.sql();
   }
 
   private static String shape(MapLayer table) {

@@ -1,7 +1,9 @@
 package org.geoquilt.console;
 
 import java.util.List;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -12,6 +14,7 @@ import org.geoquilt.geometry.GeometrySummary;
 /**
  * A table as the console shows it.
  *
+ * @param name a {@link ListedName}
  * @param place null if the table cannot be drawn
  */
 record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place place) {
@@ -34,11 +37,33 @@ record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place pl
     }
   }
 
-  static MapLayer of(Table table) {
+  /** Fails with 42P01 unless a lasting table or view has this {@link ListedName}. */
+  static MapLayer named(String text, Namespace namespace) {
+    ListedName name = ListedName.parse(text);
+    return namespace
+        .schema(name.schemaOrPublic())
+        .filter(schema -> !schema.isTemporary())
+        .flatMap(schema -> namespace.relation(schema.oid(), name.name()))
+        .flatMap(relation -> namespace.table(relation.oid()))
+        .map(table -> of(table, namespace))
+        .orElseThrow(() -> SqlException.noSuchTable(text));
+  }
+
+  /** Its name in SQL. */
+  String sql() {
+    ListedName parts = ListedName.parse(name);
+    return parts.schema() == null ? Quoting.nameIfNeeded(name) : parts.sql();
+  }
+
+  static MapLayer of(Table table, Namespace namespace) {
     List<RunEvent.Heading> columns = table.columns().stream().map(JsonRows::heading).toList();
     int tiled = Column.tiledAmong(table.columns());
     Place place = tiled < 0 ? null : place(columns.get(tiled), table.geometry());
-    return new MapLayer(table.name(), table.rows(), columns, place);
+    return new MapLayer(
+        new ListedName(namespace.schemaOf(table).name(), table.name()).text(),
+        table.rows(),
+        columns,
+        place);
   }
 
   private static Place place(RunEvent.Heading column, GeometrySummary summary) {

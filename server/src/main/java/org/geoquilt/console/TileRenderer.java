@@ -47,7 +47,7 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
     String source =
         " FROM %s WHERE %s && ST_MakeEnvelope(%s, %s, %s, %s, %d)"
             .formatted(
-                Quoting.nameIfNeeded(layer.name()),
+                layer.sql(),
                 place.sql(),
                 own.minX(),
                 own.minY(),

@@ -56,20 +56,37 @@ public final class Catalog implements AutoCloseable {
     migration = new CatalogMigration(entries);
   }
 
-  /** The members that still run release 0.1, and keep its catalog from being migrated. */
+  /** The members that still run an earlier release, and keep its catalog from being migrated. */
   public List<String> membersToStop() {
     return migration.obstacles();
   }
 
-  /** Fails with 58000 while nodes of release 0.1 may be using it. Ask before any write. */
+  /** Fails with 58000 while nodes of an earlier release may be using it. Ask before any write. */
   public void requireMigrated() {
     migration.requireDone();
   }
 
-  /** Creates an empty catalog if there is none, and migrates one of release 0.1. */
+  /** Creates an empty catalog if there is none, and migrates one of an earlier release. */
   public void create() {
-    migration.run();
+    migration.run(this::upgradeNamespace);
     CatalogEntries.retryUntil(() -> lineage().isPresent() || entries.apply(firstEntries()));
+  }
+
+  /** It makes a version, so it first notes a start, as {@link Lineage.Start} requires. */
+  private void upgradeNamespace() {
+    if (NamespaceUpgrade.isNeededFor(latest())) {
+      CatalogEntries.retryUntil(
+          () -> CoordinatorStarts.tryToAdd(entries, versions.readHead(), List.of()));
+      try (Lease lease = openWrite()) {
+        update(
+            lease,
+            base ->
+                new CatalogChange(
+                    NamespaceUpgrade.isNeededFor(base) ? NamespaceUpgrade.apply(base) : base,
+                    List.of(),
+                    true));
+      }
+    }
   }
 
   private static List<StoreOperation> firstEntries() {
@@ -123,7 +140,10 @@ public final class Catalog implements AutoCloseable {
 
   /** For a coordinator, before it makes any version; see {@link Lineage.Start}. */
   public void noteStart() {
-    CatalogEntries.retryUntil(() -> CoordinatorStarts.tryToAdd(entries, versions.readHead()));
+    CatalogEntries.retryUntil(
+        () ->
+            CoordinatorStarts.tryToAdd(
+                entries, versions.readHead(), ForcedRecoveries.confirming(entries)));
   }
 
   /**
@@ -215,6 +235,11 @@ public final class Catalog implements AutoCloseable {
   /** The first of so many, in a row. */
   public long newIds(long count) {
     return leases.takeIds(count);
+  }
+
+  /** The lasting id for a new schema or relation. */
+  public long newOid() {
+    return new Oids(entries, () -> latest().namespace()).next();
   }
 
   /** Whether this catalog has handed the id out. If not, whatever has it comes from elsewhere. */
@@ -387,7 +412,9 @@ public final class Catalog implements AutoCloseable {
     List<Snapshot> snapshots = new ArrayList<>();
     for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
       if (version >= oldest && version < head) {
-        versions.read(version).ifPresent(each -> snapshots.add(Retention.partsOf(each.snapshot())));
+        versions
+            .read(version)
+            .ifPresent(each -> snapshots.add(Retention.partsOf(each.snapshot(), latest)));
       }
     }
     snapshots.add(latest);

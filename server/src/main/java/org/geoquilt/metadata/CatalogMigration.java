@@ -10,19 +10,28 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 
 /**
- * An idempotent migration: rewrites a catalog of release 0.1 in the present format, in place. Each
- * entry says which format it has and is replaced by compare-and-set, so any number of coordinators
- * may run this at once, and it may be killed and begun again at any point.
+ * An idempotent migration: brings a catalog of format 1 or 2 into the present format, in place.
+ * Each entry says which format it has and is replaced by compare-and-set, so any number of
+ * coordinators may run this at once, and it may be killed and begun again at any point.
  *
  * <ol>
- *   <li>It waits until no node is up. Ours join only after the last step, so those run 0.1.
- *   <li>It reads every entry, and refuses while 0.1 can still start if one cannot be rewritten.
- *   <li>The head and the id counter go first. From then on, 0.1 can neither start, read nor write.
- *   <li>All other entries follow, a batch at a time.
+ *   <li>It waits until no node is up. Ours join only after the last step, so any that is up runs an
+ *       earlier release.
+ *   <li>It reads every entry, and refuses while that release can still start if one cannot be
+ *       rewritten.
+ *   <li>The head and the id counter go first. From then on, no earlier release can start, read or
+ *       write.
+ *   <li>All other entries of format 1 follow, a batch at a time. Those of format 2 are read as they
+ *       are.
+ *   <li>One commit adds the version that {@link NamespaceUpgrade} makes of the head.
  *   <li>The identity goes last, and says that it is done.
  * </ol>
  */
 record CatalogMigration(CatalogEntries entries) {
+  /** The entries without which an earlier release can do nothing. */
+  private static final List<String> FENCES =
+      List.of(CatalogEntries.HEAD, CatalogEntries.IDS, CatalogEntries.CONTROLLER);
+
   private static final int ENTRIES_PER_BATCH = 100;
   private static final int BYTES_PER_BATCH = 1 << 20;
 
@@ -31,35 +40,34 @@ record CatalogMigration(CatalogEntries entries) {
 
   /** Fails with 58000 until the catalog has been migrated. */
   void requireDone() {
-    if (isLegacy(CatalogEntries.TOP)) {
+    if (isEarlier(CatalogEntries.TOP)) {
       throw new SqlException(
           SqlState.UNAVAILABLE,
-          "the catalog is still that of release 0.1. To upgrade it, stop every node, and then start"
-              + " them with this release");
+          "the catalog is still that of an earlier release. To upgrade it, stop every node, and then"
+              + " start them with this release");
     }
   }
 
   /** The members that keep it from starting. */
   List<String> obstacles() {
-    return isLegacy(CatalogEntries.HEAD) ? entries.store().list(CatalogEntries.ALIVE) : List.of();
+    return isEarlier(CatalogEntries.HEAD) ? entries.store().list(CatalogEntries.ALIVE) : List.of();
   }
 
   /** Does what is left of it, if anything is. Fails with 58000 while there are obstacles. */
-  void run() {
-    if (!isLegacy(CatalogEntries.TOP)) {
+  void run(Runnable upgradeNamespace) {
+    if (!isEarlier(CatalogEntries.TOP)) {
       return;
     } else if (!obstacles().isEmpty()) {
       requireDone();
     }
-    List<String> first =
-        List.of(CatalogEntries.HEAD, CatalogEntries.IDS, CatalogEntries.CONTROLLER);
-    if (isLegacy(CatalogEntries.HEAD)) {
+    if (isEarlier(CatalogEntries.HEAD)) {
       requireRewritable(CatalogEntries.TOP);
-      first.forEach(this::requireRewritable);
+      FENCES.forEach(this::requireRewritable);
       CatalogEntries.DIRECTORIES.forEach(each -> pathsIn(each).forEach(this::requireRewritable));
     }
-    rewrite(first);
+    rewrite(FENCES);
     CatalogEntries.DIRECTORIES.forEach(each -> rewrite(pathsIn(each)));
+    upgradeNamespace.run();
     rewrite(List.of(CatalogEntries.TOP));
   }
 
@@ -113,18 +121,27 @@ record CatalogMigration(CatalogEntries entries) {
   }
 
   private Optional<StoreOperation.Replace> replacement(String path) {
-    return legacy(path)
+    return outdated(path)
         .map(
             old ->
                 new StoreOperation.Replace(
-                    path, EntryFormat.upgraded(path, old.data()), old.revision()));
+                    path, EntryFormat.inPresentFormat(path, old.data()), old.revision()));
   }
 
-  private boolean isLegacy(String path) {
-    return legacy(path).isPresent();
+  private boolean isEarlier(String path) {
+    return outdated(path).isPresent();
   }
 
-  private Optional<MetadataStore.Entry> legacy(String path) {
-    return entries.store().read(path).filter(entry -> EntryFormat.isLegacy(entry.data()));
+  /** The entry, if it has yet to be rewritten. */
+  private Optional<MetadataStore.Entry> outdated(String path) {
+    boolean marksFormat = FENCES.contains(path) || path.equals(CatalogEntries.TOP);
+    return entries
+        .store()
+        .read(path)
+        .filter(
+            entry ->
+                marksFormat
+                    ? EntryFormat.isEarlier(entry.data())
+                    : EntryFormat.isLegacy(entry.data()));
   }
 }

@@ -1,12 +1,11 @@
 package org.geoquilt.metadata;
 
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.TableStatistics;
@@ -75,27 +74,26 @@ public final class CatalogSpace {
     if (!isRaised(CROWDED)) {
       return Optional.of(change);
     }
-    Map<Long, Table> before = Maps.uniqueIndex(base.tables(), Table::id);
-    Snapshot next = change.next();
-    if (isRaised(FULL)
-        && next.tables().stream().anyMatch(table -> grows(before.get(table.id()), table))) {
+    Namespace next = change.next().namespace();
+    List<Namespace.Change> changes = next.changesSince(base.namespace());
+    if (isRaised(FULL) && changes.stream().anyMatch(CatalogSpace::grows)) {
       awaitRoom(deadline);
       return Optional.empty();
     }
-    List<Table> tables =
-        next.tables().stream()
-            .map(table -> withoutNewStatistics(before.get(table.id()), table))
-            .toList();
+    for (Namespace.Change each : changes) {
+      if (each.after() instanceof Table table) {
+        next = next.with(withoutNewStatistics(base.table(table.id()).orElse(null), table));
+      }
+    }
     return Optional.of(
-        new CatalogChange(
-            new Snapshot(next.version(), tables, next.layout()),
-            change.reliedOn(),
-            change.restores()));
+        new CatalogChange(change.next().withNamespace(next), change.reliedOn(), change.restores()));
   }
 
-  private static boolean grows(Table old, Table table) {
-    return !DefinitionQuota.hasDefinitionOf(table, old)
-        || !Set.copyOf(old.parts()).containsAll(table.parts());
+  private static boolean grows(Namespace.Change change) {
+    return DefinitionQuota.defines(change)
+        || (change.before() instanceof Table old
+            && change.after() instanceof Table table
+            && !Set.copyOf(old.parts()).containsAll(table.parts()));
   }
 
   private static Table withoutNewStatistics(Table old, Table table) {

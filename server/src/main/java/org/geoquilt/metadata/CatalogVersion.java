@@ -2,41 +2,43 @@ package org.geoquilt.metadata;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.List;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
-/** A snapshot, with how it is stored. */
+/**
+ * A snapshot, with how it is stored.
+ *
+ * @param pages by number; an empty page is left out
+ */
 record CatalogVersion(
-    Snapshot snapshot, List<ChunkedEntry<Table, Part>> tables, ChunkedEntry<Layout, Tile> layout) {
+    CatalogProto.Root root,
+    Snapshot snapshot,
+    Map<Integer, CatalogPage> pages,
+    ChunkedEntry<Layout, Tile> layout) {
   static CatalogVersion of(
-      long number, List<ChunkedEntry<Table, Part>> tables, ChunkedEntry<Layout, Tile> layout) {
-    List<Table> values = tables.stream().map(ChunkedEntry::value).toList();
-    return new CatalogVersion(new Snapshot(number, values, layout.value()), tables, layout);
+      CatalogProto.Root root,
+      Namespace namespace,
+      Map<Integer, CatalogPage> pages,
+      ChunkedEntry<Layout, Tile> layout) {
+    Instant time = Instant.EPOCH.plus(root.getCommittedMicros(), ChronoUnit.MICROS);
+    Snapshot snapshot = new Snapshot(root.getVersion(), time, namespace.settled(), layout.value());
+    return new CatalogVersion(root, snapshot, Map.copyOf(pages), layout);
   }
 
   long number() {
     return snapshot.version();
   }
 
-  /** Its number alone does not identify it, since a recovered catalog may use that again. */
-  boolean isStoredLike(CatalogVersion other) {
-    return number() == other.number()
-        && layout.id() == other.layout.id()
-        && tableIds().equals(other.tableIds());
-  }
-
-  List<Long> tableIds() {
-    return tables.stream().map(ChunkedEntry::id).toList();
-  }
-
   Set<Long> chunkIds() {
-    return Stream.concat(layout.chunkIds(), tables.stream().flatMap(ChunkedEntry::chunkIds))
+    return Stream.concat(layout.chunkIds(), pages.values().stream().flatMap(CatalogPage::chunkIds))
         .collect(toSet());
   }
 }

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.geoquilt.catalog.Ancestry;
+import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.statistics.ColumnStatistics;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.format.TypeModifierText;
@@ -40,21 +40,19 @@ final class ChunkMessages {
     if (!table.statistics().equals(TableStatistics.NONE)) {
       index.setStatistics(message(table.statistics()));
     }
-    if (table.ancestry().first() != table.id()) {
-      index.setFirstId(table.ancestry().first());
+    for (int at = 0; at < table.columns().size(); at++) {
+      index.addColumns(message(table.columns().get(at), table.columnIds().ids().get(at)));
     }
     if (table.counter() != table.id()) {
       index.setCounterId(table.counter());
     }
     return index
         .setId(table.id())
-        .setName(table.name())
-        .addAllColumns(Lists.transform(table.columns(), ChunkMessages::message))
-        .addAllRules(Lists.transform(table.rules(), ChunkMessages::message))
+        .setHeader(ObjectMessages.header(table.identity()))
+        .setLastColumnId(table.columnIds().last())
+        .addAllRules(Lists.transform(table.rules(), RuleMessages::message))
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
-        .setAncestryIsComplete(table.ancestry().complete())
-        .setReplacedAfter(table.ancestry().replacedAfter())
         .setRingsExamined(mayHaveGeographyPolygons(table.columns(), table.parts()))
         .addAllPartRuns(partRuns)
         .build();
@@ -65,17 +63,20 @@ final class ChunkMessages {
     boolean inDoubt = !index.getRingsExamined() && mayHaveGeographyPolygons(columns, parts);
     return new Table(
         index.getId(),
-        index.getName(),
+        index.hasHeader()
+            ? ObjectMessages.identity(index.getHeader())
+            : RelationIdentity.inPublic(index.getId(), index.getName()),
         columns,
-        Lists.transform(index.getRulesList(), ChunkMessages::rule),
+        index.hasHeader()
+            ? new ColumnIds(
+                Lists.transform(index.getColumnsList(), CatalogProto.Column::getId),
+                index.getLastColumnId())
+            : ColumnIds.ofNew(columns.size()),
+        Lists.transform(index.getRulesList(), RuleMessages::rule),
         inDoubt ? parts.stream().map(ChunkMessages::withShapesInDoubt).toList() : parts,
         index.getDeletions(),
         index.getKeyWrites(),
         statistics(index.getStatistics()),
-        new Ancestry(
-            index.hasFirstId() ? index.getFirstId() : index.getId(),
-            index.getAncestryIsComplete(),
-            index.getReplacedAfter()),
         index.hasCounterId() ? index.getCounterId() : index.getId());
   }
 
@@ -130,8 +131,9 @@ final class ChunkMessages {
             .toList());
   }
 
-  private static CatalogProto.Column message(Column column) {
+  private static CatalogProto.Column message(Column column, int id) {
     return CatalogProto.Column.newBuilder()
+        .setId(id)
         .setName(column.name())
         .setTypeOid(column.type().oid())
         .addAllModifiers(column.modifiers())
@@ -154,75 +156,6 @@ final class ChunkMessages {
         column.getSerial(),
         column.getTiling(),
         column.getCollated());
-  }
-
-  static CatalogProto.RuleRun ruleRun(List<TableRule> rules) {
-    return CatalogProto.RuleRun.newBuilder()
-        .addAllRules(Lists.transform(rules, ChunkMessages::message))
-        .build();
-  }
-
-  static List<TableRule> rules(CatalogProto.RuleRun run) {
-    return run.getRulesList().stream().map(ChunkMessages::rule).toList();
-  }
-
-  private static CatalogProto.Rule message(TableRule rule) {
-    CatalogProto.Rule.Builder message = CatalogProto.Rule.newBuilder();
-    switch (rule) {
-      case TableRule.Key key ->
-          message
-              .getKeyBuilder()
-              .setName(key.name())
-              .addAllColumns(key.columns())
-              .setPrimary(key.primary());
-      case TableRule.Check check ->
-          message.getCheckBuilder().setName(check.name()).setCondition(check.condition());
-      case TableRule.Default given ->
-          message.getDefaultValueBuilder().setColumn(given.column()).setExpression(given.value());
-      case TableRule.Generated made ->
-          message.getGeneratedBuilder().setColumn(made.column()).setExpression(made.value());
-      case TableRule.Identity identity when identity.always() ->
-          message.setIdentityColumn(identity.column());
-      case TableRule.Identity identity -> message.setIdentityByDefaultColumn(identity.column());
-      case TableRule.Sequence sequence ->
-          message.getSequenceBuilder().setName(sequence.name()).setOwned(sequence.owned());
-      case TableRule.Comment comment ->
-          message.getCommentBuilder().setColumn(comment.column()).setText(comment.text());
-      case TableRule.View view ->
-          message
-              .getViewBuilder()
-              .setQuery(view.query())
-              .addAllUses(view.uses())
-              .setMaterialised(view.materialised())
-              .setReadable(view.readable());
-    }
-    return message.build();
-  }
-
-  private static TableRule rule(CatalogProto.Rule rule) {
-    CatalogProto.Rule.Key key = rule.getKey();
-    CatalogProto.Rule.View view = rule.getView();
-    return switch (rule.getKindCase()) {
-      case KEY -> new TableRule.Key(key.getName(), key.getColumnsList(), key.getPrimary());
-      case CHECK -> new TableRule.Check(rule.getCheck().getName(), rule.getCheck().getCondition());
-      case DEFAULT_VALUE ->
-          new TableRule.Default(
-              rule.getDefaultValue().getColumn(), rule.getDefaultValue().getExpression());
-      case GENERATED ->
-          new TableRule.Generated(
-              rule.getGenerated().getColumn(), rule.getGenerated().getExpression());
-      case IDENTITY_COLUMN -> new TableRule.Identity(rule.getIdentityColumn(), true);
-      case IDENTITY_BY_DEFAULT_COLUMN ->
-          new TableRule.Identity(rule.getIdentityByDefaultColumn(), false);
-      case SEQUENCE ->
-          new TableRule.Sequence(rule.getSequence().getName(), rule.getSequence().getOwned());
-      case COMMENT ->
-          new TableRule.Comment(rule.getComment().getColumn(), rule.getComment().getText());
-      case VIEW ->
-          new TableRule.View(
-              view.getQuery(), view.getUsesList(), view.getMaterialised(), view.getReadable());
-      case RUN, KIND_NOT_SET -> throw EntryFormat.unknown("a table's rule");
-    };
   }
 
   static CatalogProto.PartRun partRun(List<Part> parts) {

@@ -9,8 +9,8 @@ import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.metadata.ListChunking.Chunk;
 
 /**
- * A table or the layout, with the chunks that it is stored in; {@code catalog.proto} has their
- * messages.
+ * An object of the catalog or the layout, with the chunks that it is stored in; {@code
+ * catalog.proto} has their messages.
  *
  * @param id of the index chunk
  * @param rules if they are so long that they have a chunk of their own, which loads share

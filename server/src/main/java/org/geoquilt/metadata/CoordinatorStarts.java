@@ -30,7 +30,10 @@ final class CoordinatorStarts {
   }
 
   /** Adds one, unless another start or another version comes first. */
-  static boolean tryToAdd(CatalogEntries entries, CatalogEntries.Read<CatalogProto.Root> head) {
+  static boolean tryToAdd(
+      CatalogEntries entries,
+      CatalogEntries.Read<CatalogProto.Root> head,
+      List<StoreOperation> alongside) {
     Optional<CatalogEntries.Read<CatalogProto.Starts>> stored =
         entries.read(PATH, CatalogProto.Starts.parser());
     List<Start> starts = new ArrayList<>(listed(stored.map(CatalogEntries.Read::value)));
@@ -49,7 +52,7 @@ final class CoordinatorStarts {
         stored.isPresent()
             ? new StoreOperation.Replace(PATH, data, stored.get().revision())
             : new StoreOperation.Create(PATH, data, false);
-    List<StoreOperation> operations = new ArrayList<>(ForcedRecoveries.confirming(entries));
+    List<StoreOperation> operations = new ArrayList<>(alongside);
     operations.add(new StoreOperation.Check(CatalogEntries.HEAD, head.revision()));
     operations.add(write);
     return entries.apply(operations);

@@ -1,7 +1,11 @@
 package org.geoquilt.metadata;
 
-import com.google.common.collect.Maps;
-import java.util.Map;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -34,14 +38,10 @@ final class DefinitionQuota {
    * A token bucket on the definitions that this node changes, since old versions stay for a while.
    */
   synchronized void charge(Snapshot base, Snapshot next, long now) {
-    if (size(next) <= FREE_CHARACTERS) {
-      return;
-    }
-    Map<Long, Table> before = Maps.uniqueIndex(base.tables(), Table::id);
     long written =
-        next.tables().stream()
-            .filter(table -> !hasDefinitionOf(table, before.get(table.id())))
-            .mapToLong(DefinitionQuota::size)
+        next.namespace().changesSince(base.namespace()).stream()
+            .filter(DefinitionQuota::defines)
+            .mapToLong(change -> size(change.after()))
             .sum();
     tokens =
         Math.min(BURST_CHARACTERS, tokens + Math.max(0, now - counted) * CHARACTERS_A_NANOSECOND);
@@ -57,9 +57,13 @@ final class DefinitionQuota {
     tokens -= cost;
   }
 
-  /** The other may be null. */
-  static boolean hasDefinitionOf(Table table, Table other) {
-    return other != null && table.isDefinedAs(other) && table.comments().equals(other.comments());
+  /** Whether the change writes a definition, and not only rows or nothing. */
+  static boolean defines(Namespace.Change change) {
+    return change.after() != null
+        && !(change.before() instanceof Table old
+            && change.after() instanceof Table table
+            && table.isDefinedAs(old)
+            && table.rules().equals(old.rules()));
   }
 
   /**
@@ -67,8 +71,12 @@ final class DefinitionQuota {
    * none, so a restore may go as far as one burst.
    */
   static void check(Snapshot base, CatalogChange change) {
-    long size = size(change.next());
-    if (size > (change.restores() ? BURST_CHARACTERS : MAX_CHARACTERS) && size > size(base)) {
+    Namespace next = change.next().namespace();
+    long growth =
+        next.changesSince(base.namespace()).stream()
+            .mapToLong(each -> size(each.after()) - size(each.before()))
+            .sum();
+    if (growth > 0 && size(next) > (change.restores() ? BURST_CHARACTERS : MAX_CHARACTERS)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the definitions of all tables and views can have "
@@ -79,11 +87,24 @@ final class DefinitionQuota {
     }
   }
 
-  private static long size(Snapshot snapshot) {
-    return snapshot.tables().stream().mapToLong(DefinitionQuota::size).sum();
+  private static long size(Namespace namespace) {
+    return Stream.concat(namespace.schemas().stream(), namespace.relations().stream())
+        .mapToLong(DefinitionQuota::size)
+        .sum();
   }
 
-  private static long size(Table table) {
+  /** The object may be null. An index is counted with its table, and the schema public is free. */
+  private static long size(CatalogObject object) {
+    return switch (object) {
+      case null -> 0;
+      case Index _ -> 0;
+      case Table table -> sizeOfTable(table);
+      case Schema _, Sequence _ ->
+          object.equals(Schema.PUBLIC) ? 0 : PER_TABLE + object.name().length();
+    };
+  }
+
+  private static long sizeOfTable(Table table) {
     long size = PER_TABLE + (long) table.name().length();
     for (Column column : table.columns()) {
       size += PER_ELEMENT + column.name().length();
@@ -101,6 +122,14 @@ final class DefinitionQuota {
       case TableRule.Check check -> check.name().length() + check.condition().length();
       case TableRule.Default given -> given.value().length();
       case TableRule.Generated generated -> generated.value().length();
+      case TableRule.PlainIndex index ->
+          index.name().length()
+              + index.method().length()
+              + index.predicate().length()
+              + index.elements().stream()
+                  .mapToInt(each -> each.expression().length() + each.options().length())
+                  .sum()
+              + index.included().stream().mapToInt(String::length).sum();
       case TableRule.Identity _ -> 0;
       case TableRule.Sequence sequence -> sequence.name().length();
       case TableRule.Comment comment -> comment.text().length();

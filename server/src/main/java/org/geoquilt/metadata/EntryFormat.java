@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -23,7 +24,11 @@ final class EntryFormat {
   /** "GQCT". No entry of release 0.1 starts with it, so that release refuses ours. */
   private static final int MAGIC = 0x47514354;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** The first with this frame. Its messages are read as they are, but lack the later fields. */
+  private static final int FIRST_FRAMED_VERSION = 2;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private EntryFormat() {}
@@ -42,7 +47,7 @@ final class EntryFormat {
     int bodyBytes = entry.length - HEADER_BYTES - Integer.BYTES;
     if (bodyBytes < 0 || bytes.getInt() != MAGIC) {
       throw unreadable(path, "it is in no known format", null);
-    } else if (bytes.getInt(Integer.BYTES) != VERSION) {
+    } else if (versionOf(entry) < FIRST_FRAMED_VERSION || versionOf(entry) > VERSION) {
       throw unreadable(path, "it has format version " + bytes.getInt() + ", not " + VERSION, null);
     } else if (bytes.getInt(HEADER_BYTES + bodyBytes) != checksum(entry)) {
       throw unreadable(path, "it fails its checksum", null);
@@ -61,6 +66,21 @@ final class EntryFormat {
     } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
       throw unreadable(path, "it is from release 0.1, and damaged", e);
     }
+  }
+
+  /** Whether an earlier release wrote the entry, and so can read it. */
+  static boolean isEarlier(byte[] stored) {
+    return isLegacy(stored)
+        || (stored.length >= HEADER_BYTES && versionOf(stored) == FIRST_FRAMED_VERSION);
+  }
+
+  /** The same message in the present format, which earlier releases refuse. */
+  static byte[] inPresentFormat(String path, byte[] stored) {
+    return isLegacy(stored) ? upgraded(path, stored) : encode(decode(path, stored, Empty.parser()));
+  }
+
+  private static int versionOf(byte[] entry) {
+    return ByteBuffer.wrap(entry).getInt(Integer.BYTES);
   }
 
   static boolean isLegacy(byte[] stored) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Part;
@@ -21,7 +22,7 @@ import org.geoquilt.tiling.Layout;
  * @param firstOpenId a part with this id or a later one may belong to a write in progress
  * @param snapshots the versions from the oldest that may be pinned to the latest, in order. Of
  *     those that are not pinned, any but the first and the last of a layout may be missing. Only
- *     the latest has its rules and statistics
+ *     the latest is sure to have its rules and statistics
  * @param superseded the parts that came and went between two pins, so that nobody can read them
  * @param skippedIds those of the parts that another copy of the catalog may name: one that is away,
  *     or that a forced recovery gave up, and that may still be found. They are not garbage
@@ -57,17 +58,17 @@ public record Retention(
     return new Retention(firstOpenId, snapshots, others, skippedIds);
   }
 
-  /** Without rules and statistics, which in all the pinned versions may be most of the catalog. */
-  static Snapshot partsOf(Snapshot whole) {
-    List<Table> tables =
+  /**
+   * Without the rules and statistics that the latest version does not share, which in all the
+   * pinned versions may be most of the catalog.
+   */
+  static Snapshot partsOf(Snapshot whole, Snapshot latest) {
+    List<Table> bare =
         whole.tables().stream()
-            .map(
-                table ->
-                    table.rules().isEmpty() && table.statistics().equals(TableStatistics.NONE)
-                        ? table
-                        : table.withRules(List.of()).withStatistics(TableStatistics.NONE))
+            .filter(table -> !latest.table(table.id()).equals(Optional.of(table)))
+            .map(table -> table.withRules(List.of()).withStatistics(TableStatistics.NONE))
             .toList();
-    return new Snapshot(whole.version(), tables, whole.layout());
+    return whole.withNamespace(whole.namespace().replace(List.of(), bare));
   }
 
   /** A layout, and all the readable parts that existed while it did. */

@@ -4,15 +4,21 @@ import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.statistics.TableStatistics;
@@ -69,20 +75,70 @@ final class VersionReader {
     return known == null ? 0 : known.number();
   }
 
+  /** It starts from the newest version that it knows, and reads only the pages that differ. */
   CatalogVersion load(CatalogProto.Root root) {
-    List<ChunkedEntry<Table, Part>> tables =
-        root.getTablesList().stream().map(this::table).toList();
-    CatalogVersion version = CatalogVersion.of(root.getVersion(), tables, layout(root.getLayout()));
     CatalogVersion known = newest;
-    if (known != null && known.isStoredLike(version)) {
+    // A number alone does not identify a version, since a recovered catalog may use it again.
+    if (known != null && known.root().equals(root)) {
       return known;
     }
+    Map<Integer, CatalogPage> unshared = new HashMap<>(known == null ? Map.of() : known.pages());
+    Map<Integer, CatalogPage> pages = new HashMap<>();
+    Map<Long, CatalogObject> added = new HashMap<>();
+    for (CatalogProto.Page listed : CatalogPage.listedIn(root)) {
+      CatalogPage page = unshared.get(listed.getNumber());
+      if (page != null && page.inRoot().equals(listed)) {
+        unshared.remove(page.number());
+      } else {
+        page = page(listed);
+        page.objects().forEach(object -> added.put(object.id(), object.value()));
+      }
+      pages.put(page.number(), page);
+    }
+    List<CatalogObject> removed = new ArrayList<>();
+    for (CatalogPage page : unshared.values()) {
+      for (ChunkedEntry<CatalogObject, Part> object : page.objects()) {
+        if (added.remove(object.id()) == null) {
+          removed.add(object.value());
+        }
+      }
+    }
+    Namespace before = known == null ? Namespace.EMPTY : known.snapshot().namespace();
+    Namespace namespace = before.replace(removed, added.values());
+    if (namespace.schema(Schema.PUBLIC.oid()).isEmpty()) {
+      namespace = namespace.with(Schema.PUBLIC);
+    }
+    CatalogVersion version = CatalogVersion.of(root, namespace, pages, layout(root.getLayout()));
     remember(version);
     return version;
   }
 
+  private CatalogPage page(CatalogProto.Page listed) {
+    CatalogProto.Page listing =
+        listed.hasChunk() ? chunk(listed.getChunk(), CatalogProto.Page.parser()) : listed;
+    return new CatalogPage(
+        listed.getNumber(),
+        Stream.concat(
+                listing.getTablesList().stream().map(this::table),
+                listing.getDefinitionsList().stream().map(this::definition))
+            .toList(),
+        listed.hasChunk() ? OptionalLong.of(listed.getChunk()) : OptionalLong.empty());
+  }
+
+  private ChunkedEntry<CatalogObject, Part> definition(long id) {
+    return once(
+        id,
+        () ->
+            new ChunkedEntry<>(
+                id, ObjectMessages.object(chunk(id, CatalogProto.Definition.parser())), List.of()));
+  }
+
   synchronized void remember(CatalogVersion version) {
-    version.tables().forEach(this::remember);
+    for (CatalogPage page : version.pages().values()) {
+      if (newest == null || !page.equals(newest.pages().get(page.number()))) {
+        page.objects().forEach(this::remember);
+      }
+    }
     remember(version.layout());
     if (version.number() >= highestSeen()) {
       newest = version;
@@ -115,7 +171,7 @@ final class VersionReader {
     return layout(root(version).orElseThrow(VersionReader::forgotten).getLayout()).value();
   }
 
-  private ChunkedEntry<Table, Part> table(long id) {
+  private ChunkedEntry<CatalogObject, Part> table(long id) {
     return once(
         id,
         () -> {
@@ -128,7 +184,7 @@ final class VersionReader {
                   .findAny()
                   .map(
                       rule ->
-                          run(rule.getRun(), CatalogProto.RuleRun.parser(), ChunkMessages::rules));
+                          run(rule.getRun(), CatalogProto.RuleRun.parser(), RuleMessages::rules));
           Optional<Chunk<TableStatistics>> statistics = statistics(index);
           Table table =
               rules.isEmpty()

@@ -1,15 +1,27 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.MessageLite;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -34,32 +46,82 @@ final class VersionWriter {
   /** Larger rules or statistics have a chunk of their own, so that not every load writes them. */
   private static final int MOST_INLINE_BYTES = 4 << 10;
 
+  /** A longer page has a chunk of its own, so that the root stays small. */
+  private static final int MOST_OBJECTS_IN_ROOT = 4;
+
   private final List<StoreOperation> operations = new ArrayList<>();
   private final CatalogVersion version;
-  private final CatalogProto.Root root;
 
   /** The first version. */
   VersionWriter() {
-    version = CatalogVersion.of(0, List.of(), store(Layout.UNPLACED, List.of()));
-    root = storeRoot(Set.of());
+    ChunkedEntry<Layout, Tile> layout = store(Layout.UNPLACED, List.of());
+    CatalogProto.Root root =
+        storeRoot(CatalogProto.Root.newBuilder().setCommittedMicros(now()), Map.of(), layout);
+    version = CatalogVersion.of(root, Namespace.EMPTY, Map.of(), layout);
   }
 
   VersionWriter(CatalogVersion base, Snapshot next) {
-    Map<Long, ChunkedEntry<Table, Part>> before = new HashMap<>();
-    base.tables().forEach(table -> before.put(table.value().id(), table));
-    List<ChunkedEntry<Table, Part>> tables = new ArrayList<>();
-    for (Table table : next.tables()) {
-      ChunkedEntry<Table, Part> old = before.get(table.id());
-      boolean same = old != null && old.value().equals(table);
-      tables.add(
-          same ? old : store(table, old == null ? new ChunkedEntry<>(0, table, List.of()) : old));
-    }
+    Map<Integer, CatalogPage> pages = new HashMap<>(base.pages());
+    Set<Long> dropped = new HashSet<>();
+    Set<Long> kept = new HashSet<>();
+    changedPages(base, next.namespace().changesSince(base.snapshot().namespace()))
+        .forEach(
+            (number, objects) -> {
+              Optional.ofNullable(pages.remove(number))
+                  .ifPresent(old -> old.chunkIds().forEach(dropped::add));
+              if (!objects.isEmpty()) {
+                pages.put(number, storePage(number, objects));
+                pages.get(number).chunkIds().forEach(kept::add);
+              }
+            });
     ChunkedEntry<Layout, Tile> layout = base.layout();
     if (!layout.value().equals(next.layout())) {
+      layout.chunkIds().forEach(dropped::add);
       layout = store(next.layout(), layout.chunks());
+      layout.chunkIds().forEach(kept::add);
     }
-    version = CatalogVersion.of(base.number() + 1, tables, layout);
-    root = storeRoot(base.chunkIds());
+    CatalogProto.Root.Builder root =
+        CatalogProto.Root.newBuilder()
+            .setVersion(base.number() + 1)
+            .setCommittedMicros(Math.max(now(), base.root().getCommittedMicros()))
+            .addAllDropped(Sets.difference(dropped, kept));
+    version = CatalogVersion.of(storeRoot(root, pages, layout), next.namespace(), pages, layout);
+  }
+
+  private static long now() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  /** Stores the objects that have changed, and returns what their pages are to hold. */
+  private Map<Integer, List<ChunkedEntry<CatalogObject, Part>>> changedPages(
+      CatalogVersion base, List<Namespace.Change> changes) {
+    Map<Integer, List<ChunkedEntry<CatalogObject, Part>>> pages = new HashMap<>();
+    Function<Integer, List<ChunkedEntry<CatalogObject, Part>>> copyOfPage =
+        number ->
+            new ArrayList<>(
+                base.pages().containsKey(number) ? base.pages().get(number).objects() : List.of());
+    for (ChunkedEntry<CatalogObject, Part> table : copyOfPage.apply(CatalogPage.UNDIVIDED)) {
+      pages.putIfAbsent(CatalogPage.UNDIVIDED, List.of());
+      pages.computeIfAbsent(CatalogPage.numberFor(table.value()), copyOfPage).add(table);
+    }
+    for (Namespace.Change change : changes) {
+      List<ChunkedEntry<CatalogObject, Part>> page =
+          pages.computeIfAbsent(CatalogPage.numberFor(change.subject()), copyOfPage);
+      int at = Iterables.indexOf(page, entry -> entry.value().equals(change.before()));
+      ChunkedEntry<CatalogObject, Part> old =
+          at < 0 ? new ChunkedEntry<>(0, change.subject(), List.of()) : page.remove(at);
+      if (change.after() != null) {
+        page.add(store(change.after(), old));
+      }
+    }
+    return pages;
+  }
+
+  private CatalogPage storePage(int number, List<ChunkedEntry<CatalogObject, Part>> objects) {
+    CatalogPage page = new CatalogPage(number, List.copyOf(objects), OptionalLong.empty());
+    return objects.size() <= MOST_OBJECTS_IN_ROOT
+        ? page
+        : new CatalogPage(number, page.objects(), OptionalLong.of(storeChunk(page.listing())));
   }
 
   CatalogVersion version() {
@@ -67,7 +129,7 @@ final class VersionWriter {
   }
 
   CatalogProto.Root root() {
-    return root;
+    return version.root();
   }
 
   /** All but the change of the head. */
@@ -75,7 +137,21 @@ final class VersionWriter {
     return List.copyOf(operations);
   }
 
-  private ChunkedEntry<Table, Part> store(Table table, ChunkedEntry<Table, Part> old) {
+  private ChunkedEntry<CatalogObject, Part> store(
+      CatalogObject object, ChunkedEntry<CatalogObject, Part> old) {
+    return switch (object) {
+      case Table table -> storeTable(table, old);
+      case Schema schema ->
+          new ChunkedEntry<>(storeChunk(ObjectMessages.definition(schema)), schema, List.of());
+      case Sequence sequence ->
+          new ChunkedEntry<>(storeChunk(ObjectMessages.definition(sequence)), sequence, List.of());
+      case Index index ->
+          throw new IllegalArgumentException(index.name() + " is stored with its table");
+    };
+  }
+
+  private ChunkedEntry<CatalogObject, Part> storeTable(
+      Table table, ChunkedEntry<CatalogObject, Part> old) {
     List<Chunk<Part>> runs =
         ListChunking.cut(
             table.parts(),
@@ -83,7 +159,7 @@ final class VersionWriter {
             PARTS_PER_CHUNK,
             parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
     Optional<Chunk<TableRule>> rules =
-        storeIfLarge(table.rules(), old.rules(), ChunkMessages::ruleRun);
+        storeIfLarge(table.rules(), old.rules(), RuleMessages::ruleRun);
     Optional<Chunk<TableStatistics>> statistics =
         storeIfLarge(
             List.of(table.statistics()),
@@ -129,17 +205,14 @@ final class VersionWriter {
     return id;
   }
 
-  private CatalogProto.Root storeRoot(Set<Long> earlierChunks) {
-    Set<Long> used = version.chunkIds();
+  private CatalogProto.Root storeRoot(
+      CatalogProto.Root.Builder root,
+      Map<Integer, CatalogPage> pages,
+      ChunkedEntry<Layout, Tile> layout) {
+    new TreeMap<>(pages).values().forEach(page -> root.addPages(page.inRoot()));
     CatalogProto.Root stored =
-        CatalogProto.Root.newBuilder()
-            .setVersion(version.number())
-            .setAuthor(ThreadLocalRandom.current().nextLong())
-            .addAllTables(version.tableIds())
-            .setLayout(version.layout().id())
-            .addAllDropped(earlierChunks.stream().filter(id -> !used.contains(id)).toList())
-            .build();
-    String path = CatalogEntries.path(CatalogEntries.VERSIONS, version.number());
+        root.setAuthor(ThreadLocalRandom.current().nextLong()).setLayout(layout.id()).build();
+    String path = CatalogEntries.path(CatalogEntries.VERSIONS, stored.getVersion());
     operations.add(new StoreOperation.Create(path, CatalogEntries.encode(stored), false));
     return stored;
   }

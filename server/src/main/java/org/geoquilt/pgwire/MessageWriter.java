@@ -18,10 +18,10 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Oids;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;
-import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.sql.planner.ColumnOrigin;
 import org.geoquilt.sql.planner.StatementDescription;
 
@@ -155,8 +155,7 @@ final class MessageWriter {
       Type type = column.type() == Type.UNKNOWN ? Type.TEXT : column.type();
       putString(column.name());
       ColumnOrigin origin = rows.origins().get(index);
-      buffer.putInt(
-          origin.equals(ColumnOrigin.NONE) ? 0 : (int) SystemCatalog.oidOfTable(origin.table()));
+      buffer.putInt(origin.equals(ColumnOrigin.NONE) ? 0 : (int) Oids.shown(origin.table()));
       buffer.putShort(origin.number());
       buffer.putInt(type.oid());
       buffer.putShort(CatalogType.length(type));

@@ -1,16 +1,12 @@
 package org.geoquilt.session;
 
-import com.google.common.collect.ImmutableSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.tree.TableName;
 
 /**
  * A statement to run.
@@ -18,52 +14,27 @@ import org.geoquilt.sql.tree.TableName;
  * @param statement null for the empty query
  * @param text what the client sent, which may hold other statements too; cut if it is very long. It
  *     never holds a password
- * @param inPublic the names that the statement has after {@code public.}
  */
-public record Command(Statement statement, String text, Set<String> inPublic) {
+public record Command(Statement statement, String text) {
   private static final int MAX_TEXT = 16_384;
-
-  /** For a statement that names no schema. */
-  public Command(Statement statement, String text) {
-    this(statement, text, Set.of());
-  }
 
   /** At least one command. */
   public static List<Command> parse(String sql) {
-    List<Command> commands =
-        StatementParser.parse(
-            sql, (statement, tokens) -> new Command(statement, "", inPublic(statement, tokens)));
+    List<Statement> statements = StatementParser.parse(sql);
     // What it discards could not be brought back if a later statement failed.
-    if (commands.reversed().stream()
+    if (statements.reversed().stream()
         .skip(1)
-        .anyMatch(each -> each.statement instanceof Statement.DiscardAll)) {
+        .anyMatch(each -> each instanceof Statement.DiscardAll)) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     String text =
-        commands.stream().anyMatch(each -> each.statement instanceof Statement.DefineUser)
+        statements.stream().anyMatch(each -> each instanceof Statement.DefineUser)
             ? "-- withheld: it was sent with a statement that may hold a password"
             : sql.substring(0, Math.min(sql.length(), MAX_TEXT));
-    return commands.isEmpty()
+    return statements.isEmpty()
         ? List.of(new Command(null, text))
-        : commands.stream().map(each -> new Command(each.statement, text, each.inPublic)).toList();
-  }
-
-  private static Set<String> inPublic(Statement statement, List<Token> tokens) {
-    // AddGeometryColumn and its like take the schema as a string.
-    if (statement instanceof Statement.AlterTable alter
-        && alter.answer() != null
-        && tokens.stream()
-            .anyMatch(
-                token ->
-                    token.text().equals(TableName.PUBLIC) && token.kind() == Token.Kind.STRING)) {
-      return Set.of(alter.table());
-    }
-    return IntStream.range(2, tokens.size())
-        .filter(i -> tokens.get(i - 1).is(".") && tokens.get(i - 2).names(TableName.PUBLIC))
-        .mapToObj(i -> tokens.get(i).text())
-        // The JDK's immutable set is quadratic in names whose hash codes collide.
-        .collect(ImmutableSet.toImmutableSet());
+        : statements.stream().map(each -> new Command(each, text)).toList();
   }
 
   /** The number of each {@code $n}, as often as it occurs. */

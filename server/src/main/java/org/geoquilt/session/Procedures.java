@@ -4,7 +4,8 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
-import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
@@ -15,7 +16,9 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
 record Procedures(GatewayServices services, Runnable checkpoint) {
@@ -44,17 +47,22 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
       }
       case "system.append/pairs" -> {
         transaction.requireUnused("system.append", inBlock);
+        List<Table> tables =
+            arguments.stream().map(name -> context.table(TableName.ofListed(name))).toList();
         control.awaitMerged(
-            Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
+            Lists.partition(tables, 2).stream().map(List::getFirst).toList(), checkpoint);
         transaction.commitBy(
             "system.append",
-            arguments,
-            request -> services.loader().append(arguments, request, checkpoint));
+            tables.stream().map(context.names()::fullName).toList(),
+            request -> services.loader().append(tables, request, checkpoint));
       }
       case "system.advance/2" -> {
         Load load = transaction.load("CALL");
         long used = (Long) TextFormat.parse(Type.BIGINT, arguments.getLast());
-        load.takeSerials(context.table(arguments.getFirst()).id(), 0, last -> Math.max(last, used));
+        load.takeSerials(
+            context.table(TableName.ofListed(arguments.getFirst())).id(),
+            0,
+            last -> Math.max(last, used));
       }
       case "system.forget_labels/1" -> {
         transaction.requireAlone("system.forget_labels", inBlock);
@@ -64,9 +72,11 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
       case "system.restore_labels/fives" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
-        Snapshot tables = context.snapshot();
+
         List<LoadRecord> labels =
-            Lists.partition(arguments, 5).stream().map(fields -> label(fields, tables)).toList();
+            Lists.partition(arguments, 5).stream()
+                .map(fields -> label(fields, context.names()))
+                .toList();
         services.catalog().loadRecords().restore(load.id(), labels);
       }
       default ->
@@ -88,7 +98,7 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
   }
 
   /** Reads a label, its rows, user, digest and array of tables. An empty text stands for none. */
-  private static LoadRecord label(List<String> fields, Snapshot snapshot) {
+  private static LoadRecord label(List<String> fields, NameResolver names) {
     if (fields.getFirst().isEmpty()
         || fields.subList(0, 4).stream().anyMatch(field -> field.length() > LONGEST_LABEL_FIELD)) {
       throw new SqlException(
@@ -106,8 +116,8 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
         Strings.emptyToNull(fields.get(2)),
         Strings.emptyToNull(fields.get(3)),
         tables.stream()
-            .flatMap(name -> snapshot.table(String.valueOf(name)).stream())
-            .map(table -> table.ancestry().first())
+            .flatMap(name -> names.find(TableName.ofListed(String.valueOf(name))).stream())
+            .map(Relation::oid)
             .toList());
   }
 

@@ -1,11 +1,11 @@
 package org.geoquilt.session;
 
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -13,7 +13,7 @@ import org.geoquilt.sql.statement.Statement;
  * on after that, and would store its shapes under an SRID that means nothing.
  */
 final class RefusedSystem {
-  private static final String REFUSAL = Snapshot.notStored("spatial_ref_sys").getMessage();
+  private static final String REFUSAL = NameResolver.changeOfReferenceSystems().getMessage();
 
   private boolean refused;
 

@@ -279,7 +279,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     expect(command);
     try (StatementContext context = context(command, parameters)) {
       context.transaction().run(statement, control.inBlock());
-      temporaryTables.requireLasting(command.inPublic(), context::snapshot);
+
       return switch (statement) {
         case null -> new StatementResult.Done("");
         // Nothing may stop a commit halfway, or fail it once it is made.
@@ -344,7 +344,8 @@ public final class Session implements Backend.Target, AutoCloseable {
       }
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", () -> discardAll(context.transaction()));
-      case Statement.NoOp idle -> done(idle.tag(), () -> idle.tables().forEach(context::table));
+      case Statement.NoOp idle ->
+          done(idle.tag(), () -> idle.tables().forEach(context.names()::require));
     };
   }
 

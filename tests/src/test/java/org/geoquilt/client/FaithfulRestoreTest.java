@@ -147,7 +147,7 @@ class FaithfulRestoreTest extends RestoreFixture {
     for (String kind : List.of("VIEW v", "MATERIALIZED VIEW m")) {
       sql.run("CREATE " + kind + " AS SELECT array_agg(a::text) AS all_a FROM t");
       boolean stored = kind.endsWith("m");
-      TableRule rule = new TableRule.View("SELECT array_agg(a) FROM t", List.of("t"), stored, true);
+      TableRule rule = new TableRule.View("SELECT array_agg(a) FROM t", List.of(), stored, true);
       redefine(stored ? "m" : "v", view -> view.withRules(List.of(rule)));
     }
     assertThat(sql.run("TABLE v")).containsExactly("{ash}");

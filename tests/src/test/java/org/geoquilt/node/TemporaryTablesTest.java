@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.RelationIdentity;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadFactory;
@@ -13,6 +15,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.SqlClient;
 import org.geoquilt.session.state.TemporaryTableSweeper;
+import org.geoquilt.sql.tree.TableName;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +46,7 @@ class TemporaryTablesTest {
   void disconnect() throws SQLException {
     owner.close();
     other.close();
-    TestCluster.await(() -> stored().isEmpty());
+    TestCluster.await(() -> catalog.latest().namespace().schemas().size() == 1);
   }
 
   @AfterAll
@@ -63,10 +66,15 @@ class TemporaryTablesTest {
             "TRUNCATE %s",
             "ALTER TABLE %s RENAME TO taken",
             "CREATE TEMP VIEW peek AS TABLE %s",
+            "CREATE INDEX ON %s (n)",
             "CALL system.append('%s', 'loot')",
             "CALL system.append('loot', '%s')")) {
-      assertThat(other.failure(sql.formatted(stored().getFirst()))).as(sql).isEqualTo("42P01");
+      assertThat(other.failure(sql.formatted(stored().getFirst()))).as(sql).isEqualTo("0A000");
     }
+    String schema = TableName.ofListed(stored().getFirst()).schema();
+    assertThat(other.failure("CREATE TABLE " + schema + ".planted ()")).isEqualTo("42P16");
+    other.run("SET search_path = public, " + schema);
+    assertThat(other.failure("TABLE mine")).isEqualTo("42P01");
     assertThat(other.run("SELECT relname FROM pg_class WHERE relname LIKE '%mine'")).isEmpty();
     assertThat(owner.run("TABLE mine")).containsExactly("42");
   }
@@ -77,7 +85,9 @@ class TemporaryTablesTest {
     other.run("CREATE USER lou PASSWORD 'lou loads' IN ROLE loader");
     String url = "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(1) + "/geoquilt";
     try (SqlClient lou = new SqlClient(DriverManager.getConnection(url, "lou", "lou loads"))) {
-      assertThat(lou.failure("DROP TABLE " + stored().getFirst())).isEqualTo("42P01");
+      assertThat(lou.failure("DROP TABLE " + stored().getFirst())).isEqualTo("42501");
+      String schema = TableName.ofListed(stored().getFirst()).schema();
+      assertThat(lou.failure("DROP SCHEMA " + schema + " CASCADE")).isEqualTo("42501");
     }
     other.run("DROP TABLE " + stored().getFirst() + "; DROP VIEW IF EXISTS " + stored().getLast());
     assertThat(stored()).isEmpty();
@@ -85,13 +95,34 @@ class TemporaryTablesTest {
   }
 
   @Test
-  void aNameThatIsCutShortDropsNoOtherTable() throws SQLException {
-    String name = "sightings_in_nature_reserves_";
+  void testDropOfALongNameTakesNoOtherTable() throws SQLException {
+    String name = "s".repeat(59);
     owner.run("CREATE TEMP TABLE %1$s2025 (); CREATE TEMP TABLE %1$s2026 ()".formatted(name));
-    assertThat(other.failure("DROP TABLE " + stored().getLast())).isEqualTo("0A000");
-    other.run("DROP TABLE pg_temp_" + catalog.latest().requireTable(stored().getLast()).id());
+    other.run("DROP TABLE " + stored().getLast());
     assertThat(owner.run("TABLE " + name + "2025")).isEmpty();
     assertThat(owner.failure("TABLE " + name + "2026")).isEqualTo("42P01");
+  }
+
+  @Test
+  void testTemporaryTableHidesALastingOne() throws SQLException {
+    other.run("CREATE TABLE mine AS SELECT 1 AS n");
+    assertThat(owner.run("SELECT a.n, b.n, c.n FROM mine a, public.mine b, pg_temp.mine c"))
+        .containsExactly("42|1|42");
+    owner.run("UPDATE public.mine SET n = 2; UPDATE mine SET n = 43");
+    assertThat(other.run("TABLE mine")).containsExactly("2");
+    owner.run("DROP TABLE mine");
+    assertThat(owner.run("TABLE mine")).containsExactly("2");
+    owner.run("DROP TABLE mine");
+  }
+
+  @Test
+  void testSchemaIsMadeAgainAfterARollback() throws SQLException {
+    other.run("BEGIN; CREATE TEMP TABLE mine (n int); ROLLBACK");
+    other.run("CREATE TABLE pg_temp.mine AS SELECT 7 AS n");
+    assertThat(other.run("TABLE mine")).containsExactly("7");
+    other.run("DISCARD ALL");
+    assertThat(other.failure("TABLE mine")).isEqualTo("42P01");
+    assertThat(owner.run("TABLE mine")).containsExactly("42");
   }
 
   @Test
@@ -113,7 +144,7 @@ class TemporaryTablesTest {
   @Test
   void itsGatewayDropsOneWhoseSessionIsGone() throws SQLException {
     String mine = stored().getFirst();
-    leave(mine.replaceFirst("[0-9a-f]+_mine", "0_left"));
+    leave(gateway.name());
     TestCluster.await(() -> stored().equals(List.of(mine)));
     assertThat(owner.run("TABLE mine")).containsExactly("42");
   }
@@ -121,8 +152,7 @@ class TemporaryTablesTest {
   @Test
   void othersDropOnlyThoseWhoseGatewayHasLongBeenDown() {
     String mine = stored().getFirst();
-    String left = Table.TEMPORARY + "5eed_left";
-    leave(left);
+    String left = leave("gateway-9");
     long incarnation = catalog.members().named("worker-1").orElseThrow().incarnation();
     var sweeper = new TemporaryTableSweeper(catalog, loader, "worker-1", incarnation);
     for (int sweeps = 0; sweeps < TemporaryTableSweeper.PATIENCE; sweeps++) {
@@ -140,17 +170,26 @@ class TemporaryTablesTest {
     assertThat(owner.run("TABLE mine")).containsExactly("42");
   }
 
-  private void leave(String name) {
+  /** Stores a table in the temporary schema of no session, and returns its name. */
+  private String leave(String gatewayName) {
     try (SnapshotPin pin = catalog.pin();
         Load load = loader.begin(pin.snapshot(), null)) {
-      load.create(name, List.of(), List.of());
+      Schema schema = Schema.temporary(load.newOid(), "", gatewayName);
+      load.put(schema);
+      load.create(
+          new RelationIdentity(load.newOid(), schema.oid(), "left", ""), List.of(), List.of());
       load.commit(null);
+      return new TableName(schema.name(), "left").sql();
     }
   }
 
   private List<String> stored() {
     try (SnapshotPin pin = catalog.pin()) {
-      return pin.snapshot().tables().stream().filter(Table::isTemporary).map(Table::name).toList();
+      Namespace namespace = pin.snapshot().namespace();
+      return namespace.tables().stream()
+          .filter(namespace::isTemporary)
+          .map(table -> new TableName(namespace.schemaOf(table).name(), table.name()).sql())
+          .toList();
     }
   }
 }

@@ -87,7 +87,7 @@ class CatalogForToolsTest {
     DatabaseMetaData catalog = client.connection().getMetaData();
     assertThat(columnNames(catalog.getPrimaryKeys(null, "public", "t"))).containsExactly("b", "a");
     assertThat(columnNames(catalog.getIndexInfo(null, "public", "t", true, false)))
-        .containsExactly("b", "a");
+        .containsExactly("c", "b", "a");
     assertThat(columnNames(catalog.getBestRowIdentifier(null, "public", "t", 0, false)))
         .containsExactly("a", "b");
     assertThat(

@@ -64,16 +64,18 @@ class OidAliasesTest {
   @Test
   void aTemporaryTableIsInItsOwnSchema() throws SQLException {
     client.run("CREATE TEMP TABLE scratch (n integer)");
+    String schema = client.run("SELECT (current_schemas(true))[1]").getFirst();
+    assertThat(schema).matches("pg_temp_[0-9]+");
     assertThat(
             client.run(
                 """
                 SELECT to_regclass('public.scratch') IS NULL, to_regclass('pg_temp.scratch'),
                   to_regclass('pg_temp.z') IS NULL, relnamespace::regnamespace, relpersistence
                 FROM pg_class WHERE oid = 'scratch'::regclass"""))
-        .containsExactly("t|scratch|t|pg_temp_1|t");
+        .containsExactly("t|scratch|t|" + schema + "|t");
     assertThat(client.run("SELECT schemaname FROM pg_tables WHERE tablename = 'scratch'"))
-        .containsExactly("pg_temp_1");
+        .containsExactly(schema);
     assertThat(client.failure("SELECT AddGeometryColumn('public', 'scratch', 'g', 0, 'POINT', 2)"))
-        .startsWith("0A000");
+        .isEqualTo("42P01");
   }
 }

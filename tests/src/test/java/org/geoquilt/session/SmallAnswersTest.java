@@ -39,7 +39,8 @@ class SmallAnswersTest {
     try (SqlClient other = new SqlClient(CLUSTER.connect())) {
       assertThat(other.run(schemas)).containsExactly("{pg_catalog,public}|{public}");
       other.run("CREATE TEMP TABLE scratch (n int)");
-      assertThat(other.run(schemas)).containsExactly("{pg_temp_1,pg_catalog,public}|{public}");
+      assertThat(other.run(schemas).getFirst())
+          .matches("\\{pg_temp_[0-9]+,pg_catalog,public}\\|\\{public}");
     }
   }
 

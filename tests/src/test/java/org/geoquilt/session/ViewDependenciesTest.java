@@ -3,13 +3,6 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import java.util.List;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
-import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -66,24 +59,6 @@ class ViewDependenciesTest {
     ann.run("CREATE MATERIALIZED VIEW kept AS " + query);
     assertThat(ann.run("TABLE kept")).containsExactly("5");
     assertThat(ann.failure("DROP TABLE tables")).isEqualTo("2BP01");
-  }
-
-  @Test
-  void norIsOneThatAnEarlierReleaseListed() throws SQLException {
-    ann.run("CREATE MATERIALIZED VIEW kept AS WITH tables AS (SELECT 1 AS n) TABLE tables");
-    try (Lease lease = CLUSTER.catalog().openLoad(null)) {
-      LoadRequest request = LoadRequest.UNLABELLED;
-      CLUSTER.catalog().commit(lease, request, ViewDependenciesTest::listTheNamesake);
-    }
-    ann.run("DROP TABLE tables CASCADE");
-    assertThat(ann.run("TABLE kept")).containsExactly("1");
-  }
-
-  private static CatalogChange listTheNamesake(Snapshot head) {
-    Table kept = head.requireTable("kept");
-    String query = kept.view().orElseThrow().query();
-    TableRule listing = new TableRule.View(query, List.of("tables"), true, true);
-    return new CatalogChange(head.withTable(kept.withRules(List.of(listing))));
   }
 
   @Test

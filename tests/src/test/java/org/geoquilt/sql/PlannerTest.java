@@ -194,7 +194,7 @@ class PlannerTest {
     List<Table> tables = new ArrayList<>();
     for (Statement statement : StatementParser.parse(Transcript.tables())) {
       if (statement instanceof Statement.CreateTable create) {
-        tables.add(new Table(tables.size(), create.table(), create.columns(), List.of()));
+        tables.add(new Table(tables.size(), create.table().name(), create.columns(), List.of()));
       }
     }
     return new Snapshot(1, tables, Layout.UNPLACED);

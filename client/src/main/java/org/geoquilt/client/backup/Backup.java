@@ -19,7 +19,7 @@ import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.TextResults;
-import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.ListedName;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -83,7 +83,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
 
   private List<Manifest.Rows> save(String table, int firstFile)
       throws IOException, SQLException, InterruptedException {
-    String name = "public." + Quoting.name(table);
+    String name = ListedName.parse(table).sql();
     long rows =
         Long.parseLong(
             TextResults.values(readers.first(), "SELECT count(*) FROM " + name).getFirst());
@@ -105,7 +105,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
 
   private Manifest.Rows save(Connection connection, String table, String file)
       throws IOException, SQLException {
-    String sql = "COPY public." + Quoting.name(table) + " TO STDOUT (FORMAT backup)";
+    String sql = "COPY " + ListedName.parse(table).sql() + " TO STDOUT (FORMAT backup)";
     CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
     try (AtomicFile unpublished = new AtomicFile(directory.resolve(file))) {
       HashingOutputStream hashed =

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.client.load.BulkLoad;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 
 /**
@@ -41,7 +42,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   /** The defaults of roles, which an earlier attempt may have restored, must not stop it. */
   private static final String OWN_SETTINGS =
       "SET default_transaction_read_only = off; SET statement_timeout = 0;"
-          + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = ''";
+          + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = '';"
+          + " SET search_path = public";
 
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
   private static final Pattern BEFORE_LITERAL = Pattern.compile("(?:\"[^\"]*+\"|[^\"']++)*+");
@@ -134,10 +136,11 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     return said;
   }
 
-  /** Rows, counters and comments must not go to a table that the cluster has already. */
+  /** Rows, counters, indexes and comments must not go to a table that the cluster has already. */
   private static Manifest verified(Path directory) throws IOException {
     Manifest manifest = Manifest.verified(directory);
     List<String> changed = new ArrayList<>(namesOf(manifest, "counter"));
+    changed.addAll(namesOf(manifest, "index"));
     Set<String> relations = new HashSet<>(namesOf(manifest, "table"));
     relations.addAll(namesOf(manifest, "view"));
     manifest.tables().forEach(rows -> changed.add(rows.table()));
@@ -222,7 +225,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             definitions.stream().filter(each -> !isUntypedView(each) && !isCounter(each)).toList());
     while (!waiting.isEmpty()) {
       List<String> reasons = define(waiting);
-      Set<String> made = present("kind NOT IN ('user', 'setting')");
+      Set<String> made = present("kind IN ('table', 'view', 'broken view')");
       if (waiting.removeIf(view -> made.contains(view.name()))) {
         continue;
       }
@@ -247,14 +250,14 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   private static boolean isUntypedView(Manifest.Definition definition) {
     return definition.types() == null
-        && !isCounter(definition)
-        && !definition.kind().equals("comment")
+        && Set.of("table", "view", "broken view").contains(definition.kind())
         && !definition.sql().startsWith("CREATE TABLE");
   }
 
   /** For the rows of a materialised view, of whose columns only the names are known. */
   private static Manifest.Definition asTableOfTexts(Manifest.Definition view) {
-    String name = Quoting.name(view.name());
+    ListedName listed = ListedName.parse(view.name());
+    String name = listed.schema() == null ? Quoting.name(listed.name()) : listed.sql();
     String columns = view.sql().substring(view.sql().indexOf(name + " (") + name.length() + 2);
     return new Manifest.Definition(
         view.kind(),

@@ -15,7 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.ListedName;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
@@ -43,8 +43,9 @@ record RowFiles(Path directory, String table, List<Manifest.Rows> files) {
     boolean numbered = files.getFirst().numbered();
     RowOrder order = numbered ? survey() : new RowOrder();
     String sql =
-        "COPY public.%s FROM STDIN (FORMAT backup%s)"
-            .formatted(Quoting.name(table), numbered ? ", POSITIONS " + order.pack() : "");
+        "COPY %s FROM STDIN (FORMAT backup%s)"
+            .formatted(
+                ListedName.parse(table).sql(), numbered ? ", POSITIONS " + order.pack() : "");
     PGCopyOutputStream copy = new PGCopyOutputStream(connection.unwrap(PGConnection.class), sql);
     try {
       OutputStream out = new BufferedOutputStream(copy, BUFFER_BYTES);

@@ -13,7 +13,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * The tables in which the rows of a {@link BulkLoad} wait, one for each of its targets.
+ * The tables in which the rows of a {@link BulkLoad} wait, one for each of its targets. They are in
+ * the schema public.
  *
  * @param label of the load that hands the rows over; the tables' names follow from it
  */
@@ -57,14 +58,15 @@ record StagingTables(String label, List<String> targets) {
   long id(Connection connection) throws SQLException {
     return new Statements(connection)
         .number(
-            "SELECT coalesce(max(oid::int8), 0) FROM pg_class WHERE relname = "
+            "SELECT coalesce(max(oid::int8), 0) FROM pg_class"
+                + " WHERE relnamespace = 'public'::regnamespace AND relname = "
                 + Quoting.literal(of(targets.getFirst())));
   }
 
   long rows(Connection connection) throws SQLException {
     long rows = 0;
     for (String target : targets) {
-      rows += new Statements(connection).number("SELECT count(*) FROM " + of(target));
+      rows += new Statements(connection).number("SELECT count(*) FROM public." + of(target));
     }
     return rows;
   }
@@ -86,7 +88,8 @@ record StagingTables(String label, List<String> targets) {
   }
 
   String dropping() {
-    return "DROP TABLE IF EXISTS " + targets.stream().map(this::of).collect(joining(", "));
+    return "DROP TABLE IF EXISTS "
+        + targets.stream().map(target -> "public." + of(target)).collect(joining(", "));
   }
 
   /** It works on a connection on which {@link #publish} has failed, too. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -17,24 +18,31 @@ import org.geoquilt.error.SqlException;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
-/** The table that is loaded. */
+/** The table that is loaded, by its {@link ListedName}. The search path plays no part. */
 record TargetTable(Connection connection, String name) {
   private static final String COLUMNS =
       """
       SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull,
-        pg_get_serial_sequence('public.' || quote_ident(c.relname), a.attname) IS NOT NULL
+        pg_get_serial_sequence(quote_ident(n.nspname) || '.' || quote_ident(c.relname), a.attname) IS NOT NULL
       FROM pg_attribute a
       JOIN pg_class c ON c.oid = a.attrelid
       JOIN pg_namespace n ON n.oid = c.relnamespace
-      WHERE n.nspname = 'public' AND c.relname = ? AND a.attnum > 0 AND a.attgenerated = ''
+      WHERE n.nspname = ? AND c.relname = ? AND c.relkind NOT IN ('i', 'S')
+        AND a.attnum > 0 AND a.attgenerated = ''
       ORDER BY a.attnum""";
   private static final Pattern MODIFIERS = Pattern.compile("\\((.*)\\)");
   private static final int BUFFER_BYTES = 1 << 16;
 
+  String sql() {
+    return ListedName.parse(name).sql();
+  }
+
   /** Those that take values; none if there is no such table. */
   List<Column> columns() throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(COLUMNS)) {
-      query.setString(1, name);
+      ListedName parts = ListedName.parse(name);
+      query.setString(1, parts.schemaOrPublic());
+      query.setString(2, parts.name());
       List<Column> columns = new ArrayList<>();
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
@@ -72,17 +80,14 @@ record TargetTable(Connection connection, String name) {
                             + " "
                             + written(column)
                             + (column.notNull() ? " NOT NULL" : ""))
-                .collect(
-                    Collectors.joining(", ", "CREATE TABLE " + Quoting.name(name) + " (", ")")));
+                .collect(Collectors.joining(", ", "CREATE TABLE " + sql() + " (", ")")));
   }
 
   /** With the model's rules and tiled column. One that is serial cannot be copied so. */
   void createLike(TargetTable model) throws SQLException {
     String rules = model.columns().stream().anyMatch(Column::serial) ? "" : " INCLUDING ALL";
     new Statements(connection)
-        .execute(
-            "CREATE TABLE %s (LIKE %s%s)"
-                .formatted(Quoting.name(name), Quoting.name(model.name), rules));
+        .execute("CREATE TABLE %s (LIKE %s%s)".formatted(sql(), model.sql(), rules));
   }
 
   static String written(Column column) {
@@ -92,7 +97,7 @@ record TargetTable(Connection connection, String name) {
   }
 
   void truncate() throws SQLException {
-    new Statements(connection).execute("TRUNCATE " + Quoting.name(name));
+    new Statements(connection).execute("TRUNCATE " + sql());
   }
 
   /** Takes CSV, in which only NULL has no quotes. */
@@ -103,7 +108,7 @@ record TargetTable(Connection connection, String name) {
             .collect(Collectors.joining(", "));
     return new PGCopyOutputStream(
         connection.unwrap(PGConnection.class),
-        "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(Quoting.name(name), names),
+        "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(sql(), names),
         BUFFER_BYTES);
   }
 }

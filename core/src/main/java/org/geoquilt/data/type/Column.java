@@ -40,6 +40,10 @@ public record Column(
     this(name, type, List.of(), false);
   }
 
+  public Column named(String other) {
+    return new Column(other, type, modifiers, notNull, serial, tiling, collated);
+  }
+
   public Column numbered(boolean isSerial) {
     return new Column(name, type, modifiers, notNull, isSerial, tiling, collated);
   }

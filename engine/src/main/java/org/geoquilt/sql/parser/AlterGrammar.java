@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.TextFormat;
@@ -27,13 +28,21 @@ final class AlterGrammar {
     if (tokens.at("sequence")) {
       return SequenceGrammar.definition("ALTER SEQUENCE", tokens);
     }
-    if (!tokens.accept("table")) {
-      throw SqlException.unsupported("ALTER " + tokens.label().toUpperCase(Locale.ROOT));
+    if (tokens.accept("schema")) {
+      return SchemaGrammar.alter(tokens);
     }
+    RelationKind kind = DdlGrammar.relationKind("ALTER", tokens);
     boolean ifExists = tokens.accept("if", "exists");
-    String table = DmlGrammar.storedTable(tokens);
-    if (isTuning(tokens)) {
-      return DdlGrammar.withoutEffect("ALTER TABLE", List.of(), tokens);
+    TableName table = TableName.parse(tokens);
+    if (tokens.accept("rename", "to")) {
+      return new Statement.AlterRelation(kind, table, ifExists, tokens.name(), null);
+    } else if (tokens.accept("set", "schema")) {
+      return new Statement.AlterRelation(kind, table, ifExists, null, tokens.name());
+    } else if (isTuning(kind, tokens)) {
+      tokens.skipRest();
+      return new Statement.AlterRelation(kind, table, ifExists, null, null);
+    } else if (kind != RelationKind.TABLE) {
+      throw SqlException.unsupported("this form of ALTER " + kind.keywords());
     }
     return new Statement.AlterTable("ALTER TABLE", table, ifExists, actions(tokens), null);
   }
@@ -52,28 +61,16 @@ final class AlterGrammar {
     return PlanBuilder.concat(drops, others);
   }
 
-  /** One action, about an owner or about how PostgreSQL stores the table. Neither exists here. */
-  private static boolean isTuning(Tokens tokens) {
-    return tokens.rest().stream().noneMatch(token -> token.is("tile_by"))
+  /**
+   * One action, about an owner or about how PostgreSQL stores the relation. Neither has an effect
+   * here.
+   */
+  private static boolean isTuning(RelationKind kind, Tokens tokens) {
+    // The options of a view, such as security_barrier, do more than tune it.
+    return (kind != RelationKind.VIEW || tokens.at("owner"))
+        && tokens.rest().stream().noneMatch(token -> token.is("tile_by"))
         && Token.written(tokens.rest())
             .matches("(owner to|cluster on) [^,]*|set (logged|unlogged|\\([^()]*\\))");
-  }
-
-  /** It is a key, under the index's name. */
-  static Statement uniqueIndex(Tokens tokens) {
-    tokens.accept("concurrently");
-    boolean ifNotExists = tokens.accept("if", "not", "exists");
-    String name = tokens.at("on") ? null : tokens.name();
-    tokens.expect("on");
-    String table = DmlGrammar.storedTable(tokens);
-    tokens.accept("using", "btree");
-    if (!Token.written(tokens.rest())
-        .matches("\\( (\\w+|\"[^\"]*\")( , (\\w+|\"[^\"]*\"))*+ \\)")) {
-      throw SqlException.unsupported("a unique index on anything but whole columns");
-    }
-    List<String> key = tokens.optionalNames();
-    Consumer<TableDefinitionEditor> add = editor -> editor.addUniqueIndex(name, key, ifNotExists);
-    return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
   }
 
   static boolean atPostgisProcedure(Tokens tokens) {
@@ -93,10 +90,11 @@ final class AlterGrammar {
       throw new SqlException(SqlState.UNDEFINED_FUNCTION, function + " needs more arguments");
     }
     String schema = first == 0 || given.get(first - 1).isEmpty() ? null : given.get(first - 1);
-    String table = DmlGrammar.stored(new TableName(schema, given.get(first)));
+    TableName table = new TableName(schema, given.get(first));
     String column = given.get(first + 1);
     String srid = "" + Math.max(0, (Long) TextFormat.parse(Type.INTEGER, given.get(first + 2)));
-    String place = "public.%s.%s SRID".formatted(table, column);
+    String place =
+        "%s.%s.%s SRID".formatted(schema == null ? TableName.PUBLIC : schema, table.name(), column);
     Consumer<TableDefinitionEditor> change =
         adds ? add(column, given.get(first + 3), given.getLast(), srid) : relabel(column, srid);
     String answer =

@@ -8,10 +8,10 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.NodeFactory;
 
 /**
- * Dependency analysis of stored SQL: where the SQL that a table or a view keeps as text depends on
- * the names of columns.
+ * Dependency analysis of stored SQL: where the SQL that a table keeps as text depends on the names
+ * of columns.
  */
-public final class ColumnReferences {
+final class ColumnReferences {
   private ColumnReferences() {}
 
   static boolean reads(String expression, String column) {
@@ -28,15 +28,5 @@ public final class ColumnReferences {
     NodeFactory nodes = new NodeFactory();
     new QueryGrammar(new Tokens(expression), nodes).expression();
     return nodes.columnPositions().stream().filter(i -> expression.get(i).names(column)).toList();
-  }
-
-  /** False only if a query is sure to keep its meaning when a table gains these last columns. */
-  public static boolean mayNotice(String query, List<String> added) {
-    List<Token> tokens = Lexer.tokens(query);
-    NodeFactory nodes = new NodeFactory();
-    new QueryGrammar(new Tokens(tokens), nodes).query();
-    return !added.isEmpty()
-        && (nodes.takesAllColumns()
-            || tokens.stream().anyMatch(token -> added.stream().anyMatch(token::names)));
   }
 }

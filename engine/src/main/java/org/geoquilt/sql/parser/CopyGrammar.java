@@ -39,24 +39,23 @@ final class CopyGrammar {
     TableName table = TableName.parse(tokens);
     List<String> columns = tokens.optionalNames();
     if (columns.isEmpty() && tokens.accept("to", "stdout", "(", "format", "backup", ")")) {
-      return new Statement.CopyTo(
-          selection(table, columns), DmlGrammar.stored(table), backupOptions());
+      return new Statement.CopyTo(selection(table, columns), table, backupOptions());
     }
     if (!tokens.accept("from")) {
-      return copyTo(selection(table, columns), columns.isEmpty() ? table.name() : null, tokens);
+      return copyTo(selection(table, columns), columns.isEmpty() ? table : null, tokens);
     }
     if (columns.isEmpty() && tokens.accept("stdin", "(", "format", "backup")) {
       OptionalLong positions =
           tokens.accept(",", "positions") ? OptionalLong.of(tokens.count()) : OptionalLong.empty();
       tokens.expect(")");
-      return new Statement.RestoreRows(DmlGrammar.stored(table), positions, backupOptions());
+      return new Statement.RestoreRows(table, positions, backupOptions());
     }
     CopyOptions options = clientOptions(tokens);
     tokens.refuse("where");
-    return new Statement.CopyFrom(DmlGrammar.stored(table), columns, options);
+    return new Statement.CopyFrom(table, columns, options);
   }
 
-  private static Statement copyTo(Statement.Query query, String wholeTable, Tokens tokens) {
+  private static Statement copyTo(Statement.Query query, TableName wholeTable, Tokens tokens) {
     tokens.expect("to");
     CopyOptions options = clientOptions(tokens);
     if (!options.encoding().equals(StandardCharsets.UTF_8)) {
@@ -68,9 +67,7 @@ final class CopyGrammar {
   private static Statement.Query selection(TableName table, List<String> columns) {
     String items =
         columns.isEmpty() ? "*" : columns.stream().map(Quoting::name).collect(joining(","));
-    String schema = table.schema() == null ? "" : Quoting.name(table.schema()) + ".";
-    return new Statement.Query(
-        Lexer.tokens("SELECT " + items + " FROM " + schema + Quoting.name(table.name())));
+    return new Statement.Query(Lexer.tokens("SELECT " + items + " FROM " + table.sql()));
   }
 
   private static CopyOptions backupOptions() {

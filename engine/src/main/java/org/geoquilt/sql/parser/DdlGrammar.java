@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -30,17 +31,14 @@ final class DdlGrammar {
           tokens.accept("table") ? createTable(tokens) : createView(tokens, orReplace);
       return temporary ? new Statement.Temporary(creation) : creation;
     }
-    if (tokens.accept("unique", "index")) {
-      return AlterGrammar.uniqueIndex(tokens);
+    if (tokens.at("unique", "index") || tokens.at("index")) {
+      return IndexGrammar.create(tokens);
     }
     if (tokens.at("sequence")) {
       return SequenceGrammar.definition("CREATE SEQUENCE", tokens);
     }
-    if (tokens.accept("schema", "if", "not", "exists", "public")) {
-      return withoutEffect("CREATE SCHEMA", List.of(), tokens);
-    }
-    if (tokens.accept("index")) {
-      return createIndex(tokens);
+    if (tokens.accept("schema")) {
+      return SchemaGrammar.create(tokens);
     }
     if (tokens.accept("extension")) {
       tokens.accept("if", "not", "exists");
@@ -77,7 +75,7 @@ final class DdlGrammar {
   static Statement refresh(Tokens tokens) {
     tokens.expect("refresh", "materialized", "view");
     tokens.accept("concurrently");
-    return new Statement.Refresh(DmlGrammar.storedTable(tokens));
+    return new Statement.Refresh(TableName.parse(tokens));
   }
 
   /** A query, or SELECT INTO, which is CREATE TABLE AS. */
@@ -93,7 +91,7 @@ final class DdlGrammar {
     }
     boolean temporary = temporary(ahead);
     ahead.accept("table");
-    String table = DmlGrammar.storedTable(ahead);
+    TableName table = TableName.parse(ahead);
     query.addAll(ahead.rest());
     tokens.skipRest();
     Statement.Definition creation =
@@ -103,7 +101,7 @@ final class DdlGrammar {
 
   private static Statement.Definition createTable(Tokens tokens) {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    String table = DmlGrammar.storedTable(tokens);
+    TableName table = TableName.parse(tokens);
     tokens.refuse("on", "commit");
     if (tokens.at("as") || tokens.peek(tokens.pastBrackets(0)).is("as")) {
       List<String> names = tokens.optionalNames();
@@ -113,14 +111,14 @@ final class DdlGrammar {
       return new Statement.CreateTableAs(table, ifNotExists, names, query, withData);
     }
     if (tokens.accept("(", "like")) {
-      String model = DmlGrammar.storedTable(tokens);
+      TableName model = TableName.parse(tokens);
       boolean withRules = tokens.accept("including", "all");
       if (!tokens.accept(")")) {
         throw SqlException.unsupported("LIKE with anything but INCLUDING ALL");
       }
       return new Statement.CreateTableLike(table, ifNotExists, model, withRules);
     }
-    TableBuilder elements = new TableElementGrammar(tokens).definition(table);
+    TableBuilder elements = new TableElementGrammar(tokens).definition(table.name());
     Table definition = elements.table();
     tokens.refuse("on", "commit");
     tokens.refuse("partition", "by");
@@ -152,52 +150,46 @@ final class DdlGrammar {
     return editor -> chosen.forEach(editor::tileBy);
   }
 
-  /** Every table is already ordered by place, and no other index is built. */
-  private static Statement createIndex(Tokens tokens) {
-    tokens.accept("concurrently");
-    tokens.accept("if", "not", "exists");
-    if (!tokens.at("on")) {
-      tokens.name();
-    }
-    tokens.expect("on");
-    return withoutEffect("CREATE INDEX", List.of(DmlGrammar.storedTable(tokens)), tokens);
-  }
-
   static Statement drop(Tokens tokens) {
     tokens.expect("drop");
-    if (tokens.accept("index")) {
-      tokens.accept("concurrently");
-      tokens.accept("if", "exists");
-      List<String> names = tables(tokens);
-      tokens.acceptAny("cascade", "restrict");
-      return new Statement.DropIndex(names);
+    if (tokens.accept("schema")) {
+      return SchemaGrammar.drop(tokens);
     }
-    String kind = relationKind("DROP", tokens);
+    RelationKind kind = relationKind("DROP", tokens);
+    if (kind == RelationKind.INDEX) {
+      tokens.accept("concurrently");
+    }
     boolean ifExists = tokens.accept("if", "exists");
-    List<String> tables = tables(tokens);
-    return new Statement.DropTable(
-        kind, tables, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
+    return new Statement.Drop(kind, tables(tokens), ifExists, cascade(tokens));
+  }
+
+  static boolean cascade(Tokens tokens) {
+    return !tokens.accept("restrict") && tokens.accept("cascade");
   }
 
   static Statement truncate(Tokens tokens) {
     tokens.expect("truncate");
     tokens.accept("table");
-    List<String> tables = tables(tokens);
+    List<TableName> tables = tables(tokens);
     boolean restart =
         !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
     tokens.acceptAny("cascade", "restrict");
     return new Statement.Truncate(tables, restart);
   }
 
-  private static List<String> tables(Tokens tokens) {
-    return tokens.list(() -> DmlGrammar.storedTable(tokens)).stream().distinct().toList();
+  private static List<TableName> tables(Tokens tokens) {
+    return tokens.list(() -> TableName.parse(tokens)).stream().distinct().toList();
   }
 
   /** Dumps also comment on things that are not kept themselves, or are the same in all clusters. */
   static Statement comment(Tokens tokens) {
     tokens.expect("comment", "on");
-    if (tokens.atAny("extension", "index", "sequence", "constraint")
-        || tokens.at("schema", "public")) {
+    if (tokens.accept("schema")) {
+      String schema = tokens.name();
+      commentText(tokens);
+      return new Statement.AlterSchema("COMMENT", schema, null);
+    }
+    if (tokens.atAny("extension", "sequence", "constraint")) {
       return withoutEffect("COMMENT", List.of(), tokens);
     }
     if (tokens.accept("column")) {
@@ -207,14 +199,10 @@ final class DdlGrammar {
       }
       TableName table =
           new TableName(path.size() == 3 ? path.getFirst() : null, path.get(path.size() - 2));
-      return new Statement.Comment(
-          null, DmlGrammar.stored(table), path.getLast(), commentText(tokens));
+      return new Statement.Comment(null, table, path.getLast(), commentText(tokens));
     }
     return new Statement.Comment(
-        relationKind("COMMENT ON", tokens),
-        DmlGrammar.storedTable(tokens),
-        "",
-        commentText(tokens));
+        relationKind("COMMENT ON", tokens), TableName.parse(tokens), "", commentText(tokens));
   }
 
   private static String commentText(Tokens tokens) {
@@ -222,12 +210,17 @@ final class DdlGrammar {
     return tokens.accept("null") ? "" : tokens.expect(Token.Kind.STRING);
   }
 
-  private static String relationKind(String command, Tokens tokens) {
-    if (!tokens.atAny("table", "view") && !tokens.at("materialized", "view")) {
-      throw SqlException.unsupported(command + " " + tokens.label().toUpperCase(Locale.ROOT));
+  static RelationKind relationKind(String command, Tokens tokens) {
+    if (tokens.accept("table")) {
+      return RelationKind.TABLE;
+    } else if (tokens.accept("view")) {
+      return RelationKind.VIEW;
+    } else if (tokens.accept("materialized", "view")) {
+      return RelationKind.MATERIALIZED_VIEW;
+    } else if (tokens.accept("index")) {
+      return RelationKind.INDEX;
     }
-    return ((tokens.accept("materialized") ? "materialized " : "") + tokens.label())
-        .toUpperCase(Locale.ROOT);
+    throw SqlException.unsupported(command + " " + tokens.label().toUpperCase(Locale.ROOT));
   }
 
   static Statement maintenance(Tokens tokens) {
@@ -238,11 +231,11 @@ final class DdlGrammar {
     while (tokens.atAny("(", "full", "freeze", "verbose", "analyze", "analyse")) {
       tokens.skip();
     }
-    List<String> tables = tokens.atEnd() ? List.of() : List.of(TableName.parse(tokens).name());
+    List<TableName> tables = tokens.atEnd() ? List.of() : List.of(TableName.parse(tokens));
     return withoutEffect(tag, tables, tokens);
   }
 
-  static Statement withoutEffect(String tag, List<String> tables, Tokens rest) {
+  static Statement withoutEffect(String tag, List<TableName> tables, Tokens rest) {
     rest.skipRest();
     return new Statement.NoOp(tag, tables);
   }

@@ -58,7 +58,7 @@ final class DmlGrammar {
 
   static Statement insert(List<Token> with, Tokens tokens) {
     tokens.expect("insert", "into");
-    String table = storedTable(tokens);
+    TableName table = TableName.parse(tokens);
     if (tokens.accept("as")) {
       tokens.name();
     }
@@ -90,7 +90,7 @@ final class DmlGrammar {
   /** USING becomes EXISTS, in which a name that both sides have would not be ambiguous. */
   static Statement.Delete delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
-    String table = storedTable(tokens);
+    TableName table = TableName.parse(tokens);
     String alias = tokens.accept("as") || tokens.atName() ? tokens.name() : null;
     List<Token> select = selectRows(table, alias);
     select.addAll(Lexer.tokens(from(table, alias)));
@@ -115,7 +115,7 @@ final class DmlGrammar {
 
   static Statement update(List<Token> with, Tokens tokens) {
     tokens.expect("update");
-    String table = storedTable(tokens);
+    TableName table = TableName.parse(tokens);
     String alias = tokens.accept("as") || !tokens.at("set") ? tokens.name() : null;
     tokens.expect("set");
     String from = from(table, alias);
@@ -152,17 +152,14 @@ final class DmlGrammar {
     return expression(tokens);
   }
 
-  /**
-   * The FROM for the table that is changed. It has an alias only if the client wrote one, since an
-   * alias hides the table from a column that is written with its schema.
-   */
-  private static String from(String table, String alias) {
-    return "FROM public." + Quoting.name(table) + (alias == null ? "" : " " + Quoting.name(alias));
+  /** The FROM for the table that is changed. The alias may be null. */
+  private static String from(TableName table, String alias) {
+    return "FROM " + table.asRelation().sql() + (alias == null ? "" : " " + Quoting.name(alias));
   }
 
   /** The start of a query for each row's id and columns. The written alias may be null. */
-  private static List<Token> selectRows(String table, String written) {
-    String alias = Quoting.name(Objects.requireNonNullElse(written, table));
+  private static List<Token> selectRows(TableName table, String written) {
+    String alias = Quoting.name(Objects.requireNonNullElse(written, table.name()));
     List<Token> select = new ArrayList<>(Lexer.tokens("SELECT " + alias + "."));
     select.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
     select.addAll(Lexer.tokens(", " + alias + ".*"));
@@ -196,17 +193,5 @@ final class DmlGrammar {
       select.addAll(tokens.consumedBy(tokens::skip));
     }
     return select;
-  }
-
-  /** The name of a table that is to be changed. */
-  static String storedTable(Tokens tokens) {
-    return stored(TableName.parse(tokens));
-  }
-
-  static String stored(TableName table) {
-    if (table.schema() != null && !table.schema().equals(TableName.PUBLIC)) {
-      throw SqlException.unsupported("changing a table outside the schema public");
-    }
-    return table.name();
   }
 }

@@ -24,6 +24,7 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.LateralJoin;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TableReference;
 
 /** The grammar of FROM. Every relation in it gets an alias, and a comma binds looser than JOIN. */
 final class FromGrammar {
@@ -199,8 +200,17 @@ final class FromGrammar {
   }
 
   SqlNode table() {
+    int start = tokens.position();
     TableName table = TableName.parse(tokens);
     boolean named = atAlias();
+    int aliasAt = tokens.at("as") ? 1 : 0;
+    nodes.noteReference(
+        new TableReference(
+            table,
+            start,
+            tokens.position(),
+            named ? tokens.peek(aliasAt).text() : null,
+            named && tokens.peek(aliasAt + 1).is("(")));
     SqlNode relation = aliased(nodes.table(table), table.name(), false);
     if (!named) {
       nodes.noteUnaliased(relation);

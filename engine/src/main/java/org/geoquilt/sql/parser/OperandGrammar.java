@@ -127,9 +127,13 @@ final class OperandGrammar {
   }
 
   /** With a schema it means a table, and no relation that merely has such an alias. */
-  private static String qualifier(List<String> parts) {
-    return new TableName(parts.size() > 1 ? parts.get(parts.size() - 2) : null, parts.getLast())
-        .key();
+  private String qualifier(List<String> parts) {
+    TableName table =
+        new TableName(parts.size() > 1 ? parts.get(parts.size() - 2) : null, parts.getLast());
+    if (table.isQualified()) {
+      nodes.qualifiers().add(table);
+    }
+    return table.key();
   }
 
   private boolean atTypedLiteral() {

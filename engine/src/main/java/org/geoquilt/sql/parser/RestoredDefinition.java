@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * An allow list for SQL from a backup. {@code CALL system.define(kind, name, sql [, types])} stands
@@ -38,6 +39,7 @@ record RestoredDefinition(String kind, String name) {
         };
     return statement
         .filter(this::isAllowed)
+        .map(this::withSchema)
         .orElseThrow(
             () ->
                 new SqlException(
@@ -66,17 +68,30 @@ record RestoredDefinition(String kind, String name) {
                     : statement);
   }
 
+  /** Without its schema, a table's name might mean a system table. */
+  private Statement withSchema(Statement statement) {
+    TableName table = TableName.ofListed(name);
+    return switch (statement) {
+      case Statement.Comment comment ->
+          new Statement.Comment(comment.kind(), table, comment.column(), comment.text());
+      case Statement.CreateIndex create -> new Statement.CreateIndex(table, create.index(), false);
+      default -> statement;
+    };
+  }
+
   private boolean isAllowed(Statement statement) {
     return switch (statement) {
-      case Statement.RestoreTable table -> is("table", table.definition().name());
+      case Statement.RestoreTable table -> is("table", table.table().listed());
       case Statement.RestoreView view ->
-          is("view", view.rows().table())
-              || (view.materialised() && is("table", view.rows().table()));
+          is("view", view.rows().table().listed())
+              || (view.materialised() && is("table", view.rows().table().listed()));
       case Statement.Call(String procedure, List<String> arguments) ->
           procedure.equals("system.advance")
               && arguments.size() == 2
               && is("counter", arguments.getFirst());
-      case Statement.Comment comment -> is("comment", comment.table());
+      case Statement.Comment comment -> is("comment", comment.table().listed());
+      case Statement.CreateIndex index -> is("index", index.table().listed());
+      case Statement.CreateSchema schema -> is("schema", schema.name());
       case Statement.DefineUser user -> user.isNew() && is("user", user.name());
       case Statement.SetForRole(String role, Statement.Set change) ->
           change.value() != null && !"".equals(role) && is("setting", role == null ? "" : role);

@@ -10,6 +10,7 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
@@ -49,7 +50,8 @@ final class RestoredRelationGrammar {
   }
 
   private Optional<Statement> table() {
-    TableBuilder builder = new TableBuilder(new Table(0, tokens.name(), List.of(), List.of()));
+    TableName name = TableName.parse(tokens);
+    TableBuilder builder = new TableBuilder(new Table(0, name.name(), List.of(), List.of()));
     if (!tokens.accept("(")) {
       return Optional.empty();
     }
@@ -68,7 +70,7 @@ final class RestoredRelationGrammar {
       } while (tokens.accept(","));
       tokens.expect(")");
     }
-    return tokens.atEnd() ? Optional.of(new Statement.RestoreTable(table)) : Optional.empty();
+    return tokens.atEnd() ? Optional.of(new Statement.RestoreTable(name, table)) : Optional.empty();
   }
 
   private Table withParameter(Table table) {
@@ -162,7 +164,7 @@ final class RestoredRelationGrammar {
   }
 
   private Optional<Statement> view(boolean materialised, String types) {
-    String name = tokens.name();
+    TableName name = TableName.parse(tokens);
     List<String> names = tokens.accept("(", ")") ? List.of() : tokens.optionalNames();
     if (!tokens.accept("as")) {
       return Optional.empty();

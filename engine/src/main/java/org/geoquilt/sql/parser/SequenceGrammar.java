@@ -57,11 +57,7 @@ final class SequenceGrammar {
     tokens.expect("sequence");
     boolean mayExist = tokens.accept("if", "not", "exists");
     tokens.accept("if", "exists");
-    // Nothing of another schema can be a table's here.
-    if (tokens.peek(1).is(".") && !tokens.peek(0).names(TableName.PUBLIC)) {
-      return DdlGrammar.withoutEffect(tag, List.of(), tokens);
-    }
-    String name = DmlGrammar.storedTable(tokens);
+    String name = TableName.parse(tokens).name();
     if (tokens.accept("rename", "to")) {
       return new Statement.RenameSequence(name, tokens.name());
     }
@@ -160,6 +156,6 @@ final class SequenceGrammar {
   }
 
   private static String name(String written) {
-    return DmlGrammar.stored(TableName.parse(new Tokens(Lexer.tokens(written))));
+    return TableName.parse(new Tokens(Lexer.tokens(written))).name();
   }
 }

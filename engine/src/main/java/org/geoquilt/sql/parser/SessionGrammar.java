@@ -3,6 +3,8 @@ package org.geoquilt.sql.parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token.Kind;
@@ -42,7 +44,10 @@ final class SessionGrammar {
       throw tokens.unexpected();
     }
     boolean reset = tokens.accept("default") || (phrase && tokens.accept("local"));
-    String value = reset ? null : String.join(", ", tokens.list(tokens::setting));
+    // Each item of this list is one name, whatever characters it has.
+    Supplier<String> item =
+        name.equals("search_path") ? () -> Quoting.nameIfNeeded(tokens.setting()) : tokens::setting;
+    String value = reset ? null : String.join(", ", tokens.list(item));
     return new Statement.Set(name, value, local);
   }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
@@ -20,6 +21,7 @@ import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * Parse analysis of CREATE TABLE and ALTER TABLE: a table's definition while their subcommands are
@@ -31,6 +33,7 @@ public final class TableBuilder implements TableDefinitionEditor {
   private final List<Column> columns;
   private final TableRulesBuilder rules;
   private String name;
+  private ColumnIds columnIds;
 
   /**
    * For each column, the SQL for its value over a row of the table as it was; null for NULL or a
@@ -44,18 +47,19 @@ public final class TableBuilder implements TableDefinitionEditor {
   private final Table original;
 
   private boolean rewrites;
-  private boolean changesColumns;
+
   private boolean namesSequence;
 
   public TableBuilder(Table table) {
     original = table;
     name = table.name();
+    columnIds = table.columnIds();
     columns = new ArrayList<>(table.columns());
     rules = new TableRulesBuilder(table.rules());
     sources = new ArrayList<>(columns.stream().map(c -> Quoting.name(c.name())).toList());
   }
 
-  /** A table with the model's columns and rules. Its keys are named after itself. */
+  /** A table with the model's columns and rules. Its keys and indexes have yet to be named. */
   public static Table like(Table model, String name) {
     if (model.serial().isPresent()) {
       throw SqlException.unsupported(
@@ -64,15 +68,15 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
     List<TableRule> others =
         model.rules().stream()
-            .filter(rule -> !(rule instanceof TableRule.Key))
+            .map(
+                rule ->
+                    rule instanceof TableRule.Indexed index
+                        ? index.as(TableRule.Indexed.NEW_UNNAMED, "")
+                        : rule)
             .filter(
                 rule -> !(rule instanceof TableRule.Comment comment && comment.column().isEmpty()))
             .toList();
-    TableBuilder builder = new TableBuilder(model.named(name).withRules(others));
-    model
-        .rules(TableRule.Key.class)
-        .forEach(key -> builder.addKey(null, key.columns(), key.primary()));
-    return builder.table();
+    return new Table(0, name, model.columns(), List.of()).withRules(others);
   }
 
   /** Checks that these can be the columns of one table. */
@@ -90,13 +94,13 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
   }
 
-  /** It has no id and no rows. */
+  /** The original, with its new definition. */
   public Table table() {
     if (columns.stream().filter(Column::serial).count() > 1) {
       throw SqlException.unsupported("a second serial column in one table");
     }
     checkColumns(columns.stream().map(Column::name).toList());
-    return new Table(0, name, columns, List.of()).withRules(rules.all());
+    return original.named(name).withColumns(columns, columnIds).withRules(rules.all());
   }
 
   /** The defaults, formulas and checks that the subcommands have written. */
@@ -119,18 +123,6 @@ public final class TableBuilder implements TableDefinitionEditor {
     return !retyped.isEmpty();
   }
 
-  /** Whether a query that was written for the table may no longer mean the same. */
-  public boolean mayBreak(String query) {
-    boolean losesKey =
-        new TableRulesBuilder(original.rules())
-            .primaryKey()
-            .filter(key -> !rules.all().contains(key))
-            .isPresent();
-    return changesColumns
-        || ColumnReferences.mayNotice(query, added)
-        || (losesKey && Lexer.tokens(query).stream().anyMatch(token -> token.is("group")));
-  }
-
   /** Whether its serial column is a new one, which counts from 1. */
   public boolean restartsSequence() {
     return table().serial().filter(column -> added.contains(column.name())).isPresent();
@@ -140,28 +132,21 @@ public final class TableBuilder implements TableDefinitionEditor {
    * The rows of the altered table, in the order in which they were loaded, for a copy that has no
    * rules yet.
    */
-  public Statement.Insert copy(String to) {
+  public Statement.Insert copy(TableName from, TableName to) {
     List<Integer> given =
         IntStream.range(0, columns.size()).filter(i -> sources.get(i) != null).boxed().toList();
     String query =
-        "SELECT %s FROM public.%s ORDER BY"
-            .formatted(
-                String.join(", ", given.stream().map(sources::get).toList()),
-                Quoting.name(original.name()));
+        "SELECT %s FROM %s ORDER BY"
+            .formatted(String.join(", ", given.stream().map(sources::get).toList()), from.sql());
     List<Token> tokens = new ArrayList<>(Lexer.tokens(query));
     tokens.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
     List<String> names = given.stream().map(i -> columns.get(i).name()).toList();
     return new Statement.Insert(to, names, false, new Statement.Query(tokens), List.of());
   }
 
-  @Override
   public void rename(String other) {
-    if (other.equals(name)) {
-      throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
-    }
     keepSequenceName();
     name = other;
-    changesColumns = true;
   }
 
   @Override
@@ -173,6 +158,7 @@ public final class TableBuilder implements TableDefinitionEditor {
   public void add(Column column) {
     TypeModifierText.parse(column);
     columns.add(column);
+    columnIds = columnIds.plusColumn();
     checkColumns(columns.stream().map(Column::name).toList());
     sources.add(null);
     added.add(column.name());
@@ -187,9 +173,9 @@ public final class TableBuilder implements TableDefinitionEditor {
       rules.dropSequence();
     }
     columns.remove(position);
+    columnIds = columnIds.minusColumnAt(position);
     sources.remove(position);
     rewrites = true;
-    changesColumns = true;
   }
 
   @Override
@@ -201,7 +187,6 @@ public final class TableBuilder implements TableDefinitionEditor {
     change(
         column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
     rules.renameColumn(column, other);
-    changesColumns = true;
   }
 
   @Override
@@ -220,7 +205,6 @@ public final class TableBuilder implements TableDefinitionEditor {
       sources.set(position(column), source);
     }
     rewrites = true;
-    changesColumns = true;
   }
 
   /** Refuses a type under which a column's rules or its numbering would not do the same. */
@@ -353,14 +337,8 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
     key.forEach(column -> setNotNull(column, column(column).notNull() || primary));
     String usual = primary ? "pkey" : String.join("_", key) + "_key";
-    rules.add(new TableRule.Key(rules.freeName(name, constraint, usual), key, primary));
-  }
-
-  @Override
-  public void addUniqueIndex(String index, List<String> key, boolean ifNotExists) {
-    if (!ifNotExists || !rules.hasConstraint(index)) {
-      addKey(rules.freeName(name, index, String.join("_", key) + "_idx"), key, false);
-    }
+    long oid = constraint == null ? TableRule.Indexed.NEW_UNNAMED : TableRule.Indexed.NEW;
+    rules.add(new TableRule.Key(rules.freeName(name, constraint, usual), key, primary, true, oid));
   }
 
   @Override

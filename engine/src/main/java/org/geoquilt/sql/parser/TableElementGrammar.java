@@ -63,10 +63,6 @@ final class TableElementGrammar {
     if (tokens.accept("add")) {
       return atConstraint() ? constraint(null) : addedColumn();
     }
-    if (tokens.accept("rename", "to")) {
-      String name = tokens.name();
-      return editor -> editor.rename(name);
-    }
     if (tokens.at("set", "(")) {
       tokens.next();
       return DdlGrammar.storageParameters(tokens);

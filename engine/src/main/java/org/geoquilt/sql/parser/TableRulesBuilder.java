@@ -53,13 +53,14 @@ final class TableRulesBuilder {
     return rules.stream()
         .anyMatch(
             rule ->
-                !(rule instanceof TableRule.Key || rule instanceof TableRule.Comment)
+                !(rule instanceof TableRule.Indexed || rule instanceof TableRule.Comment)
                     && goesWith(rule, column));
   }
 
   private static boolean goesWith(TableRule rule, String column) {
     return switch (rule) {
       case TableRule.Key key -> key.columns().contains(column);
+      case TableRule.PlainIndex index -> IndexColumns.reads(index, column);
       case TableRule.Check check -> ColumnReferences.reads(check.condition(), column);
       case TableRule.Default columnDefault -> columnDefault.column().equals(column);
       case TableRule.Generated generated -> generated.column().equals(column);
@@ -84,9 +85,8 @@ final class TableRulesBuilder {
     rules.replaceAll(
         rule ->
             switch (rule) {
-              case TableRule.Key key ->
-                  new TableRule.Key(
-                      key.name(), key.columns().stream().map(renamed).toList(), key.primary());
+              case TableRule.Key key -> key.on(key.columns().stream().map(renamed).toList());
+              case TableRule.PlainIndex index -> IndexColumns.renamed(index, column, other);
               case TableRule.Check check ->
                   new TableRule.Check(
                       check.name(), ColumnReferences.renamed(check.condition(), column, other));
@@ -119,7 +119,7 @@ final class TableRulesBuilder {
     return free;
   }
 
-  boolean hasConstraint(String constraint) {
+  private boolean hasConstraint(String constraint) {
     return rules.stream().anyMatch(rule -> isNamed(rule, constraint));
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
  * The column of a table or view that a result column shows unchanged. Clients look it up in the
  * catalogs, to learn its default and whether it may be NULL.
  *
- * @param table its id
+ * @param table its oid
  * @param number from 1
  */
 public record ColumnOrigin(long table, int number) {

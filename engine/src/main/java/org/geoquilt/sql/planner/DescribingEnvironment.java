@@ -16,6 +16,11 @@ public record DescribingEnvironment(NameEnvironment session) implements NameEnvi
   }
 
   @Override
+  public SearchPath searchPath() {
+    return session.searchPath();
+  }
+
+  @Override
   public Optional<VirtualTable> virtualTable(String schema, String name) {
     return session.virtualTable(schema, name);
   }

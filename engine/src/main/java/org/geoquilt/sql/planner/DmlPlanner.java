@@ -18,6 +18,7 @@ import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.RelationTranslator;
 import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.TableName;
 
 /** Plans the rows that INSERT, UPDATE and DELETE add and remove. */
 record DmlPlanner(QueryPlanner queries) {
@@ -157,7 +158,7 @@ record DmlPlanner(QueryPlanner queries) {
         .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_COLUMN, missing));
   }
 
-  private Table table(String name) {
-    return queries.environment().snapshot().requireTable(name);
+  private Table table(TableName name) {
+    return queries.environment().names().requireTable(name);
   }
 }

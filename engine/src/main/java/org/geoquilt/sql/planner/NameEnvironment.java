@@ -11,13 +11,18 @@ import org.geoquilt.plan.Plan;
 
 /** What the names in one statement can mean. */
 public interface NameEnvironment {
-  /** The tables of schema public. It is asked for only if the statement may name one. */
+  /** The stored schemas and relations. It is asked for only if the statement may name one. */
   Snapshot snapshot();
 
-  /**
-   * A table that is not stored. A name without a schema is looked for in pg_catalog, then among the
-   * stored tables, then here in public.
-   */
+  default SearchPath searchPath() {
+    return SearchPath.PUBLIC;
+  }
+
+  default NameResolver names() {
+    return new NameResolver(this, searchPath());
+  }
+
+  /** A table that is not stored. A stored relation of the same schema and name hides it. */
   Optional<VirtualTable> virtualTable(String schema, String name);
 
   /**

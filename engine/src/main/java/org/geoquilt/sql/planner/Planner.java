@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -14,15 +15,12 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.ColumnNames;
-import org.geoquilt.sql.tree.NodeFactory;
-import org.geoquilt.sql.tree.TableName;
 
 /**
  * The entry to logical planning: turns statements into plans, which the optimiser has yet to see.
@@ -112,6 +110,18 @@ public final class Planner {
     PlannedQuery _ = planView(view, describing(environment));
   }
 
+  /** Fails if the text that a backup would hold for a view cannot be planned. */
+  public static void requireRestorable(Table view, NameEnvironment environment) {
+    TableRule.View rule = view.view().orElseThrow();
+    String text = ViewText.current(rule, environment.snapshot().namespace());
+    StatementBindings bindings = describing(environment).underPublicPath();
+    PlannedQuery _ =
+        bindings.plan(
+            names ->
+                new QueryPlanner(environment, names)
+                    .select(new Statement.Query(Lexer.tokens(text))));
+  }
+
   /** The columns that a view had in an earlier release, whose backup gives only their names. */
   public static List<Column> columnsOfEarlierView(
       Statement.CreateTableAs view, NameEnvironment environment) {
@@ -140,28 +150,6 @@ public final class Planner {
 
   private static StatementBindings describing(NameEnvironment environment) {
     return new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
-  }
-
-  /** The names of the tables and views that a query reads. */
-  public static List<String> tablesOf(Statement.Query query, NameEnvironment environment) {
-    NodeFactory nodes = new NodeFactory();
-    new QueryGrammar(new Tokens(query.tokens()), nodes).query();
-    Tokens tokens = new Tokens(query.tokens());
-    List<String> recursive =
-        tokens.accept("with", "recursive")
-            ? WithItem.parseAll(tokens).stream().map(WithItem::name).toList()
-            : List.of();
-    return nodes.tables().stream()
-        .filter(
-            table ->
-                table.schema() == null
-                    ? !recursive.contains(table.name())
-                        && environment.virtualTable("pg_catalog", table.name()).isEmpty()
-                    : table.schema().equals(TableName.PUBLIC))
-        .map(TableName::name)
-        .filter(name -> environment.snapshot().table(name).isPresent())
-        .distinct()
-        .toList();
   }
 
   private static PlannedQuery run(

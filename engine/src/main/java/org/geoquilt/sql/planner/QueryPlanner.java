@@ -9,6 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -49,12 +50,12 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   private boolean isShown(Column column, Statement statement) {
-    Optional<Table> copied =
+    Optional<Relation> copied =
         statement instanceof Statement.CopyTo copy && copy.wholeTable() != null
-            ? environment.snapshot().table(copy.wholeTable())
+            ? environment.names().find(copy.wholeTable())
             : Optional.empty();
     return !column.name().isEmpty()
-        && copied.stream().noneMatch(table -> table.generates(column.name()));
+        && !(copied.orElse(null) instanceof Table table && table.generates(column.name()));
   }
 
   RelationalAlgebra algebra(Statement.Query query) {
@@ -82,6 +83,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
                 bindings.columns(table), bindings.key(table), bindings.isRecursive(table)));
       }
     }
+    bindings.checkQualifiers(nodes);
     RelationalAlgebra algebra = RelationalAlgebra.of(tree, nodes, tables);
     if (bindings.parameters().infers() && nodes.parameters().count() > 0) {
       algebra.unread().forEach(this::inferFrom);

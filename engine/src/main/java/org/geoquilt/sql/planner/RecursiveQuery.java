@@ -23,6 +23,7 @@ import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.WithItem;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.ColumnModifiers;
 

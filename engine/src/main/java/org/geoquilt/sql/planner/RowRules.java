@@ -63,7 +63,7 @@ public final class RowRules {
                 new RowConstraints.Check(
                     name, SessionZone.withUtcLiterals(() -> violation(condition, environment))));
         case TableRule.Default _,
-            TableRule.Key _,
+            TableRule.Indexed _,
             TableRule.Identity _,
             TableRule.Sequence _,
             TableRule.View _,
@@ -111,6 +111,11 @@ public final class RowRules {
     @Override
     public Snapshot snapshot() {
       return session.snapshot();
+    }
+
+    @Override
+    public SearchPath searchPath() {
+      return session.searchPath();
     }
 
     @Override

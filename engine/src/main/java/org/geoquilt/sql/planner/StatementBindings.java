@@ -5,13 +5,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -55,8 +57,14 @@ final class StatementBindings implements Bindings {
   private final Map<TableName, List<String>> keys = new HashMap<>();
   private final Map<TableName, Table> stored = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
+  private final Map<TableName, String> schemas = new HashMap<>();
+
+  /** What the names mean in the text of the view that is being planned. */
+  private List<ViewSource> sources = List.of();
+
   private StatementClock clock = new StatementClock();
   private int viewDepth;
+  private boolean ignoresSearchPath;
   private boolean iterates;
   private boolean hasAliasOfOid;
   private boolean aliasesAsText;
@@ -81,14 +89,52 @@ final class StatementBindings implements Bindings {
     if (relations.containsKey(table)) {
       return true;
     }
-    boolean bare = table.schema() == null;
-    String schema = bare ? TableName.PUBLIC : table.schema();
-    Optional<Relation> found = bare ? virtual("pg_catalog", table.name()) : Optional.empty();
-    if (found.isEmpty() && schema.equals(TableName.PUBLIC)) {
-      found = environment.snapshot().table(table.name()).map(known -> stored(table, known));
+    Optional<ViewSource> source = ViewText.sourceOf(table, sources);
+    if (source.isPresent()) {
+      Table used = environment.snapshot().namespace().table(source.get().oid()).orElseThrow();
+      relations.put(table, stored(table, BoundTable.of(source.get(), used)));
+      return true;
     }
-    found.or(() -> virtual(schema, table.name())).ifPresent(it -> relations.put(table, it));
-    return relations.containsKey(table);
+    NameResolver names =
+        ignoresSearchPath ? new NameResolver(environment, SearchPath.PUBLIC) : environment.names();
+    Optional<String> schema = names.schemaHaving(table);
+    schema.ifPresent(
+        found -> {
+          schemas.put(table, found);
+          relations.put(
+              table,
+              names
+                  .find(new TableName(found, table.name()))
+                  .map(known -> stored(table, BoundTable.whole(NameResolver.asTable(known))))
+                  .or(() -> virtual(found, table.name()))
+                  .orElseThrow());
+        });
+    return schema.isPresent();
+  }
+
+  /**
+   * Later steps know a table by its last name alone. So where a column is written with a schema,
+   * every table that goes by that name must be of that schema. A view was checked when it was made.
+   */
+  void checkQualifiers(NodeFactory nodes) {
+    for (TableName qualifier : viewDepth > 0 ? Set.<TableName>of() : nodes.qualifiers()) {
+      Set<String> meant =
+          nodes.references().stream()
+              .filter(each -> each.alias() == null && each.label().equals(qualifier.name()))
+              .map(each -> schemas.get(each.name()))
+              .filter(Objects::nonNull)
+              .collect(Collectors.toSet());
+      if (meant.size() > 1) {
+        throw SqlException.unsupported(
+            "telling two tables named \"" + qualifier.name() + "\" apart by their schemas",
+            "Give each an alias.");
+      } else if (!meant.isEmpty()
+          && !meant.contains(environment.searchPath().actualName(qualifier.schema()))) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE,
+            "invalid reference to FROM-clause entry for table \"" + qualifier.name() + "\"");
+      }
+    }
   }
 
   /** Makes a name mean these rows from now on, and returns them. */
@@ -111,8 +157,15 @@ final class StatementBindings implements Bindings {
       }
       StatementBindings again = new StatementBindings(environment, parameters, withRows, rowId);
       again.clock = clock;
+      again.ignoresSearchPath = ignoresSearchPath;
       return planning.apply(again);
     }
+  }
+
+  /** Makes these bindings look for names as a restore does. */
+  StatementBindings underPublicPath() {
+    ignoresSearchPath = true;
+    return this;
   }
 
   Parameters parameters() {
@@ -143,7 +196,7 @@ final class StatementBindings implements Bindings {
     return lineage instanceof ColumnLineage.Read(TableName name, int index)
             && stored.containsKey(name)
             && index < stored.get(name).columns().size()
-        ? new ColumnOrigin(stored.get(name).id(), index + 1)
+        ? new ColumnOrigin(stored.get(name).oid(), index + 1)
         : ColumnOrigin.NONE;
   }
 
@@ -158,6 +211,8 @@ final class StatementBindings implements Bindings {
     StatementBindings inner =
         new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
     inner.clock = clock;
+    inner.ignoresSearchPath = true;
+    inner.sources = view.view().orElseThrow().sources();
     inner.viewDepth = viewDepth + 1;
     inner.viewLevels = viewLevels + parsed.deepest();
     RelationalAlgebra algebra =
@@ -199,7 +254,8 @@ final class StatementBindings implements Bindings {
     return columns.stream().map(Column::type).toList();
   }
 
-  private Relation stored(TableName name, Table table) {
+  private Relation stored(TableName name, BoundTable bound) {
+    Table table = bound.table();
     stored.put(name, table);
     if (withRows && table.awaitsRows()) {
       throw new SqlException(
@@ -212,12 +268,9 @@ final class StatementBindings implements Bindings {
       views.put(name, queryOf(table));
       return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
     }
-    table.rules(TableRule.Key.class).stream()
-        .filter(TableRule.Key::primary)
-        .forEach(key -> keys.put(name, key.columns()));
-    List<Column> columns = withRowId(table.columns(), rowId);
-    List<Integer> positions =
-        PlanBuilder.concat(PlanBuilder.positions(0, table.columns().size()), List.of(Scan.ROW_ID));
+    keys.put(name, bound.primaryKey());
+    List<Column> columns = withRowId(bound.columns(), rowId);
+    List<Integer> positions = PlanBuilder.concat(bound.positions(), List.of(Scan.ROW_ID));
     Plan scan = new Scan(table.id(), table.name(), positions, typesOf(columns), Expr.TRUE);
     return new Relation(columns, () -> scan);
   }

@@ -3,6 +3,7 @@ package org.geoquilt.sql.statement;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -11,6 +12,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.tree.TableName;
 
 /** One SQL statement whose syntax is valid. Its names have not been looked up. */
 public sealed interface Statement {
@@ -20,7 +22,7 @@ public sealed interface Statement {
     Query query();
   }
 
-  /** A statement that creates, changes or drops a table or a view. */
+  /** A statement that creates, changes or drops a schema or a relation. */
   sealed interface Definition extends Statement {}
 
   /** SELECT, VALUES, TABLE or WITH. */
@@ -51,7 +53,11 @@ public sealed interface Statement {
    * @param returning the columns that are sent back, if any; "*" means all
    */
   record Insert(
-      String table, List<String> columns, boolean overriding, Query query, List<String> returning)
+      TableName table,
+      List<String> columns,
+      boolean overriding,
+      Query query,
+      List<String> returning)
       implements Plannable {}
 
   /**
@@ -59,7 +65,7 @@ public sealed interface Statement {
    *
    * @param asJoin null without USING; otherwise a query that is valid only if the statement is
    */
-  record Delete(String table, Query query, Query asJoin) implements Plannable {}
+  record Delete(TableName table, Query query, Query asJoin) implements Plannable {}
 
   /**
    * A call of {@code setval}, and the query that gives its result.
@@ -106,12 +112,12 @@ public sealed interface Statement {
    *
    * @param joined whether it may select a row more than once
    */
-  record Update(String table, List<String> columns, Query query, boolean joined)
+  record Update(TableName table, List<String> columns, Query query, boolean joined)
       implements Plannable {}
 
   /** The columns, if any, rename the query's first ones. */
   record CreateTableAs(
-      String table, boolean ifNotExists, List<String> columns, Query query, boolean withData)
+      TableName table, boolean ifNotExists, List<String> columns, Query query, boolean withData)
       implements Plannable, Definition {}
 
   /**
@@ -119,15 +125,16 @@ public sealed interface Statement {
    *
    * @param wholeTable its name if no column was named; otherwise null
    */
-  record CopyTo(Query query, String wholeTable, CopyOptions options) implements Plannable {}
+  record CopyTo(Query query, TableName wholeTable, CopyOptions options) implements Plannable {}
 
   /** COPY FROM STDIN. No columns means all. */
-  record CopyFrom(String table, List<String> columns, CopyOptions options) implements Statement {}
+  record CopyFrom(TableName table, List<String> columns, CopyOptions options)
+      implements Statement {}
 
   /** A step of a restore. It puts back what was stored, and does not judge it by today's rules. */
   sealed interface Restoration extends Statement {}
 
-  record RestoreTable(Table definition) implements Restoration {}
+  record RestoreTable(TableName table, Table definition) implements Restoration {}
 
   /**
    * A materialised one has yet to be filled.
@@ -143,14 +150,14 @@ public sealed interface Statement {
    * @param positions if present, a line has the row's place in the table's order, which is less
    *     than this, and then all its columns. Otherwise it has those that are not generated
    */
-  record RestoreRows(String table, OptionalLong positions, CopyOptions options)
+  record RestoreRows(TableName table, OptionalLong positions, CopyOptions options)
       implements Restoration {}
 
   record Explain(Plannable statement, boolean analyze, boolean json) implements Statement {}
 
   /** With {@code namesSequence}, its serial column is written as a default of nextval. */
   record CreateTable(
-      String table,
+      TableName table,
       boolean ifNotExists,
       List<Column> columns,
       List<TableRule> rules,
@@ -158,21 +165,22 @@ public sealed interface Statement {
       implements Definition {}
 
   /** Without {@code withRules}, only the columns are copied. */
-  record CreateTableLike(String table, boolean ifNotExists, String model, boolean withRules)
+  record CreateTableLike(TableName table, boolean ifNotExists, TableName model, boolean withRules)
       implements Definition {}
 
   record CreateView(CreateTableAs rows, boolean orReplace, boolean materialised)
       implements Definition {}
 
-  record Refresh(String view) implements Definition {}
+  record Refresh(TableName view) implements Definition {}
 
   /**
    * COMMENT ON a relation or its column. An empty text removes it.
    *
-   * @param kind TABLE, VIEW or MATERIALIZED VIEW; null if any will do
+   * @param kind null if any table or view will do
    * @param column empty for the relation itself
    */
-  record Comment(String kind, String table, String column, String text) implements Definition {}
+  record Comment(RelationKind kind, TableName table, String column, String text)
+      implements Definition {}
 
   /** What it creates lasts until the session ends. */
   record Temporary(Definition creation) implements Definition {}
@@ -180,7 +188,7 @@ public sealed interface Statement {
   /** The answer is null unless it was written as the call of a function. */
   record AlterTable(
       String tag,
-      String table,
+      TableName table,
       boolean ifExists,
       List<Consumer<TableDefinitionEditor>> changes,
       Answer answer)
@@ -193,13 +201,37 @@ public sealed interface Statement {
     }
   }
 
-  /** The kind is TABLE, VIEW or MATERIALIZED VIEW. */
-  record DropTable(String kind, List<String> tables, boolean ifExists, boolean cascade)
+  record Drop(RelationKind kind, List<TableName> names, boolean ifExists, boolean cascade)
       implements Definition {}
 
-  record DropIndex(List<String> names) implements Definition {}
+  /** The index has an empty name if none was given. */
+  record CreateIndex(TableName table, TableRule.Indexed index, boolean ifNotExists)
+      implements Definition {}
 
-  record Truncate(List<String> tables, boolean restart) implements Statement {}
+  /**
+   * RENAME TO or SET SCHEMA, of any kind of relation. With neither, the statement changes something
+   * that means nothing here, and only requires the relation to exist.
+   *
+   * @param kind as it follows ALTER
+   * @param newName null to keep the name
+   * @param newSchema null to keep the schema
+   */
+  record AlterRelation(
+      RelationKind kind, TableName name, boolean ifExists, String newName, String newSchema)
+      implements Definition {}
+
+  /** A statement that creates, changes or drops a schema. */
+  sealed interface SchemaChange extends Definition {}
+
+  record CreateSchema(String name, boolean ifNotExists) implements SchemaChange {}
+
+  /** Without a new name it only requires the schema to exist. */
+  record AlterSchema(String tag, String name, String newName) implements SchemaChange {}
+
+  record DropSchema(List<String> names, boolean ifExists, boolean cascade)
+      implements SchemaChange {}
+
+  record Truncate(List<TableName> tables, boolean restart) implements Statement {}
 
   /**
    * SET, or RESET when the value is null.
@@ -292,10 +324,10 @@ public sealed interface Statement {
   record Revoke(List<Role> roles, List<String> users) implements UserManagement {}
 
   /**
-   * A statement that has nothing to do here, such as CREATE INDEX or VACUUM.
+   * A statement that has nothing to do here, such as VACUUM.
    *
    * @param tag the command tag to answer with
    * @param tables those that it names, which should exist
    */
-  record NoOp(String tag, List<String> tables) implements Statement {}
+  record NoOp(String tag, List<TableName> tables) implements Statement {}
 }

@@ -9,7 +9,6 @@ import org.geoquilt.data.type.Type;
  * and throws if the change is invalid. Values and conditions are SQL text.
  */
 public interface TableDefinitionEditor {
-  void rename(String other);
 
   boolean has(String column);
 
@@ -44,8 +43,6 @@ public interface TableDefinitionEditor {
 
   /** The constraint's name may be null, here and in {@link #addCheck}. */
   void addKey(String constraint, List<String> key, boolean primary);
-
-  void addUniqueIndex(String index, List<String> key, boolean ifNotExists);
 
   void addCheck(String constraint, String condition);
 

@@ -2,6 +2,7 @@ package org.geoquilt.sql.tree;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -33,6 +35,8 @@ public final class NodeFactory {
   private final Map<CallMeaning, SqlOperator> operators = new HashMap<>();
   private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
+  private final Map<Integer, TableReference> references = new TreeMap<>();
+  private final Set<TableName> qualifiers = new HashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
   private final Set<SqlNode> unaliased = Sets.newIdentityHashSet();
   private final Set<SqlNode> scalars = Sets.newIdentityHashSet();
@@ -155,6 +159,23 @@ public final class NodeFactory {
       tables.add(table);
     }
     return name(table.key());
+  }
+
+  /** Records where the table that was last given to {@link #table} is named. */
+  public void noteReference(TableReference reference) {
+    if (reference.name().schema() != null || !withNames.contains(reference.name().name())) {
+      references.put(reference.start(), reference);
+    }
+  }
+
+  /** The places of {@link #tables}, in the order of the text. */
+  public Collection<TableReference> references() {
+    return references.values();
+  }
+
+  /** The tables that are written with their schemas before the names of columns. */
+  public Set<TableName> qualifiers() {
+    return qualifiers;
   }
 
   /** The names of the WITH queries that the parser has in scope. */

@@ -1,12 +1,26 @@
 package org.geoquilt.sql.tree;
 
 import java.util.List;
+import org.geoquilt.data.format.ListedName;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Tokens;
 
 /** The name of a table as it was written. The schema is null if none was. */
 public record TableName(String schema, String name) {
   public static final String PUBLIC = "public";
+
+  /**
+   * In place of a schema, it says that the name is looked for on the search path, and never means a
+   * WITH query. No schema can have this name.
+   */
+  private static final String ON_SEARCH_PATH = "pg_search_path";
+
+  /** The name in a {@link ListedName}. The search path plays no part. */
+  public static TableName ofListed(String text) {
+    ListedName listed = ListedName.parse(text);
+    return new TableName(listed.schemaOrPublic(), listed.name());
+  }
 
   public static TableName parse(Tokens tokens) {
     // No table inherits from another, so ONLY and * change nothing.
@@ -28,6 +42,26 @@ public record TableName(String schema, String name) {
     return new TableName(mark < 0 ? null : key.substring(0, mark), key.substring(mark + 1));
   }
 
+  public boolean isQualified() {
+    return schema != null && !schema.equals(ON_SEARCH_PATH);
+  }
+
+  /**
+   * The name for a query in which it must mean a relation, whatever the WITH queries are called.
+   */
+  public TableName asRelation() {
+    return schema == null ? new TableName(ON_SEARCH_PATH, name) : this;
+  }
+
+  public String sql() {
+    return (schema == null ? "" : Quoting.name(schema) + ".") + Quoting.name(name);
+  }
+
+  /** See {@link ListedName}. */
+  public String listed() {
+    return new ListedName(schema, name).text();
+  }
+
   /** The single name by which Calcite knows the table. */
   public String key() {
     return schema == null ? name : schema + ColumnNames.MARK + name;
@@ -35,6 +69,6 @@ public record TableName(String schema, String name) {
 
   @Override
   public String toString() {
-    return schema == null ? name : schema + "." + name;
+    return isQualified() ? schema + "." + name : name;
   }
 }

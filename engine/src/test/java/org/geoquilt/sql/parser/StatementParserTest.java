@@ -13,6 +13,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +44,7 @@ class StatementParserTest {
                 "CREATE TABLE IF NOT EXISTS public.T (a varchar(5) NOT NULL, g geometry(Point, 4326))"))
         .isEqualTo(
             new Statement.CreateTable(
-                "t",
+                new TableName("public", "t"),
                 true,
                 List.of(
                     new Column("a", Type.VARCHAR, List.of("5"), true),
@@ -69,7 +70,7 @@ class StatementParserTest {
     assertThat(
             one(
                 "COPY t (a, b) FROM STDIN CSV HEADER DELIMITER AS ';' NULL '-' FORCE NOT NULL a, b"))
-        .isEqualTo(new Statement.CopyFrom("t", List.of("a", "b"), options))
+        .isEqualTo(new Statement.CopyFrom(new TableName(null, "t"), List.of("a", "b"), options))
         .isEqualTo(
             one(
                 "copy t(a,b) from stdin with (format csv, header, delimiter ';', null '-',"
@@ -87,7 +88,7 @@ class StatementParserTest {
                 RESET ALL; SHOW TRANSACTION ISOLATION LEVEL; CALL system.drain('worker-1');
                 FETCH FORWARD 5 FROM c; MOVE ALL IN c; CLOSE ALL; DEALLOCATE PREPARE p; ABORT"""))
         .containsExactly(
-            new Statement.Set("search_path", "a, B", false),
+            new Statement.Set("search_path", "a, \"B\"", false),
             new Statement.Set("geoquilt.load_label", "x", true),
             new Statement.Set("timezone", "UTC", false),
             new Statement.Set("all", null, false),
@@ -112,7 +113,6 @@ class StatementParserTest {
         "UPDATE t SET a = 1 RETURNING a",
         "CREATE UNIQUE INDEX ON t (lower(a))",
         "CREATE SEQUENCE s START 100",
-        "DELETE FROM system.loads",
         "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
         "SELECT (WITH RECURSIVE t AS (SELECT 1) SELECT 1)",
         "SELECT 1 FROM t TABLESAMPLE system (1)",

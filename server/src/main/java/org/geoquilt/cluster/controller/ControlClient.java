@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.Controller.Progress;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.cluster.write.LoadPreparation;
@@ -124,12 +125,12 @@ public final class ControlClient implements LoadPreparation {
    *
    * @param checkpoint called often; it throws to stop waiting
    */
-  public void awaitMerged(List<String> tables, Runnable checkpoint) {
+  public void awaitMerged(List<Table> tables, Runnable checkpoint) {
     long deadline = System.nanoTime() + MERGE_LIMIT.toNanos();
     int workers = Math.max(1, catalog.members().workers().size());
     while (System.nanoTime() - deadline < 0
-        && catalog.latest().tables().stream()
-            .filter(table -> tables.contains(table.name()))
+        && tables.stream()
+            .flatMap(table -> catalog.latest().table(table.id()).stream())
             .anyMatch(table -> Compaction.hasLargeMergeDue(table, workers))) {
       checkpoint.run();
       LockSupport.parkNanos(PAUSE.toNanos());

@@ -95,7 +95,7 @@ final class TileMover {
         base -> {
           Layout layout =
               base.parts().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
-          return new CatalogChange(new Snapshot(base.version() + 1, base.tables(), layout));
+          return new CatalogChange(base.withVersion(base.version() + 1).withLayout(layout));
         });
   }
 

@@ -44,7 +44,7 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
     record All() implements Wanted {}
   }
 
-  /** The id under which a query reads the wanted parts, as a table of their own. */
+  /** The id under which a query reads the wanted parts, as a table without a name. */
   private static final long WANTED_TABLE = Long.MAX_VALUE;
 
   /** To group a table costs less than to join it with more than this share of its rows. */
@@ -159,8 +159,7 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
     Snapshot narrowed = snapshot.withTable(table.withParts(parts));
     return wanted instanceof Wanted.Stored(List<Part> own)
         ? narrowed.withTable(
-            new Table(WANTED_TABLE, table.name(), table.columns(), own)
-                .withStatistics(table.statistics()))
+            new Table(WANTED_TABLE, "", table.columns(), own).withStatistics(table.statistics()))
         : narrowed;
   }
 

@@ -8,6 +8,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.RelationIdentity;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -73,9 +76,9 @@ public final class Load implements AutoCloseable {
         new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
   }
 
-  /** The tables as this load has left them so far, though some of its rows may be lacking. */
-  public List<Table> tables() {
-    return writes.applyToBase().tables();
+  /** All that this load has left so far, though some of its rows may be lacking. */
+  public Snapshot definitions() {
+    return writes.applyToBase();
   }
 
   /**
@@ -97,7 +100,7 @@ public final class Load implements AutoCloseable {
   public boolean conflictsWith(Snapshot later) {
     completeEdits();
     try {
-      writes.applyTo(later);
+      writes.validate(later);
       return false;
     } catch (SqlException _) {
       return true;
@@ -140,26 +143,74 @@ public final class Load implements AutoCloseable {
     return onlyAtNewReplicas ? own.withLayout(committer.layout()) : own;
   }
 
-  /** Fails with 42P07 if the name is taken, now or at the commit. */
+  /** The lasting id for a new schema or relation. */
+  public long newOid() {
+    return catalog.newOid();
+  }
+
+  /** An id for storage, such as a sequence's counter. */
+  public long newId() {
+    return catalog.newId();
+  }
+
+  /** Creates a table in the schema public that has no owner and no rules. */
   public Table create(String name, List<Column> columns) {
-    return create(name, columns, List.of());
+    return create(RelationIdentity.inPublic(newOid(), name), columns, List.of());
   }
 
-  public Table create(String name, List<Column> columns, List<TableRule> rules) {
-    Table table = new Table(catalog.newId(), name, columns, List.of()).withRules(rules);
-    TableEdit creation = new TableEdit(table, TableEdit.Kind.CREATE, List.of());
-    TableEdit.applyAll(List.of(creation), writes.applyToBase());
-    writes.put(creation);
-    return creation.table();
+  /** Fails with 42P07 if its name or that of an index is taken, now or at the commit. */
+  public Table create(RelationIdentity identity, List<Column> columns, List<TableRule> rules) {
+    Table table =
+        new Table(newId(), identity.name(), columns, List.of())
+            .withIdentity(identity)
+            .withRules(rules);
+    Snapshot _ = definitions().with(table);
+    writes.put(new TableEdit(table, TableEdit.Kind.CREATE, List.of()));
+    return table;
   }
 
-  /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
+  /**
+   * Gives a table another name or schema, other rules or other names for its columns. Its rows
+   * stay. Each sequence that it owns moves with it, or is dropped if its column is gone.
+   */
   public void redefine(Table table) {
     keys.noteDefinition(table);
     writes.redefine(table);
+    for (Sequence owned : sequencesOwnedBy(table.id())) {
+      if (table.column(owned.ownedBy().orElseThrow().column()).isEmpty()) {
+        drop(owned);
+      } else if (owned.schema() != table.schema()) {
+        put(owned.withIdentity(owned.identity().inSchema(table.schema())));
+      }
+    }
   }
 
+  private List<Sequence> sequencesOwnedBy(long table) {
+    return definitions().namespace().sequencesOwnedBy(writes.edit(table).table().oid());
+  }
+
+  /** Creates it, or replaces the one with its oid. Fails with 42P07 if its name is taken. */
+  public void put(Sequence sequence) {
+    writes.put(sequence);
+  }
+
+  /** Creates it, or replaces the one with its oid. Fails with 42P06 if its name is taken. */
+  public void put(Schema schema) {
+    writes.put(schema);
+  }
+
+  public void drop(Sequence sequence) {
+    writes.drop(sequence);
+  }
+
+  /** The commit fails with 40001 unless the schema is empty by then. */
+  public void drop(Schema schema) {
+    writes.drop(schema);
+  }
+
+  /** Drops a table or a view, with its indexes and the sequences that it owns. */
   public void drop(long table) {
+    sequencesOwnedBy(table).forEach(this::drop);
     remove(table, TableEdit.Kind.DROP);
   }
 
@@ -168,7 +219,7 @@ public final class Load implements AutoCloseable {
    * which this load has created, is its successor.
    */
   public void dropCopied(long table, long copy) {
-    writes.put(writes.edit(copy).succeeding(writes.edit(table).table().ancestry()));
+    writes.put(writes.edit(copy).succeeding(writes.edit(table).table().oid()));
     remove(table, TableEdit.Kind.REPLACE);
   }
 
@@ -203,7 +254,7 @@ public final class Load implements AutoCloseable {
 
   /** Fails with 40001 if others had written to the table, or replaced it, since that state. */
   public void requireUnchangedSince(Table earlier) {
-    Optional<Table> now = writes.base().table(earlier.name());
+    Optional<Table> now = writes.base().namesakeOf(earlier);
     if (now.filter(same -> same.id() == earlier.id() && same.hasRowsOf(earlier)).isEmpty()) {
       throw TableEdit.conflict("wrote to", earlier);
     }

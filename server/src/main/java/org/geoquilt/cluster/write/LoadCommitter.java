@@ -312,8 +312,7 @@ final class LoadCommitter {
     if (needsQueries(head)) {
       throw new StaleValidationException();
     }
-    Snapshot next = writes.applyTo(head);
-    ViewConflicts.requireNone(next, writes.applyToBase(), head);
+    Snapshot next = writes.validate(head);
     return writes.statistics().applyTo(keys.mark(next), writes.edits());
   }
 

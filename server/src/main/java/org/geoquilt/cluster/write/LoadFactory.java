@@ -45,24 +45,18 @@ public final class LoadFactory {
    * @param checkpoint called while the workers are asked; it throws to stop waiting
    * @throws SqlException 23G01 if the request's label has committed
    */
-  public void append(List<String> tables, LoadRequest request, Runnable checkpoint) {
+  public void append(List<Table> tables, LoadRequest request, Runnable checkpoint) {
     List<TableAppend> appends = TableAppend.pairs(tables);
-    try (SnapshotPin pin = catalog.pin();
+    try (SnapshotPin _ = catalog.pin();
         Lease lease = catalog.openLoad(request.label())) {
       catalog.checkNotCommitted(request.label());
-      Snapshot seen = pin.snapshot();
-      List<Table> sources =
-          appends.stream().flatMap(append -> seen.table(append.source()).stream()).toList();
-      List<Long> targets =
-          appends.stream()
-              .flatMap(append -> seen.table(append.target()).stream())
-              .map(target -> target.ancestry().first())
-              .toList();
+      List<Table> sources = appends.stream().map(TableAppend::source).toList();
+      List<Long> targets = appends.stream().map(append -> append.target().oid()).toList();
       requireStored(sources, checkpoint);
       catalog.commit(
           lease,
           request.withTables(targets).withRows(sources.stream().mapToLong(Table::rows).sum()),
-          head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
+          head -> new CatalogChange(TableAppend.applyAll(appends, head)));
     }
   }
 

@@ -68,8 +68,10 @@ final class RowConflicts {
     for (TableEdit edit : List.copyOf(writes.edits())) {
       if (needsCount(edit, head)) {
         TableEdit advanced = edit.havingSeen(head.table(edit.table().id()).orElseThrow());
-        Snapshot next = advanced.applyTo(head);
-        Table table = next.table(edit.table().id()).orElseThrow();
+        Table table = advanced.applyTo(head).orElseThrow();
+        // Its new name may be that of a table which this load drops.
+        Snapshot next =
+            head.withTable(head.table(table.id()).orElseThrow().withParts(table.parts()));
         if (table.rows() < 0 || count(table, next, queries) != table.rows()) {
           throw TableEdit.conflict("updated or deleted the same row of", edit.table());
         }

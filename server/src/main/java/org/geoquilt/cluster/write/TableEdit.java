@@ -1,16 +1,17 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Ancestry;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -48,9 +49,13 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     return added.stream().filter(part -> !part.tombstones()).mapToLong(Part::rows).sum();
   }
 
-  /** This creation, of a table that takes another's place. */
-  TableEdit succeeding(Ancestry other) {
-    return new TableEdit(table.succeeding(other), defined.succeeding(other), kind, added);
+  /** This creation, of a table that takes the place of the one with that oid. */
+  TableEdit succeeding(long oid) {
+    return new TableEdit(
+        table.withIdentity(table.identity().withOid(oid)),
+        defined.withIdentity(defined.identity().withOid(oid)),
+        kind,
+        added);
   }
 
   TableEdit countingOn(long counter) {
@@ -93,41 +98,28 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
         sameRows ? new TableEdit(table.withParts(current.parts()), defined, kind, added) : this);
   }
 
-  /** The snapshot after the edits, or an error if another load has got in their way. */
-  static Snapshot applyAll(Collection<TableEdit> edits, Snapshot snapshot) {
-    for (TableEdit edit : edits) {
-      snapshot = edit.applyTo(snapshot);
-    }
-    // Names are checked last, since one edit may take the name that another frees.
-    Set<String> names = new HashSet<>();
-    for (Table table : snapshot.tables()) {
-      if (!names.add(table.name())) {
-        throw new SqlException(
-            SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
-      }
-    }
-    return snapshot;
-  }
-
-  Snapshot applyTo(Snapshot snapshot) {
+  /**
+   * The table after this edit, nothing if it is dropped, or an error if another load is in the way.
+   */
+  Optional<Table> applyTo(Snapshot snapshot) {
     if (kind == Kind.CREATE) {
-      return snapshot.withTable(defined.withParts(added));
+      return Optional.of(defined.withParts(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
-    // A comment is in the way only of what would write over it.
+    // A comment or a plain index is in the way only of what would write over it.
     boolean redefines =
         kind == Kind.REPLACE
             || !defined.isDefinedAs(table)
             || !defined.comments().equals(table.comments());
     if (!current.isDefinedAs(table)
-        || (redefines && !current.comments().equals(table.comments()))) {
+        || (redefines && !current.annotations().equals(table.annotations()))) {
       throw conflict("altered");
     }
     if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
       throw conflict("wrote to");
     }
     if (removes()) {
-      return snapshot.withoutTable(table.id());
+      return Optional.empty();
     }
     // Tombstones name row ids, which compaction keeps; only another deletion can spoil them.
     boolean deletes = kind == Kind.TRUNCATE || added.stream().anyMatch(Part::tombstones);
@@ -142,9 +134,9 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
                 ? current.parts()
                 : appendedTo(current).orElseThrow(() -> conflict("appended to")));
     parts.addAll(added);
-    return snapshot.withTable(
+    return Optional.of(
         current
-            .definedAs(redefines ? defined : current)
+            .definedAs(redefines ? defined : withOwnIndexes(current))
             .withParts(parts)
             .counting(deletes ? 1 : 0, 0));
   }
@@ -163,14 +155,33 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     return apart ? Optional.of(appended) : Optional.empty();
   }
 
+  /**
+   * Two loads may each add or drop plain indexes of one table, as long as those are not the same.
+   */
+  private Table withOwnIndexes(Table current) {
+    if (defined.rules().equals(table.rules())) {
+      return current;
+    }
+    Set<TableRule> before = new LinkedHashSet<>(table.rules());
+    Set<TableRule> after = new LinkedHashSet<>(defined.rules());
+    List<TableRule> rules = new ArrayList<>(current.rules());
+    for (TableRule dropped : Sets.difference(before, after)) {
+      if (!rules.remove(dropped)) {
+        throw conflict("altered");
+      }
+    }
+    rules.addAll(Sets.difference(after, before));
+    return current.withRules(rules);
+  }
+
   private SqlException conflict(String what) {
     return conflict(what, table);
   }
 
-  static SqlException conflict(String what, Table table) {
+  static SqlException conflict(String what, CatalogObject object) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
-        "could not serialize access: another transaction " + what + " \"" + table.name() + "\"",
+        "could not serialize access: another transaction " + what + " \"" + object.name() + "\"",
         "Nothing was changed. Run the transaction again.",
         null);
   }

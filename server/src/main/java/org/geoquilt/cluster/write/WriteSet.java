@@ -2,9 +2,14 @@ package org.geoquilt.cluster.write;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -14,6 +19,14 @@ import org.geoquilt.storage.store.PartRef;
 final class WriteSet {
   private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
+
+  private final Map<Long, ObjectEdit> objectEdits = new TreeMap<>();
+
+  /** The base with the edits, but for the outdated ones. It is null if all of them are. */
+  private Snapshot own;
+
+  /** The ids of the tables whose edits have changed since {@link #own} was made. */
+  private final Set<Long> outdated = new HashSet<>();
 
   /** Tables that must still have these rows at the commit. */
   private final List<Table> guarded = new ArrayList<>();
@@ -30,8 +43,9 @@ final class WriteSet {
 
   /** Puts the edits on top of a later snapshot, or fails as a commit after that one would. */
   void rebase(Snapshot later) {
-    ViewConflicts.requireNone(applyTo(later), applyToBase(), later);
+    validate(later);
     base = later;
+    own = null;
     edits.replaceAll((table, edit) -> edit.kind() == TableEdit.Kind.KEEP ? seen(table) : edit);
   }
 
@@ -39,10 +53,14 @@ final class WriteSet {
   Runnable savepoint() {
     Snapshot earlier = base;
     Map<Long, TableEdit> kept = Map.copyOf(edits);
+    Map<Long, ObjectEdit> keptObjects = Map.copyOf(objectEdits);
     return () -> {
       base = earlier;
       edits.clear();
       edits.putAll(kept);
+      objectEdits.clear();
+      objectEdits.putAll(keptObjects);
+      own = null;
     };
   }
 
@@ -69,13 +87,35 @@ final class WriteSet {
 
   void put(TableEdit edit) {
     edits.put(edit.table().id(), edit);
+    outdated.add(edit.table().id());
+  }
+
+  /** Creates or replaces a schema or a sequence. Fails with 42P06 or 42P07 if its name is taken. */
+  void put(CatalogObject object) {
+    own = applyToBase().with(object);
+    editObject(object.oid(), object);
+  }
+
+  void drop(CatalogObject object) {
+    own = applyToBase().without(object);
+    editObject(object.oid(), null);
+  }
+
+  private void editObject(long oid, CatalogObject after) {
+    CatalogObject before = ObjectEdit.find(oid, base.namespace());
+    if (Objects.equals(before, after)) {
+      objectEdits.remove(oid);
+    } else {
+      objectEdits.put(oid, new ObjectEdit(oid, before, after));
+    }
   }
 
   void redefine(Table table) {
     TableEdit edit = edit(table.id());
-    // The commit would take the removal of a comment that the edit has not seen for no change.
+    // The commit would take the removal of a comment or index that the edit has not seen for no
+    // change.
     if (base.table(table.id())
-        .filter(now -> !now.comments().equals(edit.table().comments()))
+        .filter(now -> !now.annotations().equals(edit.table().annotations()))
         .isPresent()) {
       throw TableEdit.conflict("altered", edit.table());
     }
@@ -85,14 +125,16 @@ final class WriteSet {
 
   void remove(long table) {
     edits.remove(table);
+    outdated.add(table);
   }
 
   /** See {@link Load#guardIfRenamed}. The table, or its altered copy, may have the new name. */
   void guardIfRenamed(Table earlier) {
-    long first = base.table(earlier.name()).orElse(earlier).ancestry().first();
+    long oid = base.namesakeOf(earlier).orElse(earlier).oid();
     if (edits.values().stream()
-        .filter(edit -> !edit.removes() && edit.table().ancestry().first() == first)
-        .anyMatch(edit -> !edit.defined().name().equals(earlier.name()))) {
+        .filter(edit -> !edit.removes() && edit.table().oid() == oid)
+        .map(TableEdit::defined)
+        .anyMatch(now -> now.schema() != earlier.schema() || !now.name().equals(earlier.name()))) {
       guard(earlier);
     }
   }
@@ -110,14 +152,49 @@ final class WriteSet {
     }
   }
 
-  /** What the load itself sees. */
+  /** What the load itself sees. Only the edits that have changed are applied anew. */
   Snapshot applyToBase() {
-    return applyTo(base);
+    if (own == null) {
+      own = applyTo(base);
+    } else if (!outdated.isEmpty()) {
+      List<Table> removed = new ArrayList<>();
+      List<Table> added = new ArrayList<>();
+      for (long table : outdated) {
+        own.table(table).ifPresent(removed::add);
+        Optional.ofNullable(edits.get(table))
+            .flatMap(edit -> edit.applyTo(base))
+            .ifPresent(added::add);
+      }
+      own = own.withNamespace(own.namespace().replace(removed, added));
+    }
+    outdated.clear();
+    return own;
   }
 
   /** The snapshot after the edits, or an error if another load has got in their way. */
   Snapshot applyTo(Snapshot snapshot) {
-    return TableEdit.applyAll(edits.values(), snapshot);
+    List<CatalogObject> removed = new ArrayList<>();
+    List<CatalogObject> added = new ArrayList<>();
+    for (TableEdit edit : edits.values()) {
+      edit.applyTo(snapshot).ifPresentOrElse(added::add, () -> removed.add(edit.table()));
+    }
+    for (ObjectEdit edit : objectEdits.values()) {
+      edit.requireUnchangedIn(snapshot.namespace());
+      if (edit.after() == null) {
+        removed.add(edit.before());
+      } else {
+        added.add(edit.after());
+      }
+    }
+    return snapshot.withNamespace(snapshot.namespace().replace(removed, added));
+  }
+
+  /** Like {@link #applyTo}, and it also fails for {@link DependencyConflicts}. */
+  Snapshot validate(Snapshot head) {
+    Snapshot next = applyTo(head);
+    new DependencyConflicts(next.namespace(), applyToBase().namespace())
+        .requireNoneSince(head.namespace());
+    return next;
   }
 
   /** Of a snapshot, the committed parts that the edits leave in it. */

@@ -2,15 +2,20 @@ package org.geoquilt.session.ddl;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.ColumnIds;
+import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.RelationIdentity;
+import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.cluster.write.Load;
-import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -26,7 +31,6 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
 import org.geoquilt.session.state.SessionMemory;
-import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -37,7 +41,9 @@ import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.planner.TimeLiterals;
+import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * Transactional DDL: the statements that create, alter and drop tables and views, as part of a
@@ -49,8 +55,8 @@ public final class DdlStatements {
   private final NamedSequences sequences;
   private final Consumer<Notice> notices;
   private final DependentViews dependents;
+  private final RelationNames names;
   private boolean temporary;
-  private boolean restoring;
 
   public DdlStatements(
       StatementContext context,
@@ -62,6 +68,7 @@ public final class DdlStatements {
     this.writes = writes;
     this.notices = notices;
     dependents = new DependentViews(context);
+    names = new RelationNames(context, notices);
   }
 
   public StatementResult run(Statement.Definition statement) {
@@ -78,8 +85,12 @@ public final class DdlStatements {
       case Statement.Refresh refresh -> refresh(refresh.view());
       case Statement.AlterTable alter -> alter(alter);
       case Statement.Comment comment -> comment(comment);
-      case Statement.DropTable drop -> drop(drop);
-      case Statement.DropIndex drop -> dropIndexes(drop.names());
+      case Statement.AlterRelation alter ->
+          new RenameStatements(context, names, sequences).run(alter);
+      case Statement.Drop drop -> drops().run(drop);
+      case Statement.CreateIndex create -> new IndexStatements(context, names).create(create);
+      case Statement.SchemaChange change ->
+          new SchemaStatements(context, drops(), notices).run(change);
       case Statement.Temporary(Statement.Definition creation) -> {
         temporary = true;
         yield run(creation);
@@ -87,14 +98,18 @@ public final class DdlStatements {
     };
   }
 
+  private DropStatements drops() {
+    return new DropStatements(context, names, sequences);
+  }
+
   public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
     context.transaction().load("a restore").noteRestore();
-    restoring = true;
+
     return switch (step) {
-      case Statement.RestoreTable(Table table) -> {
+      case Statement.RestoreTable(TableName name, Table table) -> {
         Load load = context.transaction().load("CREATE TABLE");
-        isFree(table.name(), false);
-        create(load, table.name(), table.columns(), table.rules());
+        RelationIdentity identity = context.newIdentity(schemaForRestored(load, name), name.name());
+        create(load, names.withIndexesNamed(load, table.withIdentity(identity), true));
         yield new StatementResult.Done("CREATE TABLE");
       }
       case Statement.RestoreView view -> SessionZone.inUtc(() -> restoreView(view));
@@ -104,17 +119,35 @@ public final class DdlStatements {
   }
 
   /**
+   * Earlier releases let a table hide one of PostGIS's lists, or have the name of another's key,
+   * and their backups must restore. Such a key gives way if this restore has made it.
+   */
+  private Schema schemaForRestored(Load load, TableName name) {
+    Schema schema = context.creationSchema(name, false);
+    Namespace namespace = context.snapshot().namespace();
+    Namespace committed = context.transaction().pin().orElseThrow().snapshot().namespace();
+    Optional<Relation> namesake = namespace.relation(schema.oid(), name.name());
+    if (namesake.orElse(null) instanceof Index key && committed.relation(key.oid()).isEmpty()) {
+      new IndexStatements(context, names)
+          .rename(load, key, namespace.freeName(schema.oid(), key.name()));
+    } else if (namesake.isPresent()) {
+      throw Relation.duplicate(name.name());
+    }
+    return schema;
+  }
+
+  /**
    * A query that cannot be parsed, or whose columns cannot be told, does not fail the transaction.
    * Its view is left out, or becomes a table if it is materialised and its columns are known.
    */
   private StatementResult restoreView(Statement.RestoreView view) {
     Load load = context.transaction().load("CREATE VIEW");
     Statement.CreateTableAs rows = view.rows();
-    isFree(rows.table(), false);
+    Schema schema = schemaForRestored(load, rows.table());
     List<Column> columns = view.columns();
     List<TableRule> rules = List.of();
     try {
-      rules = viewOf(rows, view.materialised());
+      rules = viewOf(schema, rows, view.materialised());
       if (columns == null) {
         columns = Planner.columnsOfEarlierView(rows, new DescribingEnvironment(context));
       }
@@ -125,7 +158,7 @@ public final class DdlStatements {
       warn("the query of view \"%s\" does not work: %s".formatted(rows.table(), e.getMessage()));
     }
     if (columns != null && (view.materialised() || !rules.isEmpty())) {
-      create(load, rows.table(), columns, rules);
+      create(load, schema, rows.table(), columns, rules);
     }
     return new StatementResult.Done("CALL");
   }
@@ -134,11 +167,12 @@ public final class DdlStatements {
     notices.accept(new Notice(Notice.Severity.WARNING, SqlState.WARNING, message));
   }
 
-  private StatementResult create(String name, boolean ifNotExists, Supplier<Table> definition) {
+  private StatementResult create(TableName name, boolean ifNotExists, Supplier<Table> definition) {
     Load load = context.transaction().load("CREATE TABLE");
-    if (isFree(name, ifNotExists)) {
-      Table table = definition.get();
-      Table created = create(load, name, table.columns(), table.rules());
+    Schema schema = context.creationSchema(name, temporary);
+    if (names.isFree(schema, name.name(), ifNotExists)) {
+      Table table = definition.get().withIdentity(context.newIdentity(schema, name.name()));
+      Table created = create(load, names.withIndexesNamed(load, table, false));
       requireValid(created);
       if (hasUnownedSequence(table)) {
         sequences.resume(load, created.id(), table);
@@ -147,22 +181,23 @@ public final class DdlStatements {
     return new StatementResult.Done("CREATE TABLE");
   }
 
-  private Table create(Load load, String name, List<Column> columns, List<TableRule> rules) {
+  private Table create(
+      Load load, Schema schema, TableName name, List<Column> columns, List<TableRule> rules) {
+    RelationIdentity identity = context.newIdentity(schema, name.name());
+    return create(
+        load,
+        new Table(0, name.name(), columns, List.of()).withIdentity(identity).withRules(rules));
+  }
+
+  private static Table create(Load load, Table definition) {
+    List<Column> columns = definition.columns();
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
     }
-    boolean storesRows =
-        rules.stream()
-            .noneMatch(rule -> rule instanceof TableRule.View view && !view.materialised());
     return load.create(
-        storedName(name), storesRows ? PlannedQuery.lasting(columns) : columns, rules);
-  }
-
-  private String storedName(String name) {
-    if (name.startsWith(Table.TEMPORARY)) {
-      throw SqlException.unsupported("a name that starts with " + Table.TEMPORARY);
-    }
-    return temporary ? context.temporaryTables().storedName(name) : name;
+        definition.identity(),
+        definition.kind() == RelationKind.VIEW ? columns : PlannedQuery.lasting(columns),
+        definition.rules());
   }
 
   private void requireValid(Table table) {
@@ -171,7 +206,7 @@ public final class DdlStatements {
 
   private Table definitionOf(Statement.CreateTable create) {
     Table table =
-        new Table(0, create.table(), create.columns(), List.of()).withRules(create.rules());
+        new Table(0, create.table().name(), create.columns(), List.of()).withRules(create.rules());
     if (table.serial().isPresent()) {
       table = sequences.withOwn(table, 0, create.namesSequence());
     }
@@ -193,108 +228,115 @@ public final class DdlStatements {
                         .withCollation(c.collated()))
             .toList();
     return like.withRules() && model.view().isEmpty()
-        ? TableBuilder.like(model, like.table())
+        ? TableBuilder.like(model, like.table().name())
         : new Table(0, "", plain, List.of());
   }
 
   private StatementResult createAs(Statement.CreateTableAs create, String tag, boolean isView) {
-    Load load = context.transaction().loadOfRows(tag, create.table());
-    if (!isFree(create.table(), create.ifNotExists())) {
+    Load load = context.transaction().load(tag);
+    Schema schema = context.creationSchema(create.table(), temporary);
+    context.transaction().noteRowsOf(schema, create.table().name());
+    if (!names.isFree(schema, create.table().name(), create.ifNotExists())) {
       return new StatementResult.Done(tag);
     }
-    List<TableRule> rules = isView ? viewOf(create, true) : List.of();
+    List<TableRule> rules = isView ? viewOf(schema, create, true) : List.of();
     if (!create.withData()) {
-      create(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
+      create(
+          load,
+          schema,
+          create.table(),
+          Planner.describe(create, context, List.of()).columns(),
+          rules);
       return new StatementResult.Done(tag);
     }
     PlannedQuery query = context.plan(create).lasting();
-    Table table = create(load, create.table(), query.columns(), rules);
+    Table table = create(load, schema, create.table(), query.columns(), rules);
     return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query));
   }
 
-  private List<TableRule> viewOf(Statement.CreateTableAs rows, boolean materialised) {
-    List<String> uses =
-        Planner.tablesOf(rows.query(), context).stream()
-            .map(name -> context.storedName(context.table(name)))
-            .toList();
-    if (temporary && materialised) {
+  private List<TableRule> viewOf(
+      Schema schema, Statement.CreateTableAs rows, boolean materialised) {
+    Namespace namespace = context.snapshot().namespace();
+    List<ViewSource> sources = ViewText.bind(rows.query(), context);
+    if (schema.isTemporary() && materialised) {
       throw SqlException.unsupported("a temporary materialized view");
     }
-    if (!temporary && uses.stream().anyMatch(name -> name.startsWith(Table.TEMPORARY))) {
+    if (!schema.isTemporary()
+        && sources.stream()
+            .flatMap(source -> namespace.table(source.oid()).stream())
+            .anyMatch(namespace::isTemporary)) {
       throw SqlException.unsupported("a lasting view of a temporary table");
     }
     String query = TimeLiterals.ofView(rows.query(), context);
-    return List.of(new TableRule.View(query, uses, materialised, rows.withData()));
-  }
-
-  private boolean isTemporary(Table table) {
-    return !context.storedName(table).equals(table.name());
+    return List.of(new TableRule.View(query, sources, materialised, rows.withData()));
   }
 
   private StatementResult createView(Statement.CreateView create) {
     Load load = context.transaction().load("CREATE VIEW");
-    String name = create.rows().table();
+    TableName name = create.rows().table();
+    Schema schema = context.creationSchema(name, temporary);
     List<Column> columns = Planner.describe(create.rows(), context, List.of()).columns();
-    List<TableRule> rules = new ArrayList<>(viewOf(create.rows(), false));
-    if (create.orReplace() && context.snapshot().table(name).isPresent()) {
-      Table old = ofKind("VIEW", name);
-      requireSamePersistence(old);
+    List<TableRule> rules = new ArrayList<>(viewOf(schema, create.rows(), false));
+    Optional<Relation> namesake =
+        context.snapshot().namespace().relation(schema.oid(), name.name());
+    if (create.orReplace() && namesake.isPresent()) {
+      Table old = (Table) RelationNames.ofKind(RelationKind.VIEW, namesake.get());
       dependents.requireReplaceable(old, columns);
       rules.addAll(old.comments());
       load.drop(old.id());
-    }
-    if (isFree(name, false)) {
-      create(load, name, columns, rules);
+      create(load, old.withColumns(columns, ColumnIds.ofNew(columns.size())).withRules(rules));
+    } else if (names.isFree(schema, name.name(), false)) {
+      create(load, schema, name, columns, rules);
     }
     // This fails if the view now reads itself, or is nested too deeply to be read.
-    Statement.Query read = new Statement.Query(Lexer.tokens("TABLE public." + Quoting.name(name)));
-    Planner.describe(read, context, List.of());
+    String read = "TABLE " + new TableName(schema.name(), name.name()).sql();
+    Planner.describe(new Statement.Query(Lexer.tokens(read)), context, List.of());
     return new StatementResult.Done("CREATE VIEW");
   }
 
-  private StatementResult refresh(String name) {
-    Load load = context.transaction().loadOfRows("REFRESH MATERIALIZED VIEW", name);
-    Table view = ofKind("MATERIALIZED VIEW", name);
+  private StatementResult refresh(TableName name) {
+    Load load = context.transaction().load("REFRESH MATERIALIZED VIEW");
+    Table view = RelationNames.ofKind(RelationKind.MATERIALIZED_VIEW, context.table(name));
+    context.noteRowsOf(view);
     PlannedQuery rows = context.planRefresh(view);
     load.truncate(view.id());
     writes.appendAll(load, DmlStatements.fill(load, view), rows);
     return new StatementResult.Done("REFRESH MATERIALIZED VIEW");
   }
 
+  /** A comment on an index is accepted, and not kept. */
   private StatementResult comment(Statement.Comment comment) {
     Load load = context.transaction().load("COMMENT");
-    Table table =
+    Relation relation =
         comment.kind() == null
             ? context.table(comment.table())
-            : ofKind(comment.kind(), comment.table());
-    if (!comment.column().isEmpty()) {
-      Column.positions(table.columns(), List.of(comment.column()));
+            : RelationNames.ofKind(comment.kind(), context.names().require(comment.table()));
+    if (relation instanceof Table table) {
+      if (!comment.column().isEmpty()) {
+        Column.positions(table.columns(), List.of(comment.column()));
+      }
+      List<TableRule> rules = new ArrayList<>(table.rules());
+      rules.removeIf(
+          rule -> rule instanceof TableRule.Comment old && old.column().equals(comment.column()));
+      if (!comment.text().isEmpty()) {
+        rules.add(new TableRule.Comment(comment.column(), comment.text()));
+      }
+      load.redefine(table.withRules(rules));
     }
-    List<TableRule> rules = new ArrayList<>(table.rules());
-    rules.removeIf(
-        rule -> rule instanceof TableRule.Comment old && old.column().equals(comment.column()));
-    if (!comment.text().isEmpty()) {
-      rules.add(new TableRule.Comment(comment.column(), comment.text()));
-    }
-    load.redefine(table.withRules(rules).named(context.storedName(table)));
     return new StatementResult.Done("COMMENT");
   }
 
   private StatementResult alter(Statement.AlterTable alter) {
     Load load = context.transaction().load("ALTER TABLE");
-    if (!sequences.renames(alter) && (!alter.ifExists() || exists("TABLE", alter.table()))) {
+    if (names.find(alter.table(), alter.ifExists()).isPresent()) {
       Table table = context.writable(alter.table());
-      temporary = isTemporary(table);
       TableBuilder builder = new TableBuilder(table);
       alter.changes().forEach(change -> change.accept(builder));
-      dependents.requireUnaffected(table, builder::mayBreak);
-      if (!builder.table().name().equals(table.name())) {
-        isFree(builder.table().name(), false);
+      dependents.requireUnaffected(table, builder.table());
+      if (builder.retypes()) {
+        context.noteRowsOf(table);
       }
-      redefine(
-          builder.retypes() ? context.transaction().loadOfRows(alter.tag(), alter.table()) : load,
-          table,
-          builder);
+      dependents.keepRestorable(List.of(table), () -> redefine(load, table, builder));
     }
     return answer(alter);
   }
@@ -310,7 +352,9 @@ public final class DdlStatements {
 
   /** Segments never change, so new columns or types mean a copy that takes the table's place. */
   private void redefine(Load load, Table table, TableBuilder builder) {
-    Table altered = TimeLiterals.ofRules(builder.table(), builder.stated(), context);
+    Table altered =
+        names.withIndexesNamed(
+            load, TimeLiterals.ofRules(builder.table(), builder.stated(), context), false);
     Table holder = table;
     boolean named = builder.namesSequence() && altered.serial().isPresent();
     if (named
@@ -322,29 +366,35 @@ public final class DdlStatements {
       sequences.release(load, table);
     }
     if (builder.rewrites()) {
-      String copyName = table.name() + " (altered)";
-      holder = create(load, copyName, altered.columns(), List.of());
+      Namespace namespace = context.snapshot().namespace();
+      String copyName = namespace.freeName(table.schema(), table.name() + " (altered)");
+      holder =
+          create(
+              load,
+              altered
+                  .withRules(List.of())
+                  .withIdentity(context.newIdentity(namespace.schemaOf(table), copyName)));
       if (!builder.restartsSequence()) {
         load.inheritCounter(holder.id(), table.id());
       }
       if (named) {
         sequences.resume(load, holder.id(), altered);
       }
-      PlannedQuery copy = context.plan(builder.copy(copyName));
+      PlannedQuery copy =
+          context.plan(
+              builder.copy(context.names().fullName(table), context.names().fullName(holder)));
       if (!keepsEachRow(copy.plan())) {
         throw SqlException.unsupported(
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");
       }
       writes.copyAll(load, holder.definedAs(altered), copy);
       load.dropCopied(table.id(), holder.id());
-    } else if (!table.rules().containsAll(altered.rules(TableRule.Key.class))) {
-      load.noteChosenKeys(table.id());
     }
     if (named && !builder.rewrites()) {
       sequences.resume(load, table.id(), altered);
     }
     requireValid(altered);
-    load.redefine(holder.definedAs(altered).named(storedName(altered.name())));
+    load.redefine(holder.definedAs(altered));
     context.transaction().noteAlterationOf(table.id());
   }
 
@@ -352,91 +402,5 @@ public final class DdlStatements {
     return (plan instanceof Project || plan instanceof Sort)
         ? keepsEachRow(plan.inputs().getFirst())
         : plan instanceof Scan;
-  }
-
-  private StatementResult drop(Statement.DropTable drop) {
-    String command = "DROP " + drop.kind();
-    Load load = context.transaction().load(command);
-    List<Table> named =
-        drop.tables().stream()
-            .filter(
-                name -> foreign(name).isPresent() || !drop.ifExists() || exists(drop.kind(), name))
-            .map(name -> ofKind(drop.kind(), foreign(name).orElseGet(() -> context.table(name))))
-            .toList();
-    List<Long> dropped = List.copyOf(dependents.droppedWith(named, drop.cascade()));
-    named.stream()
-        .filter(DdlStatements::hasUnownedSequence)
-        .forEach(table -> sequences.release(load, table));
-    dropped.forEach(table -> context.transaction().drop(command, table));
-    return new StatementResult.Done(command);
-  }
-
-  /** Only a unique index has left anything behind. */
-  private StatementResult dropIndexes(List<String> names) {
-    for (Table table : context.snapshot().tables()) {
-      if (table.rules(TableRule.Key.class).stream().anyMatch(key -> names.contains(key.name()))) {
-        throw SqlException.unsupported(
-            "DROP INDEX of a key", "Use ALTER TABLE " + table.name() + " DROP CONSTRAINT.");
-      }
-    }
-    return new StatementResult.Done("DROP INDEX");
-  }
-
-  /** An administrator may drop another session's temporary table, by the name that errors give. */
-  private Optional<Table> foreign(String name) {
-    return name.startsWith(Table.TEMPORARY)
-            && context.transaction().access().holds(Role.ADMINISTRATOR)
-        ? TemporaryTables.stored(name, context.transaction().definitions())
-        : Optional.empty();
-  }
-
-  private Table ofKind(String kind, String name) {
-    return ofKind(kind, context.table(name));
-  }
-
-  private static Table ofKind(String kind, Table table) {
-    if (!table
-        .view()
-        .map(view -> view.materialised() ? "MATERIALIZED VIEW" : "VIEW")
-        .orElse("TABLE")
-        .equals(kind)) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE,
-          "\"%s\" is not a %s".formatted(table.name(), kind.toLowerCase(Locale.ROOT)));
-    }
-    return table;
-  }
-
-  private boolean exists(String kind, String name) {
-    boolean exists = context.snapshot().table(name).isPresent();
-    if (!exists) {
-      notices.accept(
-          Notice.of(
-              "%s \"%s\" does not exist, skipping".formatted(kind.toLowerCase(Locale.ROOT), name)));
-    }
-    return exists;
-  }
-
-  private boolean isFree(String name, boolean mayBeTaken) {
-    Optional<Table> namesake = context.snapshot().table(name);
-    // Earlier releases let tables hide PostGIS's lists, and their backups must restore.
-    if (namesake.isEmpty() && (temporary || restoring || !TakenNames.OF_POSTGIS.contains(name))) {
-      return true;
-    }
-    namesake.ifPresent(this::requireSamePersistence);
-    String taken = "relation \"" + name + "\" already exists";
-    if (!mayBeTaken) {
-      throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
-    }
-    notices.accept(Notice.of(taken + ", skipping"));
-    return false;
-  }
-
-  /** PostgreSQL would keep both, and what is meant for one must not be done to the other. */
-  private void requireSamePersistence(Table namesake) {
-    if (temporary != isTemporary(namesake)) {
-      throw SqlException.unsupported(
-          "a temporary and a lasting table that are both named \"" + namesake.name() + "\"");
-    }
   }
 }

@@ -2,34 +2,117 @@ package org.geoquilt.session.ddl;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.parser.ColumnReferences;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.TableReferences;
+import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.Statement;
 
-/**
- * Dependency tracking for views: a view is kept as text, so nothing that it reads may change in a
- * way that it could notice.
- */
+/** Which changes of a table or view the views that read it allow. */
 record DependentViews(StatementContext context) {
-  /** Refuses a change of a table if the query of one of its views may be affected. */
-  void requireUnaffected(Table table, Predicate<String> affected) {
+  /** Refuses an ALTER TABLE that drops or retypes a column, or drops a key, that a view may use. */
+  void requireUnaffected(Table table, Table altered) {
+    boolean losesKey =
+        table.rules(TableRule.Key.class).stream()
+            .filter(TableRule.Key::primary)
+            .anyMatch(
+                key -> altered.indexes().stream().noneMatch(index -> index.oid() == key.oid()));
+    refuseFor(
+        table,
+        view -> {
+          List<Token> query = Lexer.tokens(view.query());
+          return new TableReferences(query).mayUse(lostColumns(view, table, altered))
+              || (losesKey && query.stream().anyMatch(token -> token.is("group")));
+        });
+  }
+
+  /** The names by which the view knows the columns that are dropped or retyped. */
+  private static List<String> lostColumns(TableRule.View view, Table table, Table altered) {
+    List<String> lost = new ArrayList<>();
+    for (ViewSource source : view.sources()) {
+      for (int at = 0; source.oid() == table.oid() && at < source.columnIds().size(); at++) {
+        int id = source.columnIds().get(at);
+        if (!table
+            .column(id)
+            .map(DependentViews::typeOf)
+            .equals(altered.column(id).map(DependentViews::typeOf))) {
+          lost.add(source.columnNames().get(at));
+        }
+      }
+    }
+    return lost;
+  }
+
+  private static Column typeOf(Column column) {
+    return new Column("", column.type(), column.modifiers(), false)
+        .withCollation(column.collated());
+  }
+
+  private void refuseFor(Table table, Predicate<TableRule.View> affected) {
     List<Table> views =
-        on(table).stream()
-            .filter(each -> affected.test(each.view().orElseThrow().query()))
+        context.snapshot().namespace().viewsOn(table.oid()).stream()
+            .filter(each -> mayHold(() -> affected.test(each.view().orElseThrow()), true))
             .toList();
     if (!views.isEmpty()) {
       throw SqlException.unsupported(
           "this change of \"" + table.name() + "\" while a view reads it", dropFirst(views));
+    }
+  }
+
+  /**
+   * Makes a change of these relations, and refuses it if a backup could then no longer restore a
+   * view that reads one of them. That is rare: {@link ViewText#current} cannot rewrite a column
+   * that is named with its schema, nor keep a primary key through renamed columns.
+   */
+  void keepRestorable(List<Relation> changed, Runnable change) {
+    Namespace before = context.snapshot().namespace();
+    List<Table> views =
+        changed.stream()
+            .flatMap(relation -> before.viewsOn(relation.oid()).stream())
+            .distinct()
+            .filter(this::isRestorable)
+            .toList();
+    change.run();
+    List<Table> spoilt = views.stream().filter(view -> !isRestorable(view)).toList();
+    if (!spoilt.isEmpty()) {
+      throw SqlException.unsupported(
+          "this change, after which the text of a view could not be written,", dropFirst(spoilt));
+    }
+  }
+
+  private boolean isRestorable(Table view) {
+    return mayHold(
+        () -> {
+          Planner.requireRestorable(view, new DescribingEnvironment(context));
+          return true;
+        },
+        false);
+  }
+
+  /** The answer of a test of a view's query, or the other one if the query no longer works. */
+  private static boolean mayHold(BooleanSupplier test, boolean ifBroken) {
+    try {
+      return test.getAsBoolean();
+    } catch (SqlException broken) {
+      if (!broken.blamesStatement()) {
+        throw broken;
+      }
+      return ifBroken;
     }
   }
 
@@ -42,7 +125,7 @@ record DependentViews(StatementContext context) {
           "cannot drop, rename or retype the columns of view \"" + view.name() + "\"");
     }
     List<String> added = columns.stream().skip(kept).map(Column::name).toList();
-    requireUnaffected(view, query -> ColumnReferences.mayNotice(query, added));
+    refuseFor(view, reader -> new TableReferences(Lexer.tokens(reader.query())).mayUse(added));
   }
 
   /** Earlier releases stored no modifiers for a UNION and its like, so the old query is asked. */
@@ -72,7 +155,8 @@ record DependentViews(StatementContext context) {
   /** None if its query no longer works. */
   private List<Column> derivedColumns(Table view) {
     try {
-      Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+      String text = ViewText.current(view.view().orElseThrow(), context.snapshot().namespace());
+      Statement.Query query = new Statement.Query(Lexer.tokens(text));
       return Planner.describe(query, context, List.of()).columns();
     } catch (SqlException broken) {
       if (!broken.blamesStatement()) {
@@ -89,71 +173,9 @@ record DependentViews(StatementContext context) {
         .toList();
   }
 
-  /** The ids of these tables, and with CASCADE of all that read them. */
-  List<Long> droppedWith(List<Table> tables, boolean cascade) {
-    List<Table> deleted = new ArrayList<>(tables);
-    for (int next = 0; next < deleted.size(); next++) {
-      releaseFalseReaders(deleted.get(next));
-      List<Table> views =
-          on(deleted.get(next)).stream()
-              .filter(view -> deleted.stream().noneMatch(each -> each.id() == view.id()))
-              .toList();
-      if (!cascade && !views.isEmpty()) {
-        throw new SqlException(
-            SqlState.DEPENDENT_OBJECTS,
-            "cannot drop \"%s\" because other objects depend on it"
-                .formatted(deleted.get(next).name()),
-            dropFirst(views),
-            null);
-      }
-      deleted.addAll(views);
-    }
-    return deleted.stream().map(Table::id).toList();
-  }
-
-  /**
-   * Earlier releases recorded a view as reading every table whose name it has in a FROM, though
-   * that may mean a WITH query or a system table.
-   */
-  private void releaseFalseReaders(Table table) {
-    for (Table reader : on(table)) {
-      Table stored = context.transaction().definitions().table(reader.id()).orElseThrow();
-      TableRule.View view = stored.view().orElseThrow();
-      // No query has the stored name of a temporary table.
-      if (!table.isTemporary() && !mayRead(view, table.name())) {
-        List<String> uses = new ArrayList<>(view.uses());
-        uses.remove(context.storedName(table));
-        TableRule mended =
-            new TableRule.View(view.query(), uses, view.materialised(), view.readable());
-        List<TableRule> rules =
-            stored.rules().stream().map(rule -> rule.equals(view) ? mended : rule).toList();
-        context.transaction().load("DROP").redefine(stored.withRules(rules));
-      }
-    }
-  }
-
-  private boolean mayRead(TableRule.View view, String table) {
-    try {
-      return Planner.tablesOf(new Statement.Query(Lexer.tokens(view.query())), context)
-          .contains(table);
-    } catch (SqlException unparsed) {
-      if (!unparsed.blamesStatement()) {
-        throw unparsed;
-      }
-      return true;
-    }
-  }
-
-  private List<Table> on(Table table) {
-    return context
-        .temporaryTables()
-        .besideOthers(context.transaction().definitions())
-        .viewsOn(context.storedName(table));
-  }
-
-  private static String dropFirst(List<Table> views) {
+  String dropFirst(List<Table> views) {
     return "Drop these views first: "
-        + String.join(", ", views.stream().map(Table::name).toList())
+        + String.join(", ", views.stream().map(context.names()::sqlName).toList())
         + ".";
   }
 }

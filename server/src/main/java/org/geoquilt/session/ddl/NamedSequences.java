@@ -13,8 +13,8 @@ import org.geoquilt.session.dml.SerialNumbers;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * The counters of serial columns, under the names of PostgreSQL's sequences. A name stays when its
@@ -41,24 +41,24 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
     return new StatementResult.Done(change.tag());
   }
 
-  /** Whether it is an ALTER TABLE that renames a sequence, which this has then done. */
-  boolean renames(Statement.AlterTable alter) {
-    if (context.snapshot().table(alter.table()).isPresent() || holders(alter.table()).isEmpty()) {
+  /** Whether the statement names a sequence, which this has then renamed if need be. */
+  boolean alters(Statement.AlterRelation alter) {
+    String name = alter.name().name();
+    if (context.names().find(alter.name()).isPresent()) {
       return false;
+    } else if (holders(name).isEmpty()) {
+      // A dump gives a sequence its owner before any column has it.
+      return alter.newName() == null && alter.newSchema() == null && name.endsWith("_seq");
+    } else if (alter.newName() != null) {
+      change(new Statement.RenameSequence(name, alter.newName()));
     }
-    TableBuilder builder = new TableBuilder(new Table(0, alter.table(), List.of(), List.of()));
-    alter.changes().forEach(change -> change.accept(builder));
-    String other = builder.table().name();
-    if (!other.equals(alter.table())) {
-      change(new Statement.RenameSequence(alter.table(), other));
-    }
-    return !other.equals(alter.table());
+    return true;
   }
 
   private boolean isTaken(String name) {
     return !holders(name).isEmpty()
         || context.snapshot().table(name).isPresent()
-        || TakenNames.OF_POSTGIS.contains(name);
+        || context.virtualTable(TableName.PUBLIC, name).isPresent();
   }
 
   private void forget(String name, String command) {
@@ -72,7 +72,7 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
     TableRule.Sequence next = new TableRule.Sequence(name, owned);
     if (!table.sequence().orElseThrow().equals(next)) {
       Load load = context.transaction().load("ALTER SEQUENCE");
-      load.redefine(table.withSequence(next).named(context.storedName(table)));
+      load.redefine(table.withSequence(next));
     }
   }
 
@@ -114,7 +114,9 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
   }
 
   private List<Table> tables() {
-    return context.snapshot().tables();
+    return context.snapshot().tables().stream()
+        .filter(table -> !context.names().isOfOtherSession(table))
+        .toList();
   }
 
   private List<Table> holders(String name) {
@@ -169,7 +171,7 @@ public record NamedSequences(StatementContext context, KeptSequences kept) {
 
   /** Before a table loses its sequence. Should that be undone, the number is only a lower bound. */
   void release(Load load, Table table) {
-    if (!context.storedName(table).startsWith(Table.TEMPORARY)) {
+    if (!context.snapshot().namespace().isTemporary(table)) {
       long next = load.takeSerials(table.id(), 0, last -> last);
       kept.keep(table.sequence().orElseThrow().name(), next - 1);
     }

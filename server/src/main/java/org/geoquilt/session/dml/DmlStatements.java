@@ -3,7 +3,6 @@ package org.geoquilt.session.dml;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
@@ -17,9 +16,11 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * Runs INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Each joins its transaction's load before it
@@ -35,7 +36,7 @@ public final class DmlStatements {
   }
 
   public StatementResult truncate(Statement.Truncate truncate) {
-    context.transaction().truncate(truncate.tables(), name -> context.writable(name).id());
+    context.transaction().truncate(truncate.tables(), name -> target(name).id());
     if (truncate.restart()
         && truncate.tables().stream().anyMatch(name -> context.table(name).serial().isPresent())) {
       throw SqlException.unsupported(
@@ -44,9 +45,14 @@ public final class DmlStatements {
     return new StatementResult.Done("TRUNCATE TABLE");
   }
 
+  /** The table whose rows the statement changes. */
+  private Table target(TableName name) {
+    return context.noteRowsOf(context.writable(name));
+  }
+
   public StatementResult insert(Statement.Insert insert) {
-    Load load = context.transaction().loadOfRows("INSERT", insert.table());
-    Table table = context.writable(insert.table());
+    Load load = context.transaction().load("INSERT");
+    Table table = target(insert.table());
     PlannedQuery query = context.plan(insert);
     if (insert.returning().isEmpty()) {
       return new StatementResult.Done("INSERT 0 " + checked(appendAll(load, table, query)));
@@ -63,8 +69,8 @@ public final class DmlStatements {
   }
 
   public StatementResult delete(Statement.Delete delete) {
-    Load load = context.transaction().loadOfRows("DELETE", delete.table());
-    Table table = context.writable(delete.table());
+    Load load = context.transaction().load("DELETE");
+    Table table = target(delete.table());
     context.transaction().noteDeletionFrom(table);
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.DELETE, context.plan(delete).plan(), false);
@@ -73,8 +79,8 @@ public final class DmlStatements {
 
   /** Each row is deleted, and added again with its new values. */
   public StatementResult update(Statement.Update update) {
-    Load load = context.transaction().loadOfRows("UPDATE", update.table());
-    Table table = context.writable(update.table());
+    Load load = context.transaction().load("UPDATE");
+    Table table = target(update.table());
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.UPDATE, context.plan(update).plan(), false);
     WriteExecution execution = execution(load, changes);
@@ -92,22 +98,22 @@ public final class DmlStatements {
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
-    if (copy.table().equals("spatial_ref_sys")
-        && context.snapshot().table(copy.table()).isEmpty()) {
+    if (copy.table().name().equals("spatial_ref_sys")
+        && context.names().find(copy.table()).isEmpty()) {
       return copyNoSystems(copy);
     }
-    Load load = context.transaction().loadOfRows("COPY FROM", copy.table());
+    Load load = context.transaction().load("COPY FROM");
     // The restore of an earlier release fills materialised views in this way.
     Table table =
         context.table(copy.table()).awaitsRows()
-            ? fill(load, context.table(copy.table()))
-            : context.writable(copy.table());
+            ? fill(load, context.noteRowsOf(context.table(copy.table())))
+            : target(copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
     }
     List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
-    CopyReader reader = new CopyReader(copy.table(), table.columns(), columns, copy.options());
+    CopyReader reader = new CopyReader(table.name(), table.columns(), columns, copy.options());
     RowRules rules = new RowRules(table, context, reader.omitted());
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
@@ -125,7 +131,7 @@ public final class DmlStatements {
         data -> {
           try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
             if (new CopyLines(input, copy.options()).skip()) {
-              throw Snapshot.notStored(copy.table());
+              throw NameResolver.changeOfReferenceSystems();
             }
             return 0;
           }

@@ -36,11 +36,12 @@ public record RestoredRows(
   private static final long MAX_POSITIONS = 1L << 56;
 
   public StatementResult copy(Statement.RestoreRows copy) {
-    Load load = context.transaction().loadOfRows("COPY FROM", copy.table());
+    Load load = context.transaction().load("COPY FROM");
     Table table =
         context.table(copy.table()).awaitsRows()
             ? DmlStatements.fill(load, context.table(copy.table()))
             : context.writable(copy.table());
+    context.noteRowsOf(table);
     try {
       RowRules.requireValid(table, context);
     } catch (SqlException e) {
@@ -64,7 +65,7 @@ public record RestoredRows(
         PlanBuilder.concat(List.of(new Column("", Type.BIGINT, List.of(), true)), table.columns());
     List<String> names = columns.stream().map(Column::name).toList();
     return DmlStatements.copyIn(
-        new CopyReader(copy.table(), columns, names, copy.options()),
+        new CopyReader(table.name(), columns, names, copy.options()),
         context,
         checkpoint,
         lines -> {
@@ -91,7 +92,7 @@ public record RestoredRows(
             .map(rule -> formula(load, table, rule))
             .toList();
     return DmlStatements.copyIn(
-        new CopyReader(copy.table(), table.columns(), table.copiedColumns(), copy.options()),
+        new CopyReader(table.name(), table.columns(), table.copiedColumns(), copy.options()),
         context,
         checkpoint,
         lines -> {
@@ -149,14 +150,14 @@ public record RestoredRows(
   }
 
   private static void allowNull(Load load, long id, int position) {
-    Table table = load.tables().stream().filter(each -> each.id() == id).findAny().orElseThrow();
+    Table table = load.definitions().table(id).orElseThrow();
     List<Column> columns = new ArrayList<>(table.columns());
     Column old = columns.get(position);
     columns.set(
         position,
         new Column(
             old.name(), old.type(), old.modifiers(), false, false, old.tiling(), old.collated()));
-    load.redefine(new Table(id, table.name(), columns, List.of()).withRules(table.rules()));
+    load.redefine(table.withColumns(columns, table.columnIds()));
   }
 
   private void warn(String consequence, SqlException cause) {

@@ -49,8 +49,7 @@ final class CopiedTables {
   /** A truncation would have locked it too, so the deletion must take no row that a copy lacks. */
   void noteDeletion(Table table) {
     for (Table source : sources.values()) {
-      if (truncated.contains(source.id())
-          && source.ancestry().first() == table.ancestry().first()) {
+      if (truncated.contains(source.id()) && source.oid() == table.oid()) {
         deletedFrom.putIfAbsent(source.id(), source);
       }
     }
@@ -73,8 +72,11 @@ final class CopiedTables {
    */
   void requireComplete(Optional<Table> own, Optional<Table> committed, Load load) {
     for (Table source : sources.values()) {
-      if (own.filter(table -> table.ancestry().first() == source.ancestry().first()).isPresent()
-          || committed.filter(table -> table.name().equals(source.name())).isPresent()) {
+      if (own.filter(table -> table.oid() == source.oid()).isPresent()
+          || committed
+              .filter(
+                  table -> table.schema() == source.schema() && table.name().equals(source.name()))
+              .isPresent()) {
         load.requireUnchangedSince(source);
         emptied.add(source.id());
       }

@@ -1,6 +1,5 @@
 package org.geoquilt.session.state;
 
-import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +15,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.runtime.InterruptibleText;
 import org.geoquilt.security.Ceiling;
+import org.geoquilt.sql.planner.SearchPath;
 
 /**
  * A run-time parameter. One that would change answers in a way that Geoquilt cannot follow refuses
@@ -30,6 +30,7 @@ public record Setting(
   /** The release of PostgreSQL whose dialect and catalog Geoquilt follows. */
   public static final String SERVER_VERSION = "15.0";
 
+  public static final String SEARCH_PATH = "search_path";
   public static final String APPLICATION_NAME = "application_name";
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
   public static final String IDLE_TIMEOUT = "idle_session_timeout";
@@ -93,7 +94,12 @@ public record Setting(
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
               free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),
-              new Setting("search_path", "\"$user\", public", false, Setting::findsPublic, false),
+              new Setting(
+                  SEARCH_PATH,
+                  "\"$user\", public",
+                  false,
+                  path -> SearchPath.namesIn(path).isPresent(),
+                  false),
               free("extra_float_digits", "1", "[1-3]"),
               free("bytea_output", "hex", "hex"),
               reported("server_version", SERVER_VERSION, ""),
@@ -126,15 +132,6 @@ public record Setting(
 
   private static Setting reported(String name, String initial, String synonyms) {
     return new Setting(name, initial, true, Pattern.compile(synonyms).asMatchPredicate(), true);
-  }
-
-  private static boolean findsPublic(String path) {
-    return path.isEmpty()
-        || path.equals("\"\"")
-        || Splitter.on(',')
-            .trimResults()
-            .splitToStream(path)
-            .anyMatch(schema -> schema.equals("public") || schema.equals("\"public\""));
   }
 
   static String key(String name) {

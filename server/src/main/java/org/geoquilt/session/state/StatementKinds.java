@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /** What a transaction must know of a statement before it runs. Null is the empty query. */
 public final class StatementKinds {
@@ -52,7 +53,7 @@ public final class StatementKinds {
   }
 
   /** The table of an INSERT that reads none. */
-  static Optional<String> appendsValuesTo(Statement statement) {
+  static Optional<TableName> appendsValuesTo(Statement statement) {
     return statement instanceof Statement.Insert insert
             && insert.query().tokens().stream()
                 .noneMatch(token -> token.is("select") || token.is("table"))

@@ -1,17 +1,16 @@
 package org.geoquilt.session.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadFactory;
@@ -20,9 +19,9 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
 
 /**
- * Garbage collection of the temporary tables that their sessions could not drop. A table's stored
- * name tells its gateway and its session. Only that gateway knows whether the session has ended, so
- * another drops the table only after that one has long been down.
+ * Garbage collection of the temporary schemas that their sessions could not drop. A schema names
+ * its gateway. Only that gateway knows whether the session has ended, so another drops the schema
+ * only after that one has long been down.
  */
 public final class TemporaryTableSweeper {
   public static final Duration PAUSE = Duration.ofSeconds(5);
@@ -35,10 +34,10 @@ public final class TemporaryTableSweeper {
   private final String gateway;
   private final long incarnation;
 
-  /** The prefixes of this process's sessions, each listed before it names any table. */
-  private final Set<String> open = ConcurrentHashMap.newKeySet();
+  /** The oids of the schemas of this process's sessions, each listed before it is stored. */
+  private final Set<Long> open = ConcurrentHashMap.newKeySet();
 
-  /** For each table without a running gateway, how many sweeps in a row have found it so. */
+  /** For each schema without a running gateway, how many sweeps in a row have found it so. */
   private Map<Long, Integer> absences = Map.of();
 
   public TemporaryTableSweeper(
@@ -49,28 +48,23 @@ public final class TemporaryTableSweeper {
     this.incarnation = incarnation;
   }
 
-  private static String prefixOf(String gateway) {
-    return Table.TEMPORARY + Hashing.farmHashFingerprint64().hashString(gateway, UTF_8) + "_";
+  Schema newSchema(String owner) {
+    Schema schema = Schema.temporary(catalog.newOid(), owner, gateway);
+    open.add(schema.oid());
+    return schema;
   }
 
-  String newPrefix() {
-    return prefixOf(gateway) + Long.toHexString(ThreadLocalRandom.current().nextLong()) + "_";
-  }
-
-  void keep(String prefix) {
-    open.add(prefix);
-  }
-
-  void release(String prefix) {
-    open.remove(prefix);
+  void release(Schema schema) {
+    open.remove(schema.oid());
   }
 
   /** For one thread, after each {@link #PAUSE}. */
   public void sweep() {
     Map<Long, Integer> before = absences;
     absences = new HashMap<>();
-    List<Table> tables = catalog.latest().tables().stream().filter(Table::isTemporary).toList();
-    if (tables.isEmpty() || !catalog.isConnected()) {
+    List<Schema> schemas =
+        catalog.latest().namespace().schemas().stream().filter(Schema::isTemporary).toList();
+    if (schemas.isEmpty() || !catalog.isConnected()) {
       return;
     }
     List<Member> running = catalog.members().all().stream().filter(Member::isAlive).toList();
@@ -79,30 +73,41 @@ public final class TemporaryTableSweeper {
         .noneMatch(m -> m.name().equals(gateway) && m.incarnation() == incarnation)) {
       return;
     }
-    List<String> owners = running.stream().map(member -> prefixOf(member.name())).toList();
-    tables.stream()
-        .filter(table -> owners.stream().noneMatch(table.name()::startsWith))
-        .forEach(table -> absences.put(table.id(), before.getOrDefault(table.id(), 0) + 1));
-    Set<Long> abandoned =
-        tables.stream()
-            .filter(table -> hasEnded(table) || absences.getOrDefault(table.id(), 0) > PATIENCE)
-            .map(Table::id)
-            .collect(Collectors.toSet());
-    if (!abandoned.isEmpty()) {
-      drop(table -> abandoned.contains(table.id()));
+    for (Schema schema : schemas) {
+      String owner = schema.gateway().orElseThrow();
+      if (running.stream().noneMatch(member -> member.name().equals(owner))) {
+        absences.put(schema.oid(), before.getOrDefault(schema.oid(), 0) + 1);
+      }
+    }
+    for (Schema schema : schemas) {
+      if (hasEnded(schema) || absences.getOrDefault(schema.oid(), 0) > PATIENCE) {
+        drop(schema);
+      }
     }
   }
 
-  private boolean hasEnded(Table table) {
-    return table.name().startsWith(prefixOf(gateway))
-        && open.stream().noneMatch(table.name()::startsWith);
+  private boolean hasEnded(Schema schema) {
+    return schema.gateway().orElseThrow().equals(gateway) && !open.contains(schema.oid());
   }
 
-  void drop(Predicate<Table> chosen) {
-    try (SnapshotPin pin = catalog.pin();
-        Load load = loader.begin(pin.snapshot(), null)) {
-      pin.snapshot().tables().stream().filter(chosen).forEach(table -> load.drop(table.id()));
-      load.commit(null);
+  /** Drops the schema and all that is in it, if it is stored. */
+  void drop(Schema schema) {
+    try (SnapshotPin pin = catalog.pin()) {
+      Namespace namespace = pin.snapshot().namespace();
+      if (namespace.schema(schema.oid()).isEmpty()) {
+        return;
+      }
+      try (Load load = loader.begin(pin.snapshot(), null)) {
+        for (Relation relation : namespace.relationsIn(schema.oid())) {
+          switch (relation) {
+            case Table table -> load.drop(table.id());
+            case Sequence sequence -> load.drop(sequence);
+            case Index _ -> {}
+          }
+        }
+        load.drop(schema);
+        load.commit(null);
+      }
     }
   }
 }

@@ -8,7 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
@@ -22,6 +25,7 @@ import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.UserChanges;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +55,7 @@ public final class Transaction implements AutoCloseable {
   private final TransactionSnapshots snapshots;
 
   private final CopiedTables copied = new CopiedTables();
-  private final Set<String> appendedTo = new HashSet<>();
+  private final Set<TableName> appendedTo = new HashSet<>();
   private int statements;
 
   /** Whether the statement at hand goes by the snapshot of the one before it. */
@@ -191,7 +195,7 @@ public final class Transaction implements AutoCloseable {
   /** Its tables, for looking up names: rows that it has written may be missing. */
   public Snapshot definitions() {
     Snapshot base = snapshots.current();
-    return load == null ? base : new Snapshot(base.version(), load.tables(), base.layout());
+    return load == null ? base : load.definitions();
   }
 
   /** Its tables with all its own changes, which this sends to the workers. */
@@ -250,7 +254,7 @@ public final class Transaction implements AutoCloseable {
    * Makes the command this transaction's load, which changes the rows of these tables. Its commit
    * is made when the transaction ends well. No other statement may come before that.
    */
-  public void commitBy(String command, List<String> tables, Consumer<LoadRequest> commit) {
+  public void commitBy(String command, List<TableName> tables, Consumer<LoadRequest> commit) {
     label.noteRowsOf(tables);
     soleCommand = command;
     soleCommit = commit;
@@ -270,11 +274,14 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** The load, for a statement that adds rows to these tables or removes some. */
-  public Load loadOfRows(String command, String... tables) {
-    Load begun = load(command);
-    label.noteRowsOf(List.of(tables));
-    return begun;
+  /**
+   * Says that the load adds rows to this table, or removes some. Those of a temporary table do not
+   * outlast the session, so they must not commit the label.
+   */
+  public void noteRowsOf(Schema schema, String table) {
+    if (!schema.isTemporary()) {
+      label.noteRowsOf(List.of(new TableName(schema.name(), table)));
+    }
   }
 
   /** Fails with 23505 if the statement at hand has written a duplicate key. */
@@ -337,10 +344,10 @@ public final class Transaction implements AutoCloseable {
    * Removes every row that was committed before now. If the snapshot lacks some, it is exchanged
    * for a later one, unless REPEATABLE READ has already shown it to the client.
    */
-  public void truncate(List<String> tables, ToLongFunction<String> ids) {
+  public void truncate(List<TableName> tables, ToLongFunction<TableName> ids) {
     boolean mayExchange = !isRepeatable() || pin().isEmpty();
-    Load begun = loadOfRows("TRUNCATE TABLE", tables.toArray(String[]::new));
-    for (String table : tables) {
+    Load begun = load("TRUNCATE TABLE");
+    for (TableName table : tables) {
       if (begun.prepareTruncation(ids.applyAsLong(table)).isPresent() && mayExchange) {
         snapshots.outdate();
       }
@@ -408,7 +415,7 @@ public final class Transaction implements AutoCloseable {
         services.catalog().checkNotCommitted(label.name());
         userChanges.commit();
       } else if (soleCommit != null) {
-        soleCommit.accept(label.request(access.name(), List.of()));
+        soleCommit.accept(label.request(access.name(), _ -> Optional.empty()));
       } else if (load != null) {
         commitLoad();
       }
@@ -430,8 +437,7 @@ public final class Transaction implements AutoCloseable {
       load.guardDrops();
       copied.guard(load);
     }
-    LoadRequest request =
-        label.request(access.name(), label.name() == null ? List.of() : load.tables());
+    LoadRequest request = label.request(access.name(), this::oidOf);
     String name =
         "load "
             + load.id()
@@ -444,6 +450,14 @@ public final class Transaction implements AutoCloseable {
       LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
       throw e;
     }
+  }
+
+  private Optional<Long> oidOf(TableName fullName) {
+    Namespace namespace = load.definitions().namespace();
+    return namespace
+        .schema(fullName.schema())
+        .flatMap(schema -> namespace.relation(schema.oid(), fullName.name()))
+        .map(Relation::oid);
   }
 
   /** Aborts whatever has not been committed. After a commit it does not fail. */

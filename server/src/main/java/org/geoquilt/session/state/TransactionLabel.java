@@ -6,13 +6,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * An idempotency key: the load label of one transaction. Under a label that has committed, every
@@ -27,7 +28,7 @@ final class TransactionLabel {
   private final Settings settings;
 
   /** The names of the tables whose rows the transaction changes, in the order of first use. */
-  private final Set<String> targets = new LinkedHashSet<>();
+  private final Set<TableName> targets = new LinkedHashSet<>();
 
   /** The label at the first change of rows. It stays, whatever becomes of the setting. */
   private String bound;
@@ -71,7 +72,7 @@ final class TransactionLabel {
     checked = label;
   }
 
-  void noteRowsOf(List<String> tables) {
+  void noteRowsOf(List<TableName> tables) {
     if (bound == null && name() != null) {
       catalog.loadRecords().checkRoomForLabel();
     }
@@ -94,13 +95,14 @@ final class TransactionLabel {
     };
   }
 
-  /** Returns what the commit asks of the catalog, given the tables that it leaves. */
-  LoadRequest request(String user, List<Table> tables) {
+  /**
+   * Returns what the commit asks of the catalog, given the oid of the table that a name now means.
+   */
+  LoadRequest request(String user, Function<TableName, Optional<Long>> oids) {
     List<Long> changed =
-        tables.stream()
-            .filter(table -> targets.contains(table.name()))
-            .map(table -> table.ancestry().first())
-            .toList();
+        name() == null
+            ? List.of()
+            : targets.stream().flatMap(target -> oids.apply(target).stream()).distinct().toList();
     return new LoadRequest(name(), changesRows(), user, settings.loadDigest(), changed, 0);
   }
 

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
@@ -44,8 +46,10 @@ import org.geoquilt.session.system.SystemView;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.SearchPath;
 import org.geoquilt.sql.planner.VirtualTable;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -81,7 +85,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final boolean copying;
 
   /** The table of an UPDATE, whose rows stay in it; otherwise null. */
-  private final String updated;
+  private final TableName updated;
 
   /** Whether what is being planned is the text of a view or a rule. */
   private final boolean defining;
@@ -137,7 +141,15 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public Snapshot snapshot() {
-    return temporaryTables.named(transaction.definitions());
+    return transaction.definitions();
+  }
+
+  @Override
+  public SearchPath searchPath() {
+    return SearchPath.of(
+        settings.get(Setting.SEARCH_PATH),
+        transaction.access().name(),
+        temporaryTables.schemaName());
   }
 
   private Snapshot allTables() {
@@ -149,17 +161,32 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return memory;
   }
 
-  public TemporaryTables temporaryTables() {
-    return temporaryTables;
+  /** The schema in which a relation of this name is made. The load makes it if it is temporary. */
+  public Schema creationSchema(TableName name, boolean temporary) {
+    Optional<Schema> lasting =
+        temporary && !name.isQualified() ? Optional.empty() : names().creationSchema(name);
+    if (temporary && lasting.isPresent()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return lasting.orElseGet(
+        () -> temporaryTables.schemaFor(transaction.load("CREATE"), transaction.access().name()));
   }
 
-  /** The name that all sessions know it by, which for a temporary table is not this session's. */
-  public String storedName(Table table) {
-    return transaction.definitions().table(table.id()).orElseThrow().name();
+  /** The identity for a relation that the session's user is about to make. */
+  public RelationIdentity newIdentity(Schema schema, String name) {
+    return new RelationIdentity(
+        transaction.load("CREATE").newOid(), schema.oid(), name, transaction.access().name());
+  }
+
+  /** A table or a view. */
+  public Table table(TableName name) {
+    return names().requireTable(name);
   }
 
   /** A table, and not a view. */
-  public Table writable(String name) {
+  public Table writable(TableName name) {
     Table table = table(name);
     if (table.view().isPresent()) {
       throw SqlException.unsupported("changing the view \"" + name + "\"");
@@ -167,8 +194,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return table;
   }
 
-  public Table table(String name) {
-    return snapshot().requireTable(name);
+  /** Says that the statement adds rows to the table or removes some, and returns the table. */
+  public Table noteRowsOf(Table table) {
+    transaction.noteRowsOf(snapshot().namespace().schemaOf(table), table.name());
+    return table;
   }
 
   @Override
@@ -189,7 +218,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             .call(function, arguments)
             .or(
                 () ->
-                    new SessionFunctions(settings, transaction, started, temporaryTables.wereMade())
+                    new SessionFunctions(settings, transaction, started, names())
                         .call(function, arguments));
     askedSession |= ofSession.isPresent();
     return ofSession
@@ -237,7 +266,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               transaction.access().name(),
               services.catalog().users().known(),
               this::allTables,
-              temporaryTables,
+              names(),
               own);
     }
     return database;
@@ -296,7 +325,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private void noteCopies(Plan plan) {
-    if (plan instanceof Scan scan && copying && !scan.name().equals(updated)) {
+    if (plan instanceof Scan scan
+        && copying
+        && (updated == null || scan.table() != table(updated).id())) {
       transaction.noteCopyOf(scan.table());
     } else if (plan instanceof Scan scan) {
       transaction.noteReadOf(scan.table());

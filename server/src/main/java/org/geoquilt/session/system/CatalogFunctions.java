@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
@@ -69,7 +67,9 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "pg_encoding_to_char" -> new Constant("UTF8", Type.NAME);
       case "pg_table_is_visible" ->
           lookUp(
-              Type.BOOLEAN, 1, database.classes().map(each -> row(each.oid(), each.isVisible())));
+              Type.BOOLEAN,
+              1,
+              database.classes().map(each -> row(each.oid(), database.isVisible(each))));
       case "format_type" -> formatType();
       case "regclass" -> new OidAliases(database).regclass(argument(0));
       case "to_regclass" -> new OidAliases(database).toRegclass(argument(0));
@@ -172,21 +172,14 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
                             each.relation().sequence().orElseThrow().qualifiedName())));
   }
 
-  /** Of a primary key: the whole, or the column of some number. */
+  /** The whole statement, or the column of some number. */
   private Expr indexDefinition() {
     List<Object[]> rows = new ArrayList<>();
-    for (PgRelation table : database.tables()) {
-      for (TableRule.Key key : table.primaryKey().stream().toList()) {
-        List<String> names = key.columns().stream().map(Quoting::nameIfNeeded).toList();
-        String whole =
-            "CREATE UNIQUE INDEX %s ON %s USING btree (%s)"
-                .formatted(
-                    Quoting.nameIfNeeded(key.name()),
-                    table.qualifiedName(),
-                    String.join(", ", names));
-        for (int number = 0; number <= names.size(); number++) {
-          rows.add(row(table.indexOid(), number, number == 0 ? whole : names.get(number - 1)));
-        }
+    for (PgIndexes.Listed index : new PgIndexes(database).all().toList()) {
+      rows.add(row(index.oid(), 0, index.definition()));
+      List<String> columns = index.columns();
+      for (int number = 1; number <= columns.size(); number++) {
+        rows.add(row(index.oid(), number, columns.get(number - 1)));
       }
     }
     Expr number = arguments.size() > 1 ? argument(1) : new Constant(0L, Type.INTEGER);
@@ -231,7 +224,9 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       String column = each.column().name();
       int srid = new ShapeConstraints(each).srid();
       rows.add(row(schema, table, column, srid));
-      rows.add(row("", table, column, srid));
+      if (database.isVisible(each.relation())) {
+        rows.add(row("", table, column, srid));
+      }
       rows.add(row("", schema + "." + table, column, srid));
     }
     Expr error = text("INVALID_PARAMETER_VALUE find_srid() found no such column of shapes:");

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -57,7 +58,12 @@ record OidAliases(SystemCatalog database) {
         given,
         Type.REGNAMESPACE,
         database.schemas().entrySet().stream()
-            .map(each -> new Known(each.getValue(), each.getKey(), List.of(each.getKey())))
+            .map(
+                each ->
+                    new Known(
+                        each.getValue(),
+                        Quoting.nameIfNeeded(each.getKey()),
+                        List.of(Quoting.nameIfNeeded(each.getKey()), Quoting.name(each.getKey()))))
             .toList(),
         this::requireSchema);
   }
@@ -106,10 +112,12 @@ record OidAliases(SystemCatalog database) {
   }
 
   private List<Known> relations() {
-    return database
-        .classes()
-        .map(each -> new Known(each.oid(), each.sqlName(), each.spellings().toList()))
-        .toList();
+    return database.classes().map(each -> known(each, database.isVisible(each))).toList();
+  }
+
+  private static Known known(PgRelation relation, boolean isVisible) {
+    return new Known(
+        relation.oid(), relation.sqlName(isVisible), relation.spellings(isVisible).toList());
   }
 
   /** Null if there is none. */
@@ -118,7 +126,9 @@ record OidAliases(SystemCatalog database) {
     return database
         .classes()
         .filter(each -> each.name().equals(path.getLast()))
-        .filter(each -> path.size() == 1 ? each.isVisible() : each.isIn(path.get(path.size() - 2)))
+        .filter(
+            each ->
+                path.size() == 1 ? database.isVisible(each) : each.isIn(path.get(path.size() - 2)))
         .map(PgRelation::oid)
         .findFirst()
         .orElse(null);
@@ -133,7 +143,7 @@ record OidAliases(SystemCatalog database) {
   }
 
   private long requireSchema(String name) {
-    Integer oid = database.schemas().get(String.join(".", CatalogFunctions.identifiers(name)));
+    Long oid = database.schemas().get(String.join(".", CatalogFunctions.identifiers(name)));
     if (oid == null) {
       throw new SqlException(SqlState.UNDEFINED_SCHEMA, "schema \"" + name + "\" does not exist");
     }

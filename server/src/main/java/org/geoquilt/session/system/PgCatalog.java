@@ -13,7 +13,6 @@ import org.geoquilt.sql.planner.RowIdColumn;
 
 /** The tables of {@code pg_catalog} that have rows, with the columns that tools read. */
 record PgCatalog(SystemCatalog database) {
-  private static final long BTREE_OID = 403;
 
   List<SystemView> views() {
     return List.of(
@@ -35,12 +34,10 @@ record PgCatalog(SystemCatalog database) {
             () ->
                 Stream.concat(
                     Stream.concat(database.relations().stream(), identitySequences())
-                        .map(PgCatalog::relation),
-                    database.tables().stream().flatMap(PgCatalog::index))),
-        view(
-            "pg_am",
-            "oid oid, amname name=btree, amtype char=i",
-            () -> Stream.<Object[]>of(row(BTREE_OID))),
+                        .map(each -> relation(each, 0)),
+                    new PgIndexes(database)
+                        .all()
+                        .map(each -> relation(each.relation(), each.methodOid())))),
         view(
             "pg_attribute",
             """
@@ -59,16 +56,7 @@ record PgCatalog(SystemCatalog database) {
             typarray oid, typinput text, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
             typndims int4=0, typcollation oid=0, typdefault text=null, typacl _text=null
             """,
-            () -> CatalogType.ALL.stream().map(PgCatalog::type)),
-        view(
-            "pg_index",
-            """
-            indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
-            indisprimary bool=t, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
-            indkey int2vector, indclass _oid=null, indoption _int2=null, indexprs text=null,
-            indpred text=null
-            """,
-            () -> database.tables().stream().flatMap(PgCatalog::key)),
+            () -> CatalogType.ALL.stream().map(this::type)),
         view(
             "pg_description",
             "objoid oid, classoid oid, objsubid int4, description text",
@@ -128,37 +116,19 @@ record PgCatalog(SystemCatalog database) {
     return new SystemView("pg_catalog", name, layout, rows);
   }
 
-  private static Object[] relation(PgRelation relation) {
+  private Object[] relation(PgRelation relation, long method) {
     return row(
         relation.oid(),
         relation.name(),
-        SystemCatalog.oidOfSchema(relation.schema()),
-        0,
+        database.oidOfSchema(relation.schema()),
+        method,
         (double) (float) relation.rows(),
-        relation.primaryKey().isPresent(),
+        !relation.indexRules().isEmpty(),
         relation.isTemporary() ? "t" : "p",
         relation.kind(),
         relation.columns().size(),
         relation.rules().stream().filter(TableRule.Check.class::isInstance).count(),
         relation.isPopulated());
-  }
-
-  private static Stream<Object[]> index(PgRelation table) {
-    return table.primaryKey().stream()
-        .map(
-            key ->
-                row(
-                    table.indexOid(),
-                    key.name(),
-                    SystemCatalog.oidOfSchema(table.schema()),
-                    BTREE_OID,
-                    (double) (float) table.rows(),
-                    false,
-                    table.isTemporary() ? "t" : "p",
-                    "i",
-                    key.columns().size(),
-                    0,
-                    true));
   }
 
   private static Object[] attribute(Attribute attribute) {
@@ -184,20 +154,13 @@ record PgCatalog(SystemCatalog database) {
         generated ? "s" : "");
   }
 
-  private static Stream<Object[]> key(PgRelation table) {
-    return table.primaryKey().stream()
-        .map(key -> table.numbers(key.columns()))
-        .map(key -> row(table.indexOid(), table.oid(), key.size(), key.size(), key));
-  }
-
-  private static Object[] type(Type type) {
+  private Object[] type(Type type) {
     boolean isArray = type.element() != null;
     Type scalar = isArray ? type.element() : type;
     return row(
         type.oid(),
         CatalogType.name(type),
-        SystemCatalog.oidOfSchema(
-            scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
+        database.oidOfSchema(scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
         CatalogType.length(type),
         category(type),
         scalar.isSpatial() ? ":" : ",",

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.metadata.Oids;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -21,14 +22,18 @@ import org.geoquilt.sql.lexer.Token;
 record PgConstraints(SystemCatalog database) {
   private static final long FIRST_OID = 3L << 30;
 
-  /** Its OID holds for one version of the catalog. The kind is its {@code contype}. */
+  /**
+   * Its OID holds for one version of the catalog. The kind is its {@code contype}, and the index is
+   * 0 for a check.
+   */
   record Listed(
       long oid,
       PgRelation table,
       String name,
       String kind,
       List<String> columns,
-      String definition) {}
+      String definition,
+      long index) {}
 
   List<SystemView> views() {
     return List.of(
@@ -41,7 +46,7 @@ record PgConstraints(SystemCatalog database) {
             conparentid oid=0, confrelid oid=0, confupdtype char=null, confdeltype char=null,
             conkey _int2, confkey _int2=null, conbin text
             """,
-            () -> all().stream().map(PgConstraints::constraint)),
+            () -> all().stream().map(this::constraint)),
         new SystemView(
             "pg_catalog",
             "pg_attrdef",
@@ -58,7 +63,15 @@ record PgConstraints(SystemCatalog database) {
     for (PgRelation table : database.tables()) {
       for (TableRule rule : table.rules()) {
         long oid = FIRST_OID + all.size();
-        if (rule instanceof TableRule.Key(String name, List<String> columns, boolean primary)) {
+        if (rule
+                instanceof
+                TableRule.Key(
+                    String name,
+                    List<String> columns,
+                    boolean primary,
+                    boolean constraint,
+                    long index)
+            && constraint) {
           String names =
               columns.stream().map(Quoting::nameIfNeeded).collect(joining(", ", " (", ")"));
           all.add(
@@ -68,7 +81,8 @@ record PgConstraints(SystemCatalog database) {
                   name,
                   primary ? "p" : "u",
                   columns,
-                  (primary ? "PRIMARY KEY" : "UNIQUE") + names));
+                  (primary ? "PRIMARY KEY" : "UNIQUE") + names,
+                  Oids.shown(index)));
         } else if (rule instanceof TableRule.Check(String name, String condition)) {
           List<Token> tokens = Lexer.tokens(condition);
           List<String> named =
@@ -76,21 +90,21 @@ record PgConstraints(SystemCatalog database) {
                   .map(Column::name)
                   .filter(column -> tokens.stream().anyMatch(token -> token.names(column)))
                   .toList();
-          all.add(new Listed(oid, table, name, "c", named, "CHECK (" + compact(tokens) + ")"));
+          all.add(new Listed(oid, table, name, "c", named, "CHECK (" + compact(tokens) + ")", 0));
         }
       }
     }
     return all;
   }
 
-  private static Object[] constraint(Listed listed) {
+  private Object[] constraint(Listed listed) {
     return row(
         listed.oid(),
         listed.name(),
-        SystemCatalog.oidOfSchema(listed.table().schema()),
+        database.oidOfSchema(listed.table().schema()),
         listed.kind(),
         listed.table().oid(),
-        listed.kind().equals("p") ? listed.table().indexOid() : 0,
+        listed.index(),
         listed.table().numbers(listed.columns()),
         listed.kind().equals("c") ? listed.definition().substring("CHECK ".length()) : null);
   }
@@ -132,7 +146,7 @@ record PgConstraints(SystemCatalog database) {
     return operates ? "(" + compact(tokens) + ")" : compact(tokens);
   }
 
-  private static String compact(List<Token> tokens) {
+  static String compact(List<Token> tokens) {
     StringBuilder out = new StringBuilder();
     Token before = null;
     for (Token token : tokens) {

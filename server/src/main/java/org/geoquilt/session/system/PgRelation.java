@@ -6,10 +6,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.metadata.Oids;
 
 /** A stored table or a view, as {@code pg_class} lists it. The kind is its {@code relkind}. */
 record PgRelation(
@@ -20,24 +22,17 @@ record PgRelation(
     List<Column> columns,
     long rows,
     List<TableRule> rules) {
-  /** The schema of the session's own temporary tables, which {@code pg_temp} also names. */
-  static final String TEMPORARY_SCHEMA = "pg_temp_1";
-
-  /** Above the OIDs of types and views. */
-  static final long FIRST_TABLE_OID = 20_000;
-
-  private static final long FIRST_INDEX_OID = 1L << 31;
   private static final long FIRST_SEQUENCE_OID = 3L << 30;
 
   /** One of a relation's columns, numbered from 1. */
   record Attribute(PgRelation relation, int number, Column column) {}
 
-  static PgRelation of(Table table, boolean temporary) {
+  static PgRelation of(Table table, String schema) {
     return new PgRelation(
-        SystemCatalog.oidOfTable(table.id()),
-        temporary ? TEMPORARY_SCHEMA : "public",
+        Oids.shown(table.oid()),
+        schema,
         table.name(),
-        table.view().map(view -> view.materialised() ? "m" : "v").orElse("r"),
+        table.kind().code(),
         table.columns(),
         table.rows(),
         table.rules());
@@ -49,45 +44,42 @@ record PgRelation(
   }
 
   /** As a {@code regclass} prints, so that SQL can be made of it. */
-  String sqlName() {
-    return (isVisible() ? "" : schema + ".") + Quoting.nameIfNeeded(name);
+  String sqlName(boolean isVisible) {
+    return (isVisible ? "" : Quoting.nameIfNeeded(schema) + ".") + Quoting.nameIfNeeded(name);
   }
 
   String qualifiedName() {
-    return (isTemporary() ? "pg_temp" : schema) + "." + Quoting.nameIfNeeded(name);
+    return (isTemporary() ? "pg_temp" : Quoting.nameIfNeeded(schema))
+        + "."
+        + Quoting.nameIfNeeded(name);
   }
 
   /** The usual ways to write its name. */
-  Stream<String> spellings() {
+  Stream<String> spellings(boolean isVisible) {
     String plain = Quoting.nameIfNeeded(name);
     String quoted = Quoting.name(name);
     Stream<String> prefixes =
         Stream.of(
-            schema + ".",
+            Quoting.nameIfNeeded(schema) + ".",
             Quoting.name(schema) + ".",
-            isVisible() ? "" : schema + ".",
-            isTemporary() ? "pg_temp." : schema + ".");
+            isVisible ? "" : Quoting.name(schema) + ".",
+            isTemporary() ? "pg_temp." : Quoting.name(schema) + ".");
     return prefixes.flatMap(prefix -> Stream.of(prefix + plain, prefix + quoted)).distinct();
   }
 
-  /** Whether its name finds it without a schema. */
-  boolean isVisible() {
-    return schema.equals("public") || schema.equals("pg_catalog") || isTemporary();
-  }
-
   boolean isTemporary() {
-    return schema.equals(TEMPORARY_SCHEMA);
+    return schema.startsWith(Schema.OWN_TEMPORARY);
   }
 
   boolean isIn(String written) {
     return written.equals(schema) || (written.equals("pg_temp") && isTemporary());
   }
 
-  /** The one that PostgreSQL would have for the primary key. */
-  Optional<PgRelation> index() {
-    return primaryKey()
-        .map(
-            key -> new PgRelation(indexOid(), schema, key.name(), "i", List.of(), rows, List.of()));
+  List<TableRule.Indexed> indexRules() {
+    return rules.stream()
+        .filter(TableRule.Indexed.class::isInstance)
+        .map(TableRule.Indexed.class::cast)
+        .toList();
   }
 
   /** The one that PostgreSQL would have for the serial column. */
@@ -105,22 +97,6 @@ record PgRelation(
   boolean isPopulated() {
     return !kind.equals("m")
         || rules.stream().anyMatch(rule -> rule instanceof TableRule.View view && view.readable());
-  }
-
-  /** Tools take its values for feature ids, and neither load nor export them as a field. */
-  Optional<TableRule.Key> primaryKey() {
-    return rules.stream()
-        .flatMap(
-            rule ->
-                rule instanceof TableRule.Key key && key.primary()
-                    ? Stream.of(key)
-                    : Stream.empty())
-        .findAny();
-  }
-
-  /** Of the index that PostgreSQL would have for the primary key, by which drivers find that. */
-  long indexOid() {
-    return FIRST_INDEX_OID + oid;
   }
 
   /** The text of each comment, by the number of its column; 0 for the relation's own. */

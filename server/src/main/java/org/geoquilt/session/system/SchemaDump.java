@@ -6,14 +6,16 @@ import static org.geoquilt.data.format.Quoting.name;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -23,6 +25,8 @@ import org.geoquilt.metadata.Sequences;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
+import org.geoquilt.sql.planner.ViewText;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * A schema-only dump: the statements that make a snapshot's tables again, empty, which is all that
@@ -54,27 +58,54 @@ public record SchemaDump(
 
   private Stream<Object[]> rows() {
     List<Object[]> rows = new ArrayList<>();
-    for (Table table : usedFirst(snapshot.get())) {
-
-      boolean broken = table.view().isPresent() && !works.test(table);
-      String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
-      // The rows of a materialised view are kept even if its query cannot be.
-      Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
-      String types = kept.view().isEmpty() || broken ? null : typesOf(kept);
-      rows.add(row(rows.size(), kind, table.name(), create(kept), types));
-      if (!kind.equals("broken view")) {
-        table
-            .comments()
-            .forEach(
-                each ->
-                    rows.add(row(rows.size(), "comment", table.name(), comment(kept, each), null)));
-      }
-      if (table.serial().isPresent()) {
-        rows.add(row(rows.size(), "counter", table.name(), advance(table), null));
+    Namespace namespace = snapshot.get().namespace();
+    for (Schema schema : namespace.schemas()) {
+      if (!schema.isTemporary() && schema.oid() != Schema.PUBLIC.oid()) {
+        rows.add(
+            row(
+                rows.size(),
+                "schema",
+                schema.name(),
+                "CREATE SCHEMA IF NOT EXISTS " + name(schema.name()),
+                null));
       }
     }
+    usedFirst(namespace).forEach(table -> addTable(table, namespace, rows));
     accounts.get().ifPresent(all -> addRoles(all, rows));
     return rows.stream();
+  }
+
+  private void addTable(Table table, Namespace namespace, List<Object[]> rows) {
+    TableName name =
+        new TableName(
+            table.schema() == Schema.PUBLIC.oid() ? null : namespace.schemaOf(table).name(),
+            table.name());
+    boolean broken = table.view().isPresent() && !works.test(table);
+    String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
+    // The rows of a materialised view are kept even if its query cannot be.
+    Table kept = broken && table.storesRows() ? table.withRules(table.annotations()) : table;
+    String types = kept.view().isEmpty() || broken ? null : typesOf(kept);
+    rows.add(row(rows.size(), kind, name.listed(), create(kept, name, namespace), types));
+    if (kind.equals("broken view")) {
+      return;
+    }
+    for (TableRule.Comment comment : table.comments()) {
+      rows.add(row(rows.size(), "comment", name.listed(), comment(kept, name, comment), null));
+    }
+    for (TableRule.Indexed index : table.rules(TableRule.Indexed.class)) {
+      if (!(index instanceof TableRule.Key key && key.constraint())) {
+        rows.add(
+            row(
+                rows.size(),
+                "index",
+                name.listed(),
+                PgIndexes.definition(index, name.sql()),
+                null));
+      }
+    }
+    if (table.serial().isPresent()) {
+      rows.add(row(rows.size(), "counter", name.listed(), advance(table, name), null));
+    }
   }
 
   private static void addRoles(Accounts accounts, List<Object[]> rows) {
@@ -111,25 +142,26 @@ public record SchemaDump(
   }
 
   /** All but the temporary tables, with each view after what it reads. */
-  private static Set<Table> usedFirst(Snapshot snapshot) {
-    Set<Table> ordered = new LinkedHashSet<>();
-    snapshot.tables().stream()
-        .filter(table -> !table.name().startsWith(Table.TEMPORARY))
-        .forEach(table -> add(table, snapshot, ordered, 0));
+  private static List<Table> usedFirst(Namespace namespace) {
+    Set<Long> met = new HashSet<>();
+    List<Table> ordered = new ArrayList<>();
+    namespace.tables().stream()
+        .filter(table -> !namespace.isTemporary(table))
+        .forEach(table -> add(table, namespace, met, ordered));
     return ordered;
   }
 
-  private static void add(Table table, Snapshot snapshot, Set<Table> ordered, int depth) {
-    if (!ordered.contains(table) && depth <= snapshot.tables().size()) {
-      table.view().stream()
-          .flatMap(view -> view.uses().stream())
-          .flatMap(name -> snapshot.table(name).stream())
-          .forEach(used -> add(used, snapshot, ordered, depth + 1));
+  private static void add(Table table, Namespace namespace, Set<Long> met, List<Table> ordered) {
+    if (met.add(table.oid())) {
+      table.dependencies().stream()
+          .sorted()
+          .flatMap(oid -> namespace.table(oid).stream())
+          .forEach(used -> add(used, namespace, met, ordered));
       ordered.add(table);
     }
   }
 
-  private static String create(Table table) {
+  private static String create(Table table, TableName name, Namespace namespace) {
     if (table.view().isPresent()) {
       TableRule.View view = table.view().get();
       String form =
@@ -138,25 +170,21 @@ public record SchemaDump(
               : "CREATE VIEW %s%s AS %s";
       List<String> columns = table.namedColumns().stream().map(Column::name).toList();
       return form.formatted(
-          name(table.name()), columns.isEmpty() ? "" : " (" + names(columns) + ")", view.query());
+          name.sql(),
+          columns.isEmpty() ? "" : " (" + names(columns) + ")",
+          ViewText.current(view, namespace));
     }
     return Stream.concat(
             table.namedColumns().stream().map(column -> column(column, table)),
             table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
-        .collect(
-            joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")" + parameters(table)));
+        .collect(joining(", ", "CREATE TABLE " + name.sql() + " (", ")" + parameters(table)));
   }
 
-  private static String comment(Table table, TableRule.Comment comment) {
-    String kind =
-        table
-            .view()
-            .map(view -> view.materialised() ? "MATERIALIZED VIEW " : "VIEW ")
-            .orElse("TABLE ");
+  private static String comment(Table table, TableName name, TableRule.Comment comment) {
     String object =
         comment.column().isEmpty()
-            ? kind + name(table.name())
-            : "COLUMN " + name(table.name()) + "." + name(comment.column());
+            ? table.kind().keywords() + " " + name.sql()
+            : "COLUMN " + name.sql() + "." + name(comment.column());
     return "COMMENT ON " + object + " IS " + literal(comment.text());
   }
 
@@ -192,7 +220,7 @@ public record SchemaDump(
   private static Optional<String> clause(TableRule rule, String column) {
     return Optional.ofNullable(
         switch (rule) {
-          case TableRule.Key key when column == null ->
+          case TableRule.Key key when column == null && key.constraint() ->
               "CONSTRAINT %s %s (%s)"
                   .formatted(
                       name(key.name()),
@@ -204,7 +232,7 @@ public record SchemaDump(
               " DEFAULT " + columnDefault.value();
           case TableRule.Generated how when how.column().equals(column) ->
               " GENERATED ALWAYS AS (%s) STORED".formatted(how.value());
-          case TableRule.Key _,
+          case TableRule.Indexed _,
               TableRule.Check _,
               TableRule.Default _,
               TableRule.Generated _,
@@ -221,9 +249,9 @@ public record SchemaDump(
   }
 
   /** A counter is outside the snapshot, and can only be ahead of it. */
-  private String advance(Table table) {
+  private String advance(Table table, TableName name) {
     return "CALL system.advance(%s, %d)"
-        .formatted(literal(table.name()), sequences.last(table.counter()));
+        .formatted(literal(name.listed()), sequences.last(table.counter()));
   }
 
   private static String create(User user) {

@@ -15,16 +15,14 @@ import org.geoquilt.expression.ir.Expr.Constant;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.sql.planner.NameResolver;
 
 /**
  * Constant folding of functions such as {@code now()} and {@code current_setting}. They become
  * constants while planning, so every task sees one value.
  */
 public record SessionFunctions(
-    Settings settings,
-    Transaction transaction,
-    Instant statementStarted,
-    boolean hasTemporarySchema) {
+    Settings settings, Transaction transaction, Instant statementStarted, NameResolver names) {
   private static final Pattern ENGLISH = Pattern.compile("(?i)(|c|posix|en_us|en_gb)(\\..*)?");
 
   public Optional<Expr> call(String function, List<Expr> arguments) {
@@ -38,8 +36,7 @@ public record SessionFunctions(
         switch (function) {
           case "current_setting" -> currentSetting(arguments);
           case "current_schemas" ->
-              new Constant(
-                  isTrue(arguments.getFirst()) ? allSchemas() : List.of("public"), Type.TEXT_ARRAY);
+              new Constant(names.currentSchemas(isTrue(arguments.getFirst())), Type.TEXT_ARRAY);
           default -> null;
         });
   }
@@ -58,12 +55,6 @@ public record SessionFunctions(
     }
   }
 
-  private List<String> allSchemas() {
-    return hasTemporarySchema
-        ? List.of(PgRelation.TEMPORARY_SCHEMA, "pg_catalog", "public")
-        : List.of("pg_catalog", "public");
-  }
-
   private Expr withoutArguments(String function) {
     Instant now = transaction.started();
     return switch (function) {
@@ -75,7 +66,8 @@ public record SessionFunctions(
       case "current_user", "session_user", "current_role", "user" ->
           new Constant(settings.get(Setting.USER), Type.NAME);
       case "current_database", "current_catalog" -> new Constant(settings.database(), Type.NAME);
-      case "current_schema" -> new Constant("public", Type.NAME);
+      case "current_schema" ->
+          new Constant(names.currentSchemas(false).stream().findFirst().orElse(null), Type.NAME);
       case "pg_export_snapshot" -> new Constant(transaction.exportSnapshot(), Type.TEXT);
       case "pg_client_encoding" -> new Constant("UTF8", Type.NAME);
       // No session can hold such a lock. Pools call it when they reset one; void prints as ''.

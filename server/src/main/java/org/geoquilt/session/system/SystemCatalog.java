@@ -1,34 +1,38 @@
 package org.geoquilt.session.system;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.Oids;
 import org.geoquilt.security.Accounts;
-import org.geoquilt.session.state.TemporaryTables;
+import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.VirtualTable;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * The system catalogs as one statement sees them. They list themselves too. The snapshot is asked
  * for only when rows need it.
  */
 public final class SystemCatalog {
-  private static final Map<String, Integer> SCHEMAS =
-      Map.of("pg_catalog", 11, "public", 2200, "information_schema", 13_000, "system", 13_001);
+  private static final Map<String, Long> SCHEMAS =
+      Map.of("pg_catalog", 11L, "public", 2200L, "information_schema", 13_000L, "system", 13_001L);
 
-  private static final int TEMPORARY_SCHEMA_OID = 16_398;
   private static final long FIRST_VIEW_OID = 17_000;
 
   private final String name;
   private final String user;
   private final Accounts accounts;
   private final Supplier<Snapshot> snapshot;
-  private final TemporaryTables temporary;
+  private final NameResolver names;
   private final List<SystemView> views = new ArrayList<>();
 
   /** The session adds the views that only it can fill. */
@@ -37,16 +41,17 @@ public final class SystemCatalog {
       String user,
       Accounts accounts,
       Supplier<Snapshot> snapshot,
-      TemporaryTables temporary,
+      NameResolver names,
       List<SystemView> ownViews) {
     this.name = name;
     this.user = user;
     this.accounts = accounts;
     this.snapshot = snapshot;
-    this.temporary = temporary;
+    this.names = names;
     views.addAll(ownViews);
     views.addAll(new PgCatalog(this).views());
     views.addAll(new PgConstraints(this).views());
+    views.addAll(new PgIndexes(this).views());
     views.addAll(EmptyCatalogs.VIEWS);
     views.addAll(new InformationSchema(this).views());
     views.addAll(new PostgisViews(this).views());
@@ -77,22 +82,32 @@ public final class SystemCatalog {
     return accounts;
   }
 
-  /** As in PostgreSQL, that of temporary tables appears with the first of them. */
-  Map<String, Integer> schemas() {
-    Map<String, Integer> schemas = new HashMap<>(SCHEMAS);
-    if (temporary.wereMade()) {
-      schemas.put(PgRelation.TEMPORARY_SCHEMA, TEMPORARY_SCHEMA_OID);
+  /** The OID of each schema, but for the temporary ones of other sessions. */
+  Map<String, Long> schemas() {
+    Map<String, Long> schemas = new TreeMap<>(SCHEMAS);
+    for (Schema schema : snapshot.get().namespace().schemas()) {
+      if (!names.isOfOtherSession(schema)) {
+        schemas.putIfAbsent(schema.name(), Oids.shown(schema.oid()));
+      }
     }
     return schemas;
   }
 
-  /** Of the table or view with this id. */
-  public static long oidOfTable(long id) {
-    return PgRelation.FIRST_TABLE_OID + id;
+  long oidOfSchema(String schema) {
+    return SCHEMAS.containsKey(schema)
+        ? SCHEMAS.get(schema)
+        : Oids.shown(snapshot.get().namespace().schema(schema).orElseThrow().oid());
   }
 
-  static int oidOfSchema(String schema) {
-    return SCHEMAS.getOrDefault(schema, TEMPORARY_SCHEMA_OID);
+  /** Whether its name finds it without a schema. */
+  boolean isVisible(PgRelation relation) {
+    // The sequence of a serial column is not stored, so it is visible if no relation hides it.
+    if (relation.kind().equals("S")
+        && names.schemaHaving(new TableName(null, relation.name())).isEmpty()) {
+      return names.currentSchemas(true).contains(relation.schema());
+    }
+    return relation.schema().equals(Schema.PG_CATALOG)
+        || names.isVisible(relation.schema(), relation.name());
   }
 
   List<PgRelation> relations() {
@@ -106,11 +121,12 @@ public final class SystemCatalog {
     return relations;
   }
 
-  /** The relations with their indexes and sequences. */
+  /** The tables and views, with their indexes and sequences. */
   Stream<PgRelation> classes() {
-    return relations().stream()
-        .flatMap(each -> Stream.of(Optional.of(each), each.index(), each.sequence()))
-        .flatMap(Optional::stream);
+    return Streams.concat(
+        relations().stream(),
+        new PgIndexes(this).all().map(PgIndexes.Listed::relation),
+        tables().stream().flatMap(table -> table.sequence().stream()));
   }
 
   /** That of {@code pg_class} itself. */
@@ -119,9 +135,12 @@ public final class SystemCatalog {
         + views.stream().takeWhile(view -> !view.name().equals("pg_class")).count();
   }
 
+  /** The stored tables and views, but for the temporary ones of other sessions. */
   List<PgRelation> tables() {
-    return snapshot.get().tables().stream()
-        .map(table -> PgRelation.of(table, temporary.has(table)))
+    Namespace namespace = snapshot.get().namespace();
+    return namespace.tables().stream()
+        .filter(table -> !names.isOfOtherSession(namespace.schemaOf(table)))
+        .map(table -> PgRelation.of(table, namespace.schemaOf(table).name()))
         .toList();
   }
 
@@ -131,6 +150,6 @@ public final class SystemCatalog {
   }
 
   Stream<PgRelation.Attribute> attributes() {
-    return relations().stream().flatMap(PgRelation::attributes);
+    return classes().flatMap(PgRelation::attributes);
   }
 }

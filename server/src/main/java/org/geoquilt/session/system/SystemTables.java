@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryStatus;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.metadata.LoadRecord;
@@ -116,7 +119,11 @@ public record SystemTables(GatewayServices services, AccessControl access) {
   private Stream<Object[]> loads() {
     try (SnapshotPin pin = services.catalog().pin()) {
       Map<Long, String> names = new HashMap<>();
-      pin.snapshot().tables().forEach(table -> names.put(table.ancestry().first(), table.name()));
+      Namespace namespace = pin.snapshot().namespace();
+      for (Table table : namespace.tables()) {
+        names.put(
+            table.oid(), new ListedName(namespace.schemaOf(table).name(), table.name()).text());
+      }
       return services.catalog().loads().stream().map(load -> load(load, names));
     }
   }

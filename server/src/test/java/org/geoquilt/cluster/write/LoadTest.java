@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -217,7 +218,10 @@ class LoadTest {
 
   private void append(String source) {
     new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(directory))
-        .append(List.of(source, "places"), LoadRequest.of(source), () -> {});
+        .append(
+            List.of(catalog.latest().requireTable(source), catalog.latest().requireTable("places")),
+            LoadRequest.of(source),
+            () -> {});
   }
 
   @Test
@@ -233,7 +237,11 @@ class LoadTest {
             new Overtaken(new RpcTransport(client), () -> place("w2", "w3"), new HashSet<>()),
             new SortSpace(Volume.of(directory)))) {
       long keyed =
-          load.create("keyed", COLUMNS, List.of(new TableRule.Key("id", List.of("id"), true))).id();
+          load.create(
+                  RelationIdentity.inPublic(load.newOid(), "keyed"),
+                  COLUMNS,
+                  List.of(new TableRule.Key("id", List.of("id"), true)))
+              .id();
       load.noteChosenKeys(keyed);
       load.append(keyed, points(0, 100));
       load.commit(

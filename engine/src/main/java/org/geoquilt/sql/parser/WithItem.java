@@ -1,4 +1,4 @@
-package org.geoquilt.sql.planner;
+package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,7 +9,6 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.tree.NodeFactory;
 
 /**
@@ -19,10 +18,10 @@ import org.geoquilt.sql.tree.NodeFactory;
  * @param body its query
  * @param reads the names in its FROM clauses that may be those of the items
  */
-record WithItem(
+public record WithItem(
     String name, List<String> columns, List<Token> text, List<Token> body, Set<String> reads) {
   /** The items of a list, each after those that it reads. */
-  static List<WithItem> parseAll(Tokens tokens) {
+  public static List<WithItem> parseAll(Tokens tokens) {
     Map<String, WithItem> waiting = new LinkedHashMap<>();
     for (WithItem item : tokens.list(() -> parse(tokens))) {
       if (waiting.put(item.name, item) != null) {
@@ -60,18 +59,18 @@ record WithItem(
   }
 
   /** The names that a WITH at the very start of a query defines. */
-  static List<String> definedBy(List<Token> query) {
+  public static List<String> definedBy(List<Token> query) {
     Tokens tokens = new Tokens(query);
     return tokens.accept("with") ? tokens.list(() -> parse(tokens).name) : List.of();
   }
 
-  static Set<String> readBy(List<Token> query) {
+  public static Set<String> readBy(List<Token> query) {
     NodeFactory nodes = new NodeFactory();
     new QueryGrammar(new Tokens(query), nodes).query();
     return nodes.freeNames();
   }
 
-  boolean isRecursive() {
+  public boolean isRecursive() {
     return reads.contains(name);
   }
 }

@@ -1,0 +1,42 @@
+package org.geoquilt.catalog;
+
+import java.util.Locale;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/** The kinds of {@link Relation}, as SQL tells them apart. */
+public enum RelationKind {
+  TABLE("r"),
+  VIEW("v"),
+  MATERIALIZED_VIEW("m"),
+  SEQUENCE("S"),
+  INDEX("i");
+
+  private final String code;
+
+  RelationKind(String code) {
+    this.code = code;
+  }
+
+  /** The value of {@code pg_class.relkind}. */
+  public String code() {
+    return code;
+  }
+
+  /** As it follows CREATE or DROP. */
+  public String keywords() {
+    return name().replace('_', ' ');
+  }
+
+  /** As a message names it. */
+  public String noun() {
+    return keywords().toLowerCase(Locale.ROOT);
+  }
+
+  /** The error for a relation that should have been of this kind. */
+  public SqlException mismatch(String relation) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE,
+        "\"%s\" is not %s %s".formatted(relation, this == INDEX ? "an" : "a", noun()));
+  }
+}

@@ -1,0 +1,40 @@
+package org.geoquilt.sql.parser;
+
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+
+/** The grammar of what follows CREATE SCHEMA, ALTER SCHEMA and DROP SCHEMA. */
+final class SchemaGrammar {
+  private SchemaGrammar() {}
+
+  static Statement create(Tokens tokens) {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    tokens.refuse("authorization");
+    String name = tokens.name();
+    tokens.refuse("authorization");
+    if (tokens.atAny("create", "grant")) {
+      throw SqlException.unsupported("a statement within CREATE SCHEMA");
+    }
+    return new Statement.CreateSchema(name, ifNotExists);
+  }
+
+  /** Dumps give each schema an owner, which has no effect here. */
+  static Statement alter(Tokens tokens) {
+    String name = tokens.name();
+    if (tokens.accept("owner", "to")) {
+      tokens.label();
+      return new Statement.AlterSchema("ALTER SCHEMA", name, null);
+    }
+    tokens.expect("rename", "to");
+    return new Statement.AlterSchema("ALTER SCHEMA", name, tokens.name());
+  }
+
+  static Statement drop(Tokens tokens) {
+    boolean ifExists = tokens.accept("if", "exists");
+    return new Statement.DropSchema(
+        tokens.list(tokens::name).stream().distinct().toList(),
+        ifExists,
+        DdlGrammar.cascade(tokens));
+  }
+}

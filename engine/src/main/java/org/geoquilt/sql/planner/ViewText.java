@@ -1,0 +1,128 @@
+package org.geoquilt.sql.planner;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.TableReferences;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TableReference;
+
+/**
+ * Binds the names in a view's text to relations, and writes the text again with the names that
+ * those have now.
+ */
+public final class ViewText {
+  private ViewText() {}
+
+  /** What a new view's query reads. A name that means nothing yet is left unbound. */
+  public static List<ViewSource> bind(Statement.Query query, NameEnvironment environment) {
+    NameResolver names = environment.names();
+    List<ViewSource> sources = new ArrayList<>();
+    for (TableName name : TableReferences.namesIn(query.tokens())) {
+      Optional<Table> table = names.find(name).map(NameResolver::asTable);
+      table.ifPresent(used -> sources.add(ViewSource.of(name.schema(), name.name(), used)));
+      Optional<String> schema = names.schemaHaving(name);
+      if (table.isEmpty()
+          && schema.isPresent()
+          && !schema.equals(new NameResolver(environment, SearchPath.PUBLIC).schemaHaving(name))) {
+        throw SqlException.unsupported(
+            "a view that finds a system table by the search path",
+            "Write %s.%s.".formatted(schema.get(), name.name()));
+      }
+    }
+    return sources;
+  }
+
+  static Optional<ViewSource> sourceOf(TableName name, List<ViewSource> sources) {
+    return sources.stream()
+        .filter(source -> name.equals(new TableName(source.schema(), source.name())))
+        .findAny();
+  }
+
+  /**
+   * A query that means now, under {@link SearchPath#PUBLIC}, what the view's does. It is the stored
+   * text as long as nothing that the view reads has been renamed or moved.
+   */
+  public static String current(TableRule.View view, Namespace namespace) {
+    if (view.sources().isEmpty()) {
+      return view.query();
+    }
+    List<Token> stored = Lexer.tokens(view.query());
+    TableReferences references = new TableReferences(stored);
+    List<Token> query = new ArrayList<>(stored);
+    for (TableReference reference : references.all().reversed()) {
+      Optional<String> now =
+          sourceOf(reference.name(), view.sources())
+              .flatMap(source -> rewritten(reference, source, references, namespace));
+      if (now.isPresent()) {
+        boolean afterKeyword = stored.get(reference.start() - 1).is("table");
+        List<Token> place =
+            query.subList(reference.start() - (afterKeyword ? 1 : 0), reference.end());
+        place.clear();
+        place.addAll(Lexer.tokens((afterKeyword ? "SELECT * FROM " : "") + now.get()));
+      }
+    }
+    return query.equals(stored) ? view.query() : Token.written(query);
+  }
+
+  /** Nothing if the reference can stay as it is. */
+  private static Optional<String> rewritten(
+      TableReference reference, ViewSource source, TableReferences query, Namespace namespace) {
+    Table table = namespace.table(source.oid()).orElseThrow();
+    TableName name = new TableName(namespace.schemaOf(table).name(), table.name());
+    String alias = reference.alias() == null ? " AS " + Quoting.name(source.name()) : "";
+    BoundTable bound = BoundTable.of(source, table);
+    if (query.mayUse(changedNames(bound))) {
+      return Optional.of("(SELECT %s FROM %s)%s".formatted(items(bound), name.sql(), alias));
+    } else if (!table.name().equals(source.name())) {
+      return Optional.of(name.sql() + alias);
+    }
+    // A name that starts so might be that of a system table, which would be found first.
+    boolean foundAsWritten =
+        source.schema() == null
+            ? table.schema() == Schema.PUBLIC.oid() && !table.name().startsWith("pg_")
+            : source.schema().equals(name.schema());
+    return foundAsWritten ? Optional.empty() : Optional.of(name.sql());
+  }
+
+  /** The names that mean another column than when the view was made, or meant none then. */
+  private static Set<String> changedNames(BoundTable bound) {
+    List<String> now = bound.table().columns().stream().map(Column::name).toList();
+    Set<String> changed = new HashSet<>(now);
+    changed.addAll(bound.names());
+    for (int at = 0; at < bound.names().size(); at++) {
+      if (bound.names().get(at).equals(now.get(bound.positions().get(at)))) {
+        changed.remove(bound.names().get(at));
+      }
+    }
+    return changed;
+  }
+
+  private static String items(BoundTable bound) {
+    return IntStream.range(0, bound.names().size())
+        .filter(at -> !bound.names().get(at).isEmpty())
+        .mapToObj(
+            at -> {
+              String now = bound.table().columns().get(bound.positions().get(at)).name();
+              String then = bound.names().get(at);
+              return Quoting.name(now) + (now.equals(then) ? "" : " AS " + Quoting.name(then));
+            })
+        .collect(joining(", "));
+  }
+}

@@ -1,0 +1,93 @@
+package org.geoquilt.metadata;
+
+import java.util.Optional;
+import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.RelationIdentity;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.metadata.proto.CatalogProto;
+
+/** Schemas, sequences and the identities of relations as messages, and back. */
+final class ObjectMessages {
+  private ObjectMessages() {}
+
+  static CatalogProto.ObjectHeader header(RelationIdentity identity) {
+    return CatalogProto.ObjectHeader.newBuilder()
+        .setOid(identity.oid())
+        .setSchema(identity.schema())
+        .setName(identity.name())
+        .setOwner(identity.owner())
+        .build();
+  }
+
+  static RelationIdentity identity(CatalogProto.ObjectHeader header) {
+    return new RelationIdentity(
+        header.getOid(), header.getSchema(), header.getName(), header.getOwner());
+  }
+
+  static CatalogProto.Definition definition(Schema schema) {
+    CatalogProto.Definition.Builder message = CatalogProto.Definition.newBuilder();
+    message.getHeaderBuilder().setOid(schema.oid()).setName(schema.name()).setOwner(schema.owner());
+    CatalogProto.Schema.Builder own = message.getSchemaBuilder();
+    schema.gateway().ifPresent(own::setGateway);
+    return message.build();
+  }
+
+  static CatalogProto.Definition definition(Sequence sequence) {
+    CatalogProto.Sequence.Builder own =
+        CatalogProto.Sequence.newBuilder()
+            .setTypeOid(sequence.type().oid())
+            .setStart(sequence.start())
+            .setIncrement(sequence.increment())
+            .setMin(sequence.min())
+            .setMax(sequence.max())
+            .setCycle(sequence.cycle())
+            .setCounter(sequence.counter());
+    sequence
+        .ownedBy()
+        .ifPresent(
+            owner ->
+                own.getOwnedByBuilder()
+                    .setTable(owner.table())
+                    .setColumn(owner.column())
+                    .setIdentity(owner.identity()));
+    return CatalogProto.Definition.newBuilder()
+        .setHeader(header(sequence.identity()))
+        .setSequence(own)
+        .build();
+  }
+
+  static CatalogObject object(CatalogProto.Definition message) {
+    CatalogProto.ObjectHeader header = message.getHeader();
+    return switch (message.getKindCase()) {
+      case SCHEMA ->
+          new Schema(
+              header.getOid(),
+              header.getName(),
+              header.getOwner(),
+              Optional.of(message.getSchema())
+                  .filter(CatalogProto.Schema::hasGateway)
+                  .map(CatalogProto.Schema::getGateway));
+      case SEQUENCE -> sequence(identity(header), message.getSequence());
+      case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
+    };
+  }
+
+  private static Sequence sequence(RelationIdentity identity, CatalogProto.Sequence stored) {
+    CatalogProto.Sequence.OwnedBy owner = stored.getOwnedBy();
+    return new Sequence(
+        identity,
+        Type.withOid(stored.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a sequence")),
+        stored.getStart(),
+        stored.getIncrement(),
+        stored.getMin(),
+        stored.getMax(),
+        stored.getCycle(),
+        stored.getCounter(),
+        stored.hasOwnedBy()
+            ? Optional.of(
+                new Sequence.OwnedBy(owner.getTable(), owner.getColumn(), owner.getIdentity()))
+            : Optional.empty());
+  }
+}

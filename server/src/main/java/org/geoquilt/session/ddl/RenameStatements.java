@@ -1,0 +1,86 @@
+package org.geoquilt.session.ddl;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.parser.TableBuilder;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
+/** RENAME TO and SET SCHEMA, for every kind of relation. Its oid and its storage stay. */
+record RenameStatements(StatementContext context, RelationNames names, NamedSequences sequences) {
+  StatementResult run(Statement.AlterRelation alter) {
+    String command = "ALTER " + alter.kind().keywords();
+    Load load = context.transaction().load(command);
+    Optional<Relation> found =
+        sequences.alters(alter) ? Optional.empty() : names.find(alter.name(), alter.ifExists());
+    if (found.isPresent()) {
+      Relation relation = found.get();
+      // As in PostgreSQL, ALTER TABLE takes any relation, and ALTER INDEX renames any.
+      if (alter.kind() != RelationKind.TABLE
+          && !(alter.kind() == RelationKind.INDEX && alter.newName() != null)) {
+        RelationNames.ofKind(alter.kind(), relation);
+      }
+      DependentViews views = new DependentViews(context);
+      if (alter.newName() != null) {
+        views.keepRestorable(List.of(relation), () -> rename(load, relation, alter.newName()));
+      } else if (alter.newSchema() != null) {
+        views.keepRestorable(List.of(relation), () -> move(load, relation, alter.newSchema()));
+      }
+    }
+    return new StatementResult.Done(command);
+  }
+
+  private void rename(Load load, Relation relation, String name) {
+    names.isFree(context.snapshot().namespace().schemaOf(relation), name, false);
+    switch (relation) {
+      case Table table -> {
+        TableBuilder builder = new TableBuilder(table);
+        builder.rename(name);
+        redefine(load, builder.table());
+      }
+      case Index index -> new IndexStatements(context, names).rename(load, index, name);
+      case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
+    }
+  }
+
+  private void move(Load load, Relation relation, String schemaName) {
+    Optional<Schema> schema =
+        context.names().creationSchema(new TableName(schemaName, relation.name()));
+    if (schema.isEmpty() || context.snapshot().namespace().isTemporary(relation)) {
+      throw SqlException.unsupported("moving a relation into or out of a temporary schema");
+    }
+    long target = schema.get().oid();
+    if (target != relation.schema()) {
+      names.isFree(schema.get(), relation.name(), false);
+    }
+    switch (relation) {
+      case Table table -> redefine(load, table.withIdentity(table.identity().inSchema(target)));
+      case Index index ->
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "cannot change schema of index \"" + index.name() + "\"",
+              "Change the schema of the table instead.",
+              null);
+      case Sequence sequence when sequence.ownedBy().isPresent() ->
+          throw SqlException.unsupported("moving an owned sequence into another schema");
+      case Sequence sequence ->
+          load.put(sequence.withIdentity(sequence.identity().inSchema(target)));
+    }
+  }
+
+  private void redefine(Load load, Table table) {
+    load.redefine(table);
+    context.transaction().noteAlterationOf(table.id());
+  }
+}

@@ -1,0 +1,175 @@
+package org.geoquilt.session.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.TableRule.PlainIndex;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.metadata.Oids;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.parser.IndexColumns;
+
+/** The indexes, as {@code pg_index}, {@code pg_indexes} and {@code pg_get_indexdef} show them. */
+record PgIndexes(SystemCatalog database) {
+  private static final Map<String, Integer> METHOD_OIDS =
+      Map.of("btree", 403, "hash", 405, "gist", 783, "gin", 2742, "brin", 3580, "spgist", 4000);
+
+  /** An index of a table. */
+  record Listed(PgRelation table, TableRule.Indexed rule) {
+    long oid() {
+      return Oids.shown(rule.oid());
+    }
+
+    long methodOid() {
+      return METHOD_OIDS.get(shape(rule).method());
+    }
+
+    /** Its row of {@code pg_class}. The type of an expression is not known, and shown as text. */
+    PgRelation relation() {
+      List<Column> columns = new ArrayList<>();
+      for (PlainIndex.Element element : allElements()) {
+        long number = number(element);
+        Column source =
+            number == 0
+                ? new Column(IndexColumns.label(element), Type.TEXT)
+                : table.columns().get((int) number - 1);
+        columns.add(new Column(source.name(), source.type(), source.modifiers(), false));
+      }
+      return new PgRelation(
+          oid(), table.schema(), rule.name(), "i", columns, table.rows(), List.of());
+    }
+
+    /** The SQL of each column or expression, without options. */
+    List<String> columns() {
+      return allElements().stream().map(PgIndexes::expression).toList();
+    }
+
+    String definition() {
+      return PgIndexes.definition(rule, table.qualifiedName());
+    }
+
+    private List<PlainIndex.Element> allElements() {
+      return PlanBuilder.concat(shape(rule).elements(), elements(shape(rule).included()));
+    }
+
+    /** The number of the table's column, or 0 for an expression. */
+    private long number(PlainIndex.Element element) {
+      return IndexColumns.wholeColumn(element)
+          .map(name -> table.numbers(List.of(name)).getFirst())
+          .orElse(0L);
+    }
+  }
+
+  List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            "pg_catalog",
+            "pg_am",
+            "oid oid, amname name, amtype char=i",
+            () ->
+                METHOD_OIDS.entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue())
+                    .map(method -> row(method.getValue(), method.getKey()))),
+        new SystemView(
+            "pg_catalog",
+            "pg_index",
+            """
+            indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
+            indisprimary bool, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
+            indkey int2vector, indclass _oid=null, indoption _int2=null, indexprs text,
+            indpred text, indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t,
+            indisready bool=t
+            """,
+            () -> all().map(PgIndexes::index)),
+        new SystemView(
+            "pg_catalog",
+            "pg_indexes",
+            "schemaname name, tablename name, indexname name, tablespace name=null, indexdef text",
+            () ->
+                all()
+                    .map(
+                        it ->
+                            row(
+                                it.table.schema(),
+                                it.table.name(),
+                                it.rule.name(),
+                                it.definition()))));
+  }
+
+  Stream<Listed> all() {
+    return database.tables().stream()
+        .flatMap(table -> table.indexRules().stream().map(rule -> new Listed(table, rule)));
+  }
+
+  private static Object[] index(Listed index) {
+    PlainIndex shape = shape(index.rule);
+    String expressions =
+        shape.elements().stream()
+            .filter(element -> index.number(element) == 0)
+            .map(PgIndexes::expression)
+            .collect(joining(", "));
+    return row(
+        index.oid(),
+        index.table.oid(),
+        index.allElements().size(),
+        shape.elements().size(),
+        index.rule instanceof TableRule.Key,
+        index.rule instanceof TableRule.Key key && key.primary(),
+        index.allElements().stream().map(index::number).toList(),
+        expressions.isEmpty() ? null : expressions,
+        shape.predicate().isEmpty() ? null : compact(shape.predicate()));
+  }
+
+  /** The statement that makes the index, on the table with this name in SQL. */
+  static String definition(TableRule.Indexed rule, String table) {
+    PlainIndex shape = shape(rule);
+    return "CREATE %sINDEX %s ON %s USING %s (%s)%s%s"
+        .formatted(
+            rule instanceof TableRule.Key ? "UNIQUE " : "",
+            Quoting.nameIfNeeded(rule.name()),
+            table,
+            shape.method(),
+            listed(shape.elements()),
+            shape.included().isEmpty()
+                ? ""
+                : " INCLUDE (" + listed(elements(shape.included())) + ")",
+            shape.predicate().isEmpty() ? "" : " WHERE " + compact(shape.predicate()));
+  }
+
+  /** A key has the columns and the method that this plain index would have. */
+  private static PlainIndex shape(TableRule.Indexed rule) {
+    return switch (rule) {
+      case PlainIndex index -> index;
+      case TableRule.Key key ->
+          new PlainIndex(key.name(), "btree", elements(key.columns()), List.of(), "", key.oid());
+    };
+  }
+
+  private static List<PlainIndex.Element> elements(List<String> columns) {
+    return columns.stream().map(name -> new PlainIndex.Element(Quoting.name(name), "")).toList();
+  }
+
+  private static String listed(List<PlainIndex.Element> elements) {
+    return elements.stream()
+        .map(it -> expression(it) + (it.options().isEmpty() ? "" : " " + compact(it.options())))
+        .collect(joining(", "));
+  }
+
+  private static String expression(PlainIndex.Element element) {
+    return IndexColumns.wholeColumn(element)
+        .map(Quoting::nameIfNeeded)
+        .orElseGet(() -> compact(element.expression()));
+  }
+
+  private static String compact(String sql) {
+    return PgConstraints.compact(Lexer.tokens(sql));
+  }
+}
