@@ -99,6 +99,17 @@ class FileLayoutsTest extends FileCases {
   }
 
   @Test
+  void testTwoPairsOfCoordinates() throws Exception {
+    String gbif =
+        "Verbatim Latitude,Verbatim Longitude,Decimal Latitude,Decimal Longitude\n1N,2E,1,2\n";
+    assertThat(loaded(null, gbif, "ST_AsText(geom)")).containsExactly("POINT(2 1)");
+    Workspace.Request both =
+        workspace.request("t", file("Easting,Northing,lat,lon\n530000,180000,51.5,-0.1\n"));
+    assertRefused(
+        null, both.reading(new InputOptions(27700, null, null, null)), "Easting", "--longitude");
+  }
+
+  @Test
   void testCoordinatesFillATableWithoutShapes() throws Exception {
     assertThat(loaded("site_lat float8, site_lon float8", "site_lat,site_lon\n1,2\n", "*"))
         .containsExactly("1|2");
@@ -167,6 +178,7 @@ class FileLayoutsTest extends FileCases {
 
   @Test
   void testEmptyTextIsNotNull() throws Exception {
+    assertThat(loaded(null, "a,b\n\"\",\"\"\n", "count(a)")).containsExactly("1");
     Path file = workspace.export("SELECT * FROM (VALUES (1, ''), (2, NULL)) v (id, note)", "a.csv");
     assertThat(loaded(null, NO_HINTS, "id, note IS NULL", file)).containsExactly("1|f", "2|t");
     assertThat(loaded(null, "\"id\",\"note\"\n\"1\",\"\"\n", "note IS NULL")).containsExactly("t");

@@ -140,6 +140,12 @@ class SpeltValuesTest extends FileCases {
   }
 
   @Test
+  void testAddressIsNoNumber() throws Exception {
+    assertThat(loaded(null, "id;host\n1;192.168.100.200\n", "host"))
+        .containsExactly("192.168.100.200");
+  }
+
+  @Test
   void testAmbiguousNumberFailsTheWholeLoad() throws Exception {
     for (String text : List.of("id;n\n1;1,234\n", "id;n\n1;1.234\n", "id,n\n1,\"1,234\"\n")) {
       for (String columns : Arrays.asList(null, "id int, n numeric")) {

@@ -62,7 +62,7 @@ final class CsvInput {
         CsvRecord record = records.next();
         List<String> fields = fields(record);
         // Under a header of one name, a blank line is a NULL.
-        if (names.size() == 1 || !fields.stream().allMatch(String::isBlank)) {
+        if (names.size() == 1 || !record.getFields().stream().allMatch(String::isBlank)) {
           InputRow row = row(record, names, shape, hints.values().nulls());
           if (!records.hasNext() && !source.endsLine()) {
             row = withoutLineEnd(row, fields, names.size(), shape);

@@ -94,21 +94,30 @@ final class GeometryNames {
   }
 
   private static Optional<List<Integer>> pair(List<String> names, InputOptions hints) {
-    return exactPair(names, LONGITUDES, LATITUDES)
-        .or(() -> exactPair(names, List.of("x"), List.of("y")))
-        .or(() -> onlyPair(names, LONGITUDES, LATITUDES, true))
-        .or(() -> onlyPair(names, List.of("x"), List.of("y"), hints.srid() != null))
-        .or(
-            () ->
-                onlyPair(names, List.of("easting"), List.of("northing"), true)
-                    .filter(_ -> hints.srid() != null));
+    Optional<List<Integer>> exactDegrees = exactPair(names, LONGITUDES, LATITUDES);
+    Optional<List<Integer>> exactGrid = exactPair(names, List.of("x"), List.of("y"));
+    Optional<List<Integer>> degrees =
+        exactDegrees.or(() -> onlyPair(names, LONGITUDES, LATITUDES, true));
+    Optional<List<Integer>> grid =
+        exactGrid
+            .or(() -> onlyPair(names, List.of("x"), List.of("y"), hints.srid() != null))
+            .or(
+                () ->
+                    onlyPair(names, List.of("easting"), List.of("northing"), true)
+                        .filter(_ -> hints.srid() != null));
+    // The system that the user gave could be that of either pair.
+    if (degrees.isPresent() && grid.isPresent() && !hints.inDegrees()) {
+      return Optional.empty();
+    }
+    return exactDegrees.or(() -> exactGrid).or(() -> degrees).or(() -> grid);
   }
 
   private static Optional<List<Integer>> exactPair(
       List<String> names, List<String> across, List<String> up) {
-    return matching(names, across)
+    List<String> joined = names.stream().map(name -> name.replaceAll("[-_.\\s]", "")).toList();
+    return matching(joined, across)
         .findFirst()
-        .flatMap(x -> matching(names, up).findFirst().map(y -> List.of(x, y)));
+        .flatMap(x -> matching(joined, up).findFirst().map(y -> List.of(x, y)));
   }
 
   /**

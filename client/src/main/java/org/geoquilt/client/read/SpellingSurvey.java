@@ -67,8 +67,13 @@ final class SpellingSurvey implements RowVisitor {
     String withComma = DecimalMark.COMMA.read(value);
     if (withPoint == null && withComma == null) {
       evidence.onlyNumbers &= TypeInference.of(value) != Type.TEXT;
-    } else if (withPoint == null || withComma == null) {
-      evidence.marks.add(withPoint == null ? DecimalMark.COMMA : DecimalMark.POINT);
+    } else if (withComma == null) {
+      evidence.marks.add(DecimalMark.POINT);
+    } else if (withPoint == null) {
+      // Points alone prove nothing, since 192.168.100.200 is an address.
+      if (value.contains(",")) {
+        evidence.marks.add(DecimalMark.COMMA);
+      }
     } else if (!withPoint.equals(withComma) && evidence.isCoordinate && hints.inDegrees()) {
       evidence.marks.add(value.contains(",") ? DecimalMark.COMMA : DecimalMark.POINT);
     }
