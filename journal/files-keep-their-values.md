@@ -40,4 +40,13 @@ and a title row or "Decimal Latitude" gave a table without shapes. An earlier pa
 - A row of only separators is skipped, so a row of nothing but NULLs does not survive CSV.
 - A time without a zone is taken as UTC by a `timestamptz` column.
 
-The cost of the exactness check and of the spool was not measured.
+## Cost
+
+One million CSV rows (an id, a timestamp, a double of 17 digits, a text and two coordinates) into a new table, one worker, the client on four cores of a busy machine, old and new by turns:
+
+| build | wall, three runs | the client's CPU (user) |
+|---|---|---|
+| cab2c210 | 12.8, 10.7, 10.6 s | 13.6, 13.7, 14.3 s |
+| with these rules and the label's digest | 16.4, 14.0, 14.4 s | 20.2, 19.1, 20.2 s |
+
+That is about a third slower. It was not profiled. The likely causes are the check of each long double with `BigDecimal`, the two extra parses of each timestamp, and the wider pattern for dates. The spool's cost was not measured.
