@@ -102,7 +102,7 @@ final class Client implements LoadPreparation {
         writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
         writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       }
-      referee.acknowledged(label, writes.commit(label));
+      referee.acknowledged(label, writes.id(), writes.commit(label));
     }
   }
 

@@ -73,7 +73,8 @@ final class Referee {
     undecided.put(load, intent);
   }
 
-  void acknowledged(String label, LoadRecord outcome) {
+  void acknowledged(String label, long load, LoadRecord outcome) {
+    require(outcome.id() == load, "a retry was acknowledged, though its rows are not stored");
     require(
         Long.valueOf(outcome.version()).equals(committedAt.get(label)),
         "a load was acknowledged that did not commit at that version");
