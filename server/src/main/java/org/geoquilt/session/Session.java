@@ -225,6 +225,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       return commands;
     } catch (SqlException refused) {
       control.lostWrites().noteUnparsed();
+      settings.noteUnparsed(sql);
       throw refused;
     }
   }
@@ -232,6 +233,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** Says that the client means to run the command, which an error may yet prevent. */
   public void expect(Command command) {
     control.lostWrites().noteSent(command.statement());
+    settings.noteSent(command.statement());
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */

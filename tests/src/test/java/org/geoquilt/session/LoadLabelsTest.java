@@ -248,6 +248,42 @@ class LoadLabelsTest {
   }
 
   @Test
+  void testWritesAreRefusedAfterSetOfLabelFails() throws SQLException {
+    for (String failing :
+        List.of(
+            "SET geoquilt.load_label = '" + "x".repeat(201) + "'",
+            "SET geoquilt.load_label = june 2026",
+            set + "; misspelt")) {
+      assertThat(first.failure(failing)).isNotNull();
+      assertThat(first.failure(INSERT)).as(failing).isEqualTo(REFUSED);
+      first.run("RESET geoquilt.load_label");
+    }
+    assertThat(first.failure("BEGIN; SELECT 1 / 0")).isEqualTo("22012");
+    assertThat(first.failure(set)).isEqualTo("25P02");
+    first.run("ROLLBACK");
+    assertThat(first.failure(INSERT)).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void testRowsOfTemporaryTablesLeaveLabelToNextLoad() throws SQLException {
+    first.run(set);
+    for (String step :
+        List.of(
+            "CREATE TEMP TABLE scratch AS SELECT 5 AS n",
+            "TRUNCATE scratch",
+            "INSERT INTO scratch VALUES (1), (9)",
+            "UPDATE scratch SET n = n + 1",
+            "DELETE FROM scratch WHERE n = 10",
+            "ALTER TABLE scratch ALTER n TYPE bigint")) {
+      first.run(step);
+    }
+    first.copy("scratch", "3\n");
+    assertThat(record("state")).isEmpty();
+    first.run("INSERT INTO t TABLE scratch");
+    assertThat(record("rows, tables")).containsExactly("2|{t}");
+  }
+
+  @Test
   void testFailedLoadIsNotMistakenForEarlierCommittedLabel() throws SQLException {
     first.run(set + "; " + INSERT);
     first.run(set);

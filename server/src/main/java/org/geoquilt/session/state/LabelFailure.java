@@ -13,10 +13,16 @@ import java.util.stream.Stream;
  * tracked: it ends with its transaction, and so leaves nothing behind on a pooled connection.
  */
 final class LabelFailure {
+  /** It stands for the label of a SET that has failed. */
+  private static final String NOT_SET = "(one that could not be set)";
+
   private String failed = "";
 
   /** The last label that the open transaction has set or reset. */
   private String changed = "";
+
+  /** Whether the client has sent a SET of the label that has not been carried out. */
+  private boolean awaitsSet;
 
   /** Whether the open transaction has gone back to a savepoint since the label was last set. */
   private boolean wentBack;
@@ -26,7 +32,13 @@ final class LabelFailure {
     return Optional.of(failed).filter(label -> !label.isEmpty());
   }
 
+  /** A SET that fails must refuse the writes after it too, or they would have no label. */
+  void noteSetIsSent() {
+    awaitsSet = true;
+  }
+
   void noteSet(String before, String after) {
+    awaitsSet = false;
     changed = firstOf(after, before, failed, changed);
     failed = "";
     wentBack = false;
@@ -37,6 +49,7 @@ final class LabelFailure {
     String failedThen = failed;
     String changedThen = changed;
     return () -> {
+      noteSetHasFailed();
       wentBack = true;
       failed = changed.equals(changedThen) ? firstOf(failed, failedThen) : changed;
     };
@@ -45,12 +58,21 @@ final class LabelFailure {
   /** A transaction that went back to a savepoint and then left the label has undone its load. */
   void endTransaction(boolean committed, String label) {
     if (!committed) {
+      noteSetHasFailed();
       failed = firstOf(changed, failed, label);
     } else if (wentBack) {
       failed = firstOf(failed, label);
     }
     changed = "";
+    awaitsSet = false;
     wentBack = false;
+  }
+
+  private void noteSetHasFailed() {
+    if (awaitsSet) {
+      changed = NOT_SET;
+      awaitsSet = false;
+    }
   }
 
   /** The session's own load has committed the label. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.data.type.TimeSettings;
@@ -15,6 +16,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.security.Ceiling;
 import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.sql.statement.Statement;
 
 /**
  * A session's run-time parameters. As in PostgreSQL, a transaction that aborts takes its changes
@@ -26,6 +28,9 @@ public final class Settings {
 
   /** Besides the known ones. No budget counts them, and a user has hundreds of sessions. */
   private static final int MAX_OTHERS = 500;
+
+  private static final Pattern SET_OF_LABEL =
+      Pattern.compile("(?i)set\\s++(session\\s++)?" + Pattern.quote(Setting.LOAD_LABEL));
 
   private final Map<String, String> initial = new HashMap<>();
   private final Map<String, String> local = new HashMap<>();
@@ -191,6 +196,23 @@ public final class Settings {
   /** The label under which the session has had an error or a rollback, unless it was set since. */
   Optional<String> failedLoadLabel() {
     return labelFailure.label().filter(_ -> !local.containsKey(Setting.LOAD_LABEL));
+  }
+
+  /** Says that the client means to run the statement, which an error may yet prevent. */
+  public void noteSent(Statement statement) {
+    if (statement instanceof Statement.Set set
+        && !set.local()
+        && set.value() != null
+        && Setting.key(set.name()).equals(Setting.LOAD_LABEL)) {
+      labelFailure.noteSetIsSent();
+    }
+  }
+
+  /** Says that the client has sent this text, which could not be parsed. */
+  public void noteUnparsed(String sql) {
+    if (SET_OF_LABEL.matcher(sql).find()) {
+      labelFailure.noteSetIsSent();
+    }
   }
 
   /** Clears the label and the digest, which the session's own load has just committed. */
