@@ -1,4 +1,12 @@
 package org.geoquilt.metadata;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.Snapshot;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.regex.Pattern;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,19 +33,27 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The catalog that release 0.1 wrote, in memory, so that its migration can be cut off anywhere. */
+/** The catalogs that earlier releases wrote, in memory, so that their migration can be cut off anywhere. */
 class CatalogMigrationTest {
   /** As the killed nodes left it, with their ephemeral entries. */
   private static final Map<String, MetadataStore.Entry> RUNNING = new TreeMap<>();
 
-  private static final Map<String, MetadataStore.Entry> STOPPED =
-      Maps.filterKeys(RUNNING, path -> !path.startsWith(CatalogEntries.ALIVE + "/"));
+  private static final Map<String, MetadataStore.Entry> RUNNING_SECOND = new TreeMap<>();
+
+  /** The entries that the upgrade's commit writes, with chunk ids and times that differ each time. */
+  private static final Pattern OF_THE_COMMIT = Pattern.compile("/geoquilt/(head|ids|(versions|chunks|writes)/.*|notes/=starts)");
 
   @BeforeAll
   static void read(@TempDir Path directory) throws IOException {
     StoredRelease.FIRST.unpackInto(directory);
     RUNNING.putAll(
         StoreCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP));
+    Path second = StoredRelease.SECOND.unpackInto(directory.resolve("second"));
+    RUNNING_SECOND.putAll(StoreCopy.read(second.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP));
+  }
+
+  private static Map<String, MetadataStore.Entry> stopped(int format) {
+    return Maps.filterKeys(format == 1 ? RUNNING : RUNNING_SECOND, path -> !path.startsWith(CatalogEntries.ALIVE + "/"));
   }
 
   private static Map<String, String> bytesIn(MemoryEnsemble ensemble) {
@@ -45,15 +61,15 @@ class CatalogMigrationTest {
         ensemble.entries(), entry -> HexFormat.of().formatHex(entry.data()));
   }
 
-  private static MemoryEnsemble migrated() {
-    MemoryEnsemble ensemble = new MemoryEnsemble(STOPPED);
+  private static MemoryEnsemble migrated(int format) {
+    MemoryEnsemble ensemble = new MemoryEnsemble(stopped(format));
     new Catalog(ensemble.connect()).create();
     return ensemble;
   }
 
   @Test
   void everyEntryIsRewrittenAndSaysWhatItSaid() {
-    MemoryEnsemble ensemble = migrated();
+    MemoryEnsemble ensemble = migrated(1);
     Catalog catalog = new Catalog(ensemble.connect());
 
     assertThat(ensemble.entries().values())
@@ -69,7 +85,7 @@ class CatalogMigrationTest {
         .extracting(Member::role)
         .containsOnly(Member.Role.WORKER, Member.Role.COORDINATOR)
         .hasSize(7);
-    assertThat(catalog.lineage().orElseThrow().starts()).hasSize(4);
+    assertThat(catalog.lineage().orElseThrow().starts()).hasSize(5);
     assertThat(catalog.retention().snapshots()).hasSizeGreaterThan(1);
     assertThat(catalog.latest().requireTable("spots").parts()).anyMatch(Part::tombstones);
     assertThat(catalog.latest().requireTable("rivers").geometry().giants()).isEqualTo(2);
@@ -85,20 +101,19 @@ class CatalogMigrationTest {
         .isEqualTo(100);
   }
 
-  @Test
-  void itMayBeKilledAtEveryStep() {
-    Map<String, String> expected = bytesIn(migrated());
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testMigrationMayBeKilledAtEveryStep(int format) {
+    MemoryEnsemble expected = migrated(format);
     int steps = 0;
-    while (isKilledAt(steps, Fault.LOSE_REQUEST, expected)
-        && isKilledAt(steps, Fault.LOSE_ANSWER, expected)) {
+    while (isKilledAt(format, steps, Fault.LOSE_REQUEST, expected) && isKilledAt(format, steps, Fault.LOSE_ANSWER, expected)) {
       steps++;
     }
-    assertThat(steps).isGreaterThanOrEqualTo(10);
+    assertThat(steps).isGreaterThanOrEqualTo(format == 1 ? 10 : 5);
   }
 
   /** False if the migration has fewer steps. */
-  private static boolean isKilledAt(int step, Fault last, Map<String, String> expected) {
-    MemoryEnsemble ensemble = new MemoryEnsemble(STOPPED);
+  private static boolean isKilledAt(int format, int step, Fault last, MemoryEnsemble expected) { MemoryEnsemble ensemble = new MemoryEnsemble(stopped(format));
     MemoryEnsemble.Client killed = ensemble.connect();
     AtomicInteger sent = new AtomicInteger();
     killed.setFaults(
@@ -109,23 +124,59 @@ class CatalogMigrationTest {
     Throwable _ = catchThrowable(new Catalog(killed)::create);
 
     Catalog next = new Catalog(ensemble.connect());
-    if (!bytesIn(ensemble).equals(expected)) {
-      assertThatThrownBy(next::lineage).hasMessageContaining("still that of release 0.1");
+    Snapshot whole = new Catalog(expected.connect()).latest();
+    if (EntryFormat.isEarlier(ensemble.entries().get(CatalogEntries.TOP).data())) {
+      assertThatThrownBy(next::lineage).hasMessageContaining("still that of an earlier release");
+    } else {
+      assertThat(next.latest().namespace()).isEqualTo(whole.namespace());
     }
-    // Release 0.1 needs the head to start: it gets that only while nothing at all has changed.
-    if (EntryFormat.isLegacy(ensemble.entries().get(CatalogEntries.HEAD).data())) {
-      assertThat(bytesIn(ensemble)).isEqualTo(bytesIn(new MemoryEnsemble(STOPPED)));
+    // An earlier release needs the head to start: it gets that only while nothing at all has changed.
+    if (EntryFormat.isEarlier(ensemble.entries().get(CatalogEntries.HEAD).data())) {
+      assertThat(bytesIn(ensemble)).isEqualTo(bytesIn(new MemoryEnsemble(stopped(format))));
     }
     next.create();
-    assertThat(bytesIn(ensemble)).isEqualTo(expected);
+    Snapshot resumed = new Catalog(ensemble.connect()).latest();
+    assertThat(resumed.version()).isEqualTo(whole.version());
+    assertThat(resumed.namespace()).isEqualTo(whole.namespace());
+    assertThat(resumed.layout()).isEqualTo(whole.layout());
+    assertThat(bytesBesideTheCommit(ensemble)).isEqualTo(bytesBesideTheCommit(expected));
+    assertThat(ensemble.entries().keySet()).filteredOn(path -> path.startsWith(CatalogEntries.CHUNKS))
+        .hasSameSizeAs(Sets.filter(expected.entries().keySet(), path -> path.startsWith(CatalogEntries.CHUNKS)));
     return sent.get() > step;
   }
 
+  private static Map<String, String> bytesBesideTheCommit(MemoryEnsemble ensemble) {
+    return Maps.filterKeys(bytesIn(ensemble), path -> !OF_THE_COMMIT.matcher(path).matches());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testUpgradeKeepsEveryTableAndBindsViewsAndKeys(int format) {
+    Snapshot old = new Catalog(new MemoryEnsemble(stopped(format)).connect()).latest();
+    Snapshot upgraded = new Catalog(migrated(format).connect()).latest();
+
+    assertThat(upgraded.parts()).isEqualTo(old.parts());
+    assertThat(upgraded.tables()).extracting(Table::oid).isEqualTo(Lists.transform(old.tables(), Table::id));
+    assertThat(upgraded.namespace().viewsOn(upgraded.requireTable("spots").oid())).extracting(Table::name).contains("kinds");
+    Table ruled = upgraded.requireTable("ruled");
+    assertThat(ruled.indexes()).isNotEmpty().hasSameSizeAs(ruled.rules(TableRule.Key.class));
+  }
+
+  /** A version that the upgrade has made must not pass for one of a history that was lost. */
   @Test
-  void anotherCoordinatorMayOvertakeItAtEveryStepAndCommit() {
+  void testUpgradeDoesNotHideThatTheCatalogWentBack() {
+    Lineage upgraded = new Catalog(migrated(2).connect()).lineage().orElseThrow();
+    List<Lineage.Start> oldStarts = CoordinatorStarts.read(new CatalogEntries(new MemoryEnsemble(stopped(2)).connect()));
+    Lineage seenByAWorker = new Lineage(upgraded.cluster(), upgraded.recoveries(), upgraded.version(), oldStarts);
+    assertThat(upgraded.conflictWith(seenByAWorker)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testAnotherCoordinatorMayOvertakeItAtEveryStepAndCommit(int format) {
     AtomicInteger sent = new AtomicInteger();
     for (int step = 0; step <= sent.get(); step++) {
-      MemoryEnsemble ensemble = new MemoryEnsemble(STOPPED);
+      MemoryEnsemble ensemble = new MemoryEnsemble(stopped(format));
       MemoryEnsemble.Client slow = ensemble.connect();
       Catalog fast = new Catalog(ensemble.connect());
       int overtaken = step;
@@ -145,28 +196,30 @@ class CatalogMigrationTest {
     }
   }
 
-  @Test
-  void itChangesNothingWhileANodeOfTheOldReleaseIsUp() {
-    MemoryEnsemble ensemble = new MemoryEnsemble(RUNNING);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testNothingChangesWhileANodeOfTheOldReleaseIsUp(int format) {
+    Map<String, MetadataStore.Entry> running = format == 1 ? RUNNING : RUNNING_SECOND;
+    MemoryEnsemble ensemble = new MemoryEnsemble(running);
     Catalog catalog = new Catalog(ensemble.connect());
 
     assertThatThrownBy(catalog::create).hasMessageContaining("stop every node");
     assertThat(catalog.membersToStop()).contains("worker-1");
-    assertThat(ensemble.entries()).isEqualTo(RUNNING);
+    assertThat(ensemble.entries()).isEqualTo(running);
   }
 
   /** What the writers of today make of a value is what the frozen reader made of it. */
   @Test
   void chunksAndUsersAreWrittenAsTheyWereMigrated() {
-    MemoryEnsemble ensemble = migrated();
+    MemoryEnsemble ensemble = migrated(1);
     CatalogEntries entries = new CatalogEntries(ensemble.connect());
-    CatalogProto.Root root = new VersionReader(entries).head().value();
+    VersionReader versions = new VersionReader(entries);
+    CatalogProto.Root root = versions.root(versions.head().value().getVersion() - 1).orElseThrow();
+    assertThat(root.getTablesList()).isNotEmpty();
     for (long id : root.getTablesList()) {
       CatalogProto.TableIndex index = chunk(entries, id, CatalogProto.TableIndex.parser());
-      assertThat(
-              ChunkMessages.tableIndex(
-                  ChunkMessages.table(index, List.of()), index.getPartRunsList()))
-          .isEqualTo(index);
+      Table table = ChunkMessages.table(index, List.of());
+      assertThat(ChunkMessages.table(ChunkMessages.tableIndex(table, index.getPartRunsList()), List.of())).isEqualTo(table);
       for (long run : index.getPartRunsList()) {
         CatalogProto.PartRun parts = chunk(entries, run, CatalogProto.PartRun.parser());
         assertThat(ChunkMessages.partRun(ChunkMessages.parts(parts))).isEqualTo(parts);
@@ -187,7 +240,7 @@ class CatalogMigrationTest {
   @Test
   void anEntryThatIsDamagedOrOfALaterFormatIsRefused() {
     byte[] entry = EntryFormat.encode(CatalogEntries.scalar(300));
-    assertThat(HexFormat.of().formatHex(entry)).startsWith("475143540000000208ac02");
+    assertThat(HexFormat.of().formatHex(entry)).startsWith("475143540000000308ac02");
     for (int bit = 0; bit < Byte.SIZE * entry.length; bit++) {
       byte[] changed = entry.clone();
       changed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));

@@ -18,7 +18,7 @@ public record StoredRelease(String name) {
   public static final StoredRelease FIRST = new StoredRelease("release-0.1");
 
   /** With one coordinator. */
-  static final StoredRelease SECOND = new StoredRelease("release-0.2");
+  public static final StoredRelease SECOND = new StoredRelease("release-0.2");
 
   /** Of the administrator. */
   static final String PASSWORD = "fixture";

@@ -27,7 +27,18 @@ class EarlierBackupTest extends RestoreFixture {
   }
 
   @Test
-  void valuesComeBackAsTheyWereStored() throws Exception {
+  void testKeysAndTablesThatShareANameAllComeBack() throws Exception {
+    String columns = " (\"n\" integer NOT NULL, CONSTRAINT \"t_pkey\" PRIMARY KEY (\"n\"))";
+    table("old", "CREATE TABLE \"old\"" + columns, "1\n");
+    table("t", "CREATE TABLE \"t\"" + columns, "2\n");
+    table("t_pkey", "CREATE TABLE \"t_pkey\" (\"n\" integer)", "3\n");
+    restore();
+    assertThat(sql.run("SELECT * FROM old, t, t_pkey")).containsExactly("1|2|3");
+    assertThat(sql.failure("INSERT INTO old VALUES (1)")).isEqualTo("23505");
+    assertThat(sql.failure("INSERT INTO t VALUES (2)")).isEqualTo("23505");
+  }
+
+  @Test void valuesComeBackAsTheyWereStored() throws Exception {
     String name = "\u00e9".repeat(40);
     String json = "{\"a\\\\u0000\": 1.50, \"b\": \"\\\\u0000\"}";
     String row = String.join("\t", "oak", "{oak}", "toolong", "\u00e9", name, json) + "\n";

@@ -1,4 +1,5 @@
 package org.geoquilt.client;
+import org.geoquilt.data.format.ListedName;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -36,14 +37,13 @@ record RoundTrip(TestCluster cluster, SqlClient sql) {
   void empty() throws SQLException {
     for (List<String> relation : relations("kind LIKE '%view' OR kind = 'table'").reversed()) {
       String kind = relation.getLast().replaceFirst("(?s)CREATE (.*?) \".*", "$1");
-      String name = " IF EXISTS public." + Quoting.name(relation.getFirst()) + " CASCADE";
+      String name = " IF EXISTS " + ListedName.parse(relation.getFirst()).sql() + " CASCADE";
       try (Statement drop = sql.connection().createStatement()) {
         drop.execute("DROP " + kind + name);
       } catch (SQLException e) {
         // One whose query no longer works is listed as a table.
-        sql.run("DROP MATERIALIZED VIEW" + name);
-      }
-    }
+        sql.run("DROP MATERIALIZED VIEW" + name); } }
+    for (List<String> schema : relations("kind = 'schema'")) { sql.run("DROP SCHEMA " + Quoting.name(schema.getFirst()) + " CASCADE"); }
   }
 
   /** The definitions, and the rows of each table in their order. */
@@ -56,8 +56,7 @@ record RoundTrip(TestCluster cluster, SqlClient sql) {
             .toList()) {
       lines.addAll(
           sql.run(
-              "SELECT row_number() OVER (), * FROM public."
-                  + Quoting.name(table.getFirst())
+              "SELECT row_number() OVER (), * FROM " + ListedName.parse(table.getFirst()).sql()
                   + " ORDER BY 1"));
     }
     return lines;

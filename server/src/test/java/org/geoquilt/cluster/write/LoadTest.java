@@ -206,20 +206,19 @@ class LoadTest {
     for (String source : List.of("first", "second")) {
       commit(load -> load.append(load.create(source, COLUMNS).id(), points(0, 100)));
     }
-    workers.remove("w0").stop();
-    append("first");
+    Snapshot seen = catalog.latest();
+ workers.remove("w0").stop(); append("first", seen);
     workers.remove("w1").stop();
-    assertThatThrownBy(() -> append("second")).hasMessageContaining("two replicas");
+    assertThatThrownBy(() -> append("second", seen)).hasMessageContaining("two replicas");
     workers.remove("w2").stop();
-    assertThatThrownBy(() -> append("second")).hasMessageContaining("no reachable replica");
-    append("first");
-    assertThat(parts()).hasSize(1);
+    assertThatThrownBy(() -> append("second", seen)).hasMessageContaining("no reachable replica");
+    assertThatThrownBy(() -> append("first", seen)).hasMessageContaining("already"); assertThat(parts()).hasSize(1);
   }
 
-  private void append(String source) {
+  private void append(String source, Snapshot seen) {
     new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(directory))
         .append(
-            List.of(catalog.latest().requireTable(source), catalog.latest().requireTable("places")),
+            List.of(seen.requireTable(source), seen.requireTable("places")),
             LoadRequest.of(source),
             () -> {});
   }
