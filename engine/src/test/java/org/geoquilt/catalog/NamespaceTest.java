@@ -14,7 +14,8 @@ class NamespaceTest {
   private static final long PUBLIC = Schema.PUBLIC.oid();
 
   private static Table table(long oid, String name, TableRule... rules) {
-    return new Table(oid, name, List.of(new Column("id", Type.INTEGER)), List.of()).withRules(List.of(rules));
+    return new Table(oid, name, List.of(new Column("id", Type.INTEGER)), List.of())
+        .withRules(List.of(rules));
   }
 
   private static TableRule.Key key(long oid, String name) {
@@ -31,8 +32,10 @@ class NamespaceTest {
     Table table = table(1, "t", key(2, "k"));
     Namespace namespace = Namespace.EMPTY.with(table).with(view(3, "v", table));
     for (String taken : List.of("t", "k", "v")) {
-      assertThatThrownBy(() -> namespace.with(table(4, taken))).hasMessageContaining("already exists");
-      assertThatThrownBy(() -> namespace.with(table(4, "u", key(5, taken)))).hasMessageContaining("already exists");
+      assertThatThrownBy(() -> namespace.with(table(4, taken)))
+          .hasMessageContaining("already exists");
+      assertThatThrownBy(() -> namespace.with(table(4, "u", key(5, taken))))
+          .hasMessageContaining("already exists");
       assertThat(namespace.freeName(PUBLIC, taken)).isEqualTo(taken + "1");
     }
   }
@@ -40,7 +43,8 @@ class NamespaceTest {
   @Test
   void testIndexesMoveAndGoWithTheirTable() {
     Table table = table(1, "t", key(2, "k"));
-    Namespace moved = Namespace.EMPTY.with(table).with(table.withIdentity(table.identity().inSchema(7)));
+    Namespace moved =
+        Namespace.EMPTY.with(table).with(table.withIdentity(table.identity().inSchema(7)));
     assertThat(moved.relationsIn(PUBLIC)).isEmpty();
     assertThat(moved.relationsIn(7)).extracting(Relation::name).containsExactly("k", "t");
     assertThat(moved.without(table).relations()).isEmpty();
@@ -50,7 +54,10 @@ class NamespaceTest {
   @Test
   void testTwoTablesSwapTheirNames() {
     Namespace swapped =
-        Namespace.EMPTY.with(table(1, "a")).with(table(2, "b")).replace(List.of(), List.of(table(1, "b"), table(2, "a")));
+        Namespace.EMPTY
+            .with(table(1, "a"))
+            .with(table(2, "b"))
+            .replace(List.of(), List.of(table(1, "b"), table(2, "a")));
     assertThat(swapped.relation(PUBLIC, "a").orElseThrow().oid()).isEqualTo(2);
   }
 
@@ -75,7 +82,8 @@ class NamespaceTest {
         Table table = table(oid, oid + "_" + random.nextInt(2), key(100 + oid, "k" + oid));
         next = random.nextInt(3) == 0 ? next.without(table) : next.with(table);
       }
-      assertThat(next.changesSince(base)).containsExactlyInAnyOrderElementsOf(next.settled().changesSince(base));
+      assertThat(next.changesSince(base))
+          .containsExactlyInAnyOrderElementsOf(next.settled().changesSince(base));
       assertThat(next.equals(base)).isEqualTo(next.tables().equals(base.tables()));
       base = next.settled();
     }
@@ -83,9 +91,11 @@ class NamespaceTest {
 
   @Test
   void testGeneratedNamesAreCutAsInPostgresql() {
-    assertThat(GeneratedNames.choose("t", "a_b", "key", Set.of("t_a_b_key")::contains)).isEqualTo("t_a_b_key1");
+    assertThat(GeneratedNames.choose("t", "a_b", "key", Set.of("t_a_b_key")::contains))
+        .isEqualTo("t_a_b_key1");
     assertThat(GeneratedNames.choose("t".repeat(63), "c".repeat(63), "idx", _ -> false))
         .isEqualTo("t".repeat(29) + "_" + "c".repeat(29) + "_idx");
-    assertThat(GeneratedNames.choose("é".repeat(31), "", "pkey", _ -> false)).isEqualTo("é".repeat(29) + "_pkey");
+    assertThat(GeneratedNames.choose("é".repeat(31), "", "pkey", _ -> false))
+        .isEqualTo("é".repeat(29) + "_pkey");
   }
 }

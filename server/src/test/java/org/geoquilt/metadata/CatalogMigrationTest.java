@@ -1,19 +1,13 @@
 package org.geoquilt.metadata;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.Snapshot;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
-import java.util.regex.Pattern;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
@@ -32,16 +30,24 @@ import org.geoquilt.node.StoredRelease;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The catalogs that earlier releases wrote, in memory, so that their migration can be cut off anywhere. */
+/**
+ * The catalogs that earlier releases wrote, in memory, so that their migration can be cut off
+ * anywhere.
+ */
 class CatalogMigrationTest {
   /** As the killed nodes left it, with their ephemeral entries. */
   private static final Map<String, MetadataStore.Entry> RUNNING = new TreeMap<>();
 
   private static final Map<String, MetadataStore.Entry> RUNNING_SECOND = new TreeMap<>();
 
-  /** The entries that the upgrade's commit writes, with chunk ids and times that differ each time. */
-  private static final Pattern OF_THE_COMMIT = Pattern.compile("/geoquilt/(head|ids|(versions|chunks|writes)/.*|notes/=starts)");
+  /**
+   * The entries that the upgrade's commit writes, with chunk ids and times that differ each time.
+   */
+  private static final Pattern OF_THE_COMMIT =
+      Pattern.compile("/geoquilt/(head|ids|(versions|chunks|writes)/.*|notes/=starts)");
 
   @BeforeAll
   static void read(@TempDir Path directory) throws IOException {
@@ -49,11 +55,14 @@ class CatalogMigrationTest {
     RUNNING.putAll(
         StoreCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP));
     Path second = StoredRelease.SECOND.unpackInto(directory.resolve("second"));
-    RUNNING_SECOND.putAll(StoreCopy.read(second.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP));
+    RUNNING_SECOND.putAll(
+        StoreCopy.read(second.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP));
   }
 
   private static Map<String, MetadataStore.Entry> stopped(int format) {
-    return Maps.filterKeys(format == 1 ? RUNNING : RUNNING_SECOND, path -> !path.startsWith(CatalogEntries.ALIVE + "/"));
+    return Maps.filterKeys(
+        format == 1 ? RUNNING : RUNNING_SECOND,
+        path -> !path.startsWith(CatalogEntries.ALIVE + "/"));
   }
 
   private static Map<String, String> bytesIn(MemoryEnsemble ensemble) {
@@ -106,14 +115,16 @@ class CatalogMigrationTest {
   void testMigrationMayBeKilledAtEveryStep(int format) {
     MemoryEnsemble expected = migrated(format);
     int steps = 0;
-    while (isKilledAt(format, steps, Fault.LOSE_REQUEST, expected) && isKilledAt(format, steps, Fault.LOSE_ANSWER, expected)) {
+    while (isKilledAt(format, steps, Fault.LOSE_REQUEST, expected)
+        && isKilledAt(format, steps, Fault.LOSE_ANSWER, expected)) {
       steps++;
     }
     assertThat(steps).isGreaterThanOrEqualTo(format == 1 ? 10 : 5);
   }
 
   /** False if the migration has fewer steps. */
-  private static boolean isKilledAt(int format, int step, Fault last, MemoryEnsemble expected) { MemoryEnsemble ensemble = new MemoryEnsemble(stopped(format));
+  private static boolean isKilledAt(int format, int step, Fault last, MemoryEnsemble expected) {
+    MemoryEnsemble ensemble = new MemoryEnsemble(stopped(format));
     MemoryEnsemble.Client killed = ensemble.connect();
     AtomicInteger sent = new AtomicInteger();
     killed.setFaults(
@@ -130,7 +141,8 @@ class CatalogMigrationTest {
     } else {
       assertThat(next.latest().namespace()).isEqualTo(whole.namespace());
     }
-    // An earlier release needs the head to start: it gets that only while nothing at all has changed.
+    // An earlier release needs the head to start: it gets that only while nothing at all has
+    // changed.
     if (EntryFormat.isEarlier(ensemble.entries().get(CatalogEntries.HEAD).data())) {
       assertThat(bytesIn(ensemble)).isEqualTo(bytesIn(new MemoryEnsemble(stopped(format))));
     }
@@ -140,8 +152,11 @@ class CatalogMigrationTest {
     assertThat(resumed.namespace()).isEqualTo(whole.namespace());
     assertThat(resumed.layout()).isEqualTo(whole.layout());
     assertThat(bytesBesideTheCommit(ensemble)).isEqualTo(bytesBesideTheCommit(expected));
-    assertThat(ensemble.entries().keySet()).filteredOn(path -> path.startsWith(CatalogEntries.CHUNKS))
-        .hasSameSizeAs(Sets.filter(expected.entries().keySet(), path -> path.startsWith(CatalogEntries.CHUNKS)));
+    assertThat(ensemble.entries().keySet())
+        .filteredOn(path -> path.startsWith(CatalogEntries.CHUNKS))
+        .hasSameSizeAs(
+            Sets.filter(
+                expected.entries().keySet(), path -> path.startsWith(CatalogEntries.CHUNKS)));
     return sent.get() > step;
   }
 
@@ -156,8 +171,12 @@ class CatalogMigrationTest {
     Snapshot upgraded = new Catalog(migrated(format).connect()).latest();
 
     assertThat(upgraded.parts()).isEqualTo(old.parts());
-    assertThat(upgraded.tables()).extracting(Table::oid).isEqualTo(Lists.transform(old.tables(), Table::id));
-    assertThat(upgraded.namespace().viewsOn(upgraded.requireTable("spots").oid())).extracting(Table::name).contains("kinds");
+    assertThat(upgraded.tables())
+        .extracting(Table::oid)
+        .isEqualTo(Lists.transform(old.tables(), Table::id));
+    assertThat(upgraded.namespace().viewsOn(upgraded.requireTable("spots").oid()))
+        .extracting(Table::name)
+        .contains("kinds");
     Table ruled = upgraded.requireTable("ruled");
     assertThat(ruled.indexes()).isNotEmpty().hasSameSizeAs(ruled.rules(TableRule.Key.class));
   }
@@ -166,8 +185,10 @@ class CatalogMigrationTest {
   @Test
   void testUpgradeDoesNotHideThatTheCatalogWentBack() {
     Lineage upgraded = new Catalog(migrated(2).connect()).lineage().orElseThrow();
-    List<Lineage.Start> oldStarts = CoordinatorStarts.read(new CatalogEntries(new MemoryEnsemble(stopped(2)).connect()));
-    Lineage seenByAWorker = new Lineage(upgraded.cluster(), upgraded.recoveries(), upgraded.version(), oldStarts);
+    List<Lineage.Start> oldStarts =
+        CoordinatorStarts.read(new CatalogEntries(new MemoryEnsemble(stopped(2)).connect()));
+    Lineage seenByAWorker =
+        new Lineage(upgraded.cluster(), upgraded.recoveries(), upgraded.version(), oldStarts);
     assertThat(upgraded.conflictWith(seenByAWorker)).isPresent();
   }
 
@@ -219,7 +240,10 @@ class CatalogMigrationTest {
     for (long id : root.getTablesList()) {
       CatalogProto.TableIndex index = chunk(entries, id, CatalogProto.TableIndex.parser());
       Table table = ChunkMessages.table(index, List.of());
-      assertThat(ChunkMessages.table(ChunkMessages.tableIndex(table, index.getPartRunsList()), List.of())).isEqualTo(table);
+      assertThat(
+              ChunkMessages.table(
+                  ChunkMessages.tableIndex(table, index.getPartRunsList()), List.of()))
+          .isEqualTo(table);
       for (long run : index.getPartRunsList()) {
         CatalogProto.PartRun parts = chunk(entries, run, CatalogProto.PartRun.parser());
         assertThat(ChunkMessages.partRun(ChunkMessages.parts(parts))).isEqualTo(parts);

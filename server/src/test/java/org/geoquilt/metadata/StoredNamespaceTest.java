@@ -3,7 +3,6 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -31,29 +30,39 @@ class StoredNamespaceTest {
 
   private Snapshot commit(UnaryOperator<Namespace> change) {
     try (Lease lease = writer.openWrite()) {
-      return writer.update(lease, base -> new CatalogChange(base.withNamespace(change.apply(base.namespace()))));
+      return writer.update(
+          lease, base -> new CatalogChange(base.withNamespace(change.apply(base.namespace()))));
     }
   }
 
   private static Table table(long oid, String name, TableRule... rules) {
-    return new Table(oid, name, List.of(new Column("id", Type.INTEGER)), List.of()).withRules(List.of(rules));
+    return new Table(oid, name, List.of(new Column("id", Type.INTEGER)), List.of())
+        .withRules(List.of(rules));
   }
 
   private static CatalogObject randomObject(long oid, Random random) {
     String name = oid + "_" + random.nextInt(3);
     if (oid % 10 == 0) {
-      return new Schema(oid, name, "ann", Optional.of("gateway-1").filter(_ -> random.nextBoolean()));
+      return new Schema(
+          oid, name, "ann", Optional.of("gateway-1").filter(_ -> random.nextBoolean()));
     }
     Table table = table(oid, name);
     var element = new TableRule.PlainIndex.Element("lower ( id )", "desc");
     return table
         .withIdentity(new RelationIdentity(oid, random.nextInt(3), name, "bob"))
-        .withColumns(table.columns(), table.columnIds().plusColumn().minusColumnAt(random.nextInt(2)))
+        .withColumns(
+            table.columns(), table.columnIds().plusColumn().minusColumnAt(random.nextInt(2)))
         .withRules(
             List.of(
-                new TableRule.Key("k" + oid, List.of("id"), false, random.nextBoolean(), 1000 + oid),
-                new TableRule.PlainIndex("i" + oid, "gist", List.of(element), List.of("id"), "id > 0", 2000 + oid),
-                new TableRule.View("TABLE t", List.of(ViewSource.of(random.nextBoolean() ? null : "s", "t", table)), true, true)));
+                new TableRule.Key(
+                    "k" + oid, List.of("id"), false, random.nextBoolean(), 1000 + oid),
+                new TableRule.PlainIndex(
+                    "i" + oid, "gist", List.of(element), List.of("id"), "id > 0", 2000 + oid),
+                new TableRule.View(
+                    "TABLE t",
+                    List.of(ViewSource.of(random.nextBoolean() ? null : "s", "t", table)),
+                    true,
+                    true)));
   }
 
   @Test
@@ -73,19 +82,22 @@ class StoredNamespaceTest {
       before = committed.committedAt();
       Snapshot read = (random.nextBoolean() ? follower : new Catalog(ensemble.connect())).latest();
       assertThat(read).isEqualTo(committed);
-      assertThat(List.copyOf(read.namespace().relations())).isEqualTo(List.copyOf(wanted.relations()));
+      assertThat(List.copyOf(read.namespace().relations()))
+          .isEqualTo(List.copyOf(wanted.relations()));
     }
     commit(all -> all.replace(all.tables(), List.of()));
     writer.trimVersions(0);
     CatalogEntries entries = new CatalogEntries(ensemble.connect());
     VersionReader versions = new VersionReader(entries);
-    assertThat(entries.numbers(CatalogEntries.CHUNKS)).containsExactlyInAnyOrderElementsOf(versions.load(versions.head().value()).chunkIds());
+    assertThat(entries.numbers(CatalogEntries.CHUNKS))
+        .containsExactlyInAnyOrderElementsOf(versions.load(versions.head().value()).chunkIds());
   }
 
   /** A list of all tables would take 8 bytes for each, and every version would hold one. */
   @Test
   void testCommitToOneOfManyTablesWritesLittle() {
-    List<Table> tables = LongStream.rangeClosed(1, 5000).mapToObj(oid -> table(oid, "t" + oid)).toList();
+    List<Table> tables =
+        LongStream.rangeClosed(1, 5000).mapToObj(oid -> table(oid, "t" + oid)).toList();
     commit(all -> all.replace(List.of(), tables));
     commit(all -> all.with(tables.getFirst().counting(1, 0)));
     long before = ensemble.bytes();
@@ -120,12 +132,16 @@ class StoredNamespaceTest {
   void testUpgradeGivesKeysFreeNames() {
     TableRule.Key key = new TableRule.Key("t_pkey", List.of("id"), true);
     Namespace namespace = upgraded(table(1, "old", key), table(2, "t", key), table(3, "t_pkey1"));
-    assertThat(namespace.relations()).extracting(Relation::name).containsExactly("old", "t", "t_pkey1", "t_pkey", "t_pkey2");
+    assertThat(namespace.relations())
+        .extracting(Relation::name)
+        .containsExactly("old", "t", "t_pkey1", "t_pkey", "t_pkey2");
   }
 
   @Test
   void testUpgradeDropsTemporaryTables() {
-    assertThat(upgraded(table(1, "pg_temp_5eed_t"), table(2, "t")).tables()).extracting(Table::name).containsExactly("t");
+    assertThat(upgraded(table(1, "pg_temp_5eed_t"), table(2, "t")).tables())
+        .extracting(Table::name)
+        .containsExactly("t");
   }
 
   @Test

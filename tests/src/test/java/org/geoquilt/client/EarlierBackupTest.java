@@ -38,7 +38,8 @@ class EarlierBackupTest extends RestoreFixture {
     assertThat(sql.failure("INSERT INTO t VALUES (2)")).isEqualTo("23505");
   }
 
-  @Test void valuesComeBackAsTheyWereStored() throws Exception {
+  @Test
+  void valuesComeBackAsTheyWereStored() throws Exception {
     String name = "\u00e9".repeat(40);
     String json = "{\"a\\\\u0000\": 1.50, \"b\": \"\\\\u0000\"}";
     String row = String.join("\t", "oak", "{oak}", "toolong", "\u00e9", name, json) + "\n";

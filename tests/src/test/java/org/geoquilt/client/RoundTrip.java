@@ -1,5 +1,4 @@
 package org.geoquilt.client;
-import org.geoquilt.data.format.ListedName;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
@@ -42,8 +42,12 @@ record RoundTrip(TestCluster cluster, SqlClient sql) {
         drop.execute("DROP " + kind + name);
       } catch (SQLException e) {
         // One whose query no longer works is listed as a table.
-        sql.run("DROP MATERIALIZED VIEW" + name); } }
-    for (List<String> schema : relations("kind = 'schema'")) { sql.run("DROP SCHEMA " + Quoting.name(schema.getFirst()) + " CASCADE"); }
+        sql.run("DROP MATERIALIZED VIEW" + name);
+      }
+    }
+    for (List<String> schema : relations("kind = 'schema'")) {
+      sql.run("DROP SCHEMA " + Quoting.name(schema.getFirst()) + " CASCADE");
+    }
   }
 
   /** The definitions, and the rows of each table in their order. */
@@ -56,7 +60,8 @@ record RoundTrip(TestCluster cluster, SqlClient sql) {
             .toList()) {
       lines.addAll(
           sql.run(
-              "SELECT row_number() OVER (), * FROM " + ListedName.parse(table.getFirst()).sql()
+              "SELECT row_number() OVER (), * FROM "
+                  + ListedName.parse(table.getFirst()).sql()
                   + " ORDER BY 1"));
     }
     return lines;

@@ -69,7 +69,8 @@ class NamespaceConflictsTest {
           CREATE VIEW s.v AS TABLE s.t       | ALTER TABLE s.t DROP b            | 40001
           ALTER TABLE s.t DROP b             | CREATE VIEW s.v AS TABLE s.t      | 40001
           """)
-  void testSecondOfTwoConflictingCommitsFails(String second, String first, String state) throws SQLException {
+  void testSecondOfTwoConflictingCommitsFails(String second, String first, String state)
+      throws SQLException {
     ann.run("BEGIN; " + second);
     bob.run(first);
     assertThat(ann.failure("COMMIT")).isEqualTo(state);
@@ -114,7 +115,8 @@ class NamespaceConflictsTest {
 
   private static Table table(String schema, String name) {
     Namespace namespace = CLUSTER.catalog().latest().namespace();
-    return (Table) namespace.relation(namespace.schema(schema).orElseThrow().oid(), name).orElseThrow();
+    return (Table)
+        namespace.relation(namespace.schema(schema).orElseThrow().oid(), name).orElseThrow();
   }
 
   @Test
@@ -155,13 +157,18 @@ class NamespaceConflictsTest {
         String other = (random.nextBoolean() ? "s.r" : "other.r") + random.nextInt(4);
         String form = forms.get(random.nextInt(forms.size()));
         try {
-          client.run(form.formatted(schema, schema + ".r" + random.nextInt(4), other, "r" + random.nextInt(4)));
+          client.run(
+              form.formatted(
+                  schema, schema + ".r" + random.nextInt(4), other, "r" + random.nextInt(4)));
           committed++;
         } catch (SQLException refused) {
-          assertThat(refused.getSQLState()).as(refused.getMessage()).matches("40001|42...|3F000|2BP01|0A000");
+          assertThat(refused.getSQLState())
+              .as(refused.getMessage())
+              .matches("40001|42...|3F000|2BP01|0A000");
         }
         assertWhole();
-        assertThat(client.run("SELECT name FROM system.definitions WHERE kind = 'broken view'")).isEmpty();
+        assertThat(client.run("SELECT name FROM system.definitions WHERE kind = 'broken view'"))
+            .isEmpty();
       }
     }
     return committed;

@@ -107,7 +107,6 @@ class SharedModifiersTest {
     Table view = head.requireTable(name);
     List<Column> plain =
         view.columns().stream().map(each -> new Column(each.name(), each.type())).toList();
-    return new CatalogChange(
-        head.withTable(new Table(view.id(), name, plain, view.parts()).withRules(view.rules())));
+    return new CatalogChange(head.withTable(view.withColumns(plain, view.columnIds())));
   }
 }

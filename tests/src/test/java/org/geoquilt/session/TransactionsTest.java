@@ -287,14 +287,14 @@ class TransactionsTest {
 
   @Test
   void aTemporaryTableIsNeverMistakenForALastingOne() throws SQLException {
-    assertThat(ann.failure("CREATE TEMP TABLE IF NOT EXISTS plots (id int); TRUNCATE plots"))
-        .isEqualTo("0A000");
+    ann.run("CREATE TEMP TABLE IF NOT EXISTS plots (id int); TRUNCATE plots");
     assertThat(bob.run(IDS)).containsExactly("1", "2");
 
     ann.run("CREATE TEMP TABLE copies (id int); CREATE TEMP TABLE IF NOT EXISTS copies (id int)");
     ann.run("ALTER TABLE copies ADD COLUMN n int");
     bob.run("CREATE TABLE copies (id int)");
-    assertThat(ann.failure("INSERT INTO public.copies VALUES (1)")).isEqualTo("0A000");
+    ann.run("INSERT INTO public.copies VALUES (1)");
+    assertThat(bob.run("TABLE copies")).containsExactly("1");
     bob.run("DROP TABLE copies");
     assertThat(ann.run("TABLE copies")).isEmpty();
   }
@@ -335,7 +335,7 @@ class TransactionsTest {
   void aSettingThatCouldNotBeHonouredIsRefused() {
     assertThat(ann.failure("SET DateStyle TO German")).isEqualTo("0A000");
     assertThat(ann.failure("SET TIME ZONE 'Europe/Atlantis'")).isEqualTo("22023");
-    assertThat(ann.failure("SET search_path TO staging")).isEqualTo("22023");
+    assertThat(ann.failure("SELECT set_config('search_path', 'a b', false)")).isEqualTo("22023");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");
     assertThat(ann.failure("SET geoquilt.load_lable = 'x'")).isEqualTo("42704");
   }

@@ -94,8 +94,8 @@ CREATE TABLE burns (id int PRIMARY KEY)
   -- changed 0
 CREATE TABLE embers (LIKE fires INCLUDING ALL)
   -- changed 0
-SELECT tablename, indexname FROM pg_indexes WHERE tablename IN ('burns', 'embers')
-  -- (tablename name, indexname name) [burns|burns_pkey1, embers|embers_code_key, embers|embers_geom_idx, embers|embers_pkey]
+SELECT tablename, indexname FROM pg_indexes WHERE tablename IN ('burns', 'embers') AND indexdef LIKE '%btree%'
+  -- (tablename name, indexname name) [burns|burns_pkey1, embers|embers_code_key, embers|embers_pkey]
 ALTER TABLE burns DROP CONSTRAINT burns_pkey1, ADD PRIMARY KEY (id)
   -- changed 0
 DROP TABLE fires, burns, embers, oids

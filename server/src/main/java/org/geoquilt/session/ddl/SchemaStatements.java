@@ -98,6 +98,9 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
     for (Schema schema : schemas) {
       if (context.names().isOfOtherSession(schema)) {
         context.transaction().access().require(Optional.of(Role.ADMINISTRATOR));
+      } else if (schema.isTemporary()) {
+        throw SqlException.unsupported(
+            "dropping the session's temporary schema", "Use DISCARD ALL.");
       }
       List<Relation> contents =
           namespace().relationsIn(schema.oid()).stream()

@@ -3,6 +3,7 @@ package org.geoquilt.session.system;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.session.system.SystemView.row;
 
+import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,16 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.IndexColumns;
 
 /** The indexes, as {@code pg_index}, {@code pg_indexes} and {@code pg_get_indexdef} show them. */
 record PgIndexes(SystemCatalog database) {
   private static final Map<String, Integer> METHOD_OIDS =
       Map.of("btree", 403, "hash", 405, "gist", 783, "gin", 2742, "brin", 3580, "spgist", 4000);
+
+  private static final List<String> OPTION_KEYWORDS =
+      List.of("collate", "asc", "desc", "nulls", "first", "last");
 
   /** An index of a table. */
   record Listed(PgRelation table, TableRule.Indexed rule) {
@@ -159,8 +164,20 @@ record PgIndexes(SystemCatalog database) {
 
   private static String listed(List<PlainIndex.Element> elements) {
     return elements.stream()
-        .map(it -> expression(it) + (it.options().isEmpty() ? "" : " " + compact(it.options())))
+        .map(it -> expression(it) + (it.options().isEmpty() ? "" : " " + options(it)))
         .collect(joining(", "));
+  }
+
+  /** PostgreSQL writes their keywords in capitals. */
+  private static String options(PlainIndex.Element element) {
+    return PgConstraints.compact(
+        Lexer.tokens(element.options()).stream()
+            .map(
+                token ->
+                    OPTION_KEYWORDS.stream().anyMatch(token::is)
+                        ? new Token(token.kind(), Ascii.toUpperCase(token.text()))
+                        : token)
+            .toList());
   }
 
   private static String expression(PlainIndex.Element element) {

@@ -207,12 +207,14 @@ class LoadTest {
       commit(load -> load.append(load.create(source, COLUMNS).id(), points(0, 100)));
     }
     Snapshot seen = catalog.latest();
- workers.remove("w0").stop(); append("first", seen);
+    workers.remove("w0").stop();
+    append("first", seen);
     workers.remove("w1").stop();
     assertThatThrownBy(() -> append("second", seen)).hasMessageContaining("two replicas");
     workers.remove("w2").stop();
     assertThatThrownBy(() -> append("second", seen)).hasMessageContaining("no reachable replica");
-    assertThatThrownBy(() -> append("first", seen)).hasMessageContaining("already"); assertThat(parts()).hasSize(1);
+    assertThatThrownBy(() -> append("first", seen)).hasMessageContaining("already");
+    assertThat(parts()).hasSize(1);
   }
 
   private void append(String source, Snapshot seen) {
