@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -21,12 +22,15 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.tiling.sampling.Sample;
 import org.locationtech.jts.geom.Point;
 
@@ -102,8 +106,15 @@ final class Client implements LoadPreparation {
         writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
         writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       }
-      referee.acknowledged(label, writes.id(), writes.commit(label));
+      referee.acknowledged(label, writes.id(), writes.commit(LoadRequest.of(label), this::count));
     }
+  }
+
+  /** The table has no key, so a commit's only query is the count that finds row conflicts. */
+  private void count(Plan plan, Snapshot snapshot, String purpose, Consumer<Batch> answer) {
+    referee.count("searches for conflicts");
+    long rows = scan(snapshot).size();
+    answer.accept(new Batch(1, List.of(Vector.of(Type.BIGINT, rows))));
   }
 
   private static Batch batch(Stream<Object[]> rows) {
@@ -157,8 +168,15 @@ final class Client implements LoadPreparation {
     }
   }
 
-  /** Believes any worker for the keys that it says it holds, replica or not. */
   private List<SimulatedRow> read(Snapshot snapshot) {
+    List<SimulatedRow> rows = scan(snapshot);
+    referee.checkAnswer(snapshot, rows);
+    rows.sort(Comparator.comparingLong(SimulatedRow::id));
+    return rows;
+  }
+
+  /** Believes any worker for the keys that it says it holds, replica or not. */
+  private List<SimulatedRow> scan(Snapshot snapshot) {
     List<SimulatedWorker> workers = new ArrayList<>(world.workers());
     Collections.shuffle(workers, world.random());
     List<SimulatedRow> rows = new ArrayList<>();
@@ -172,8 +190,6 @@ final class Client implements LoadPreparation {
     if (!unread.isEmpty()) {
       throw new SqlException(SqlState.UNAVAILABLE, "no replica has " + unread);
     }
-    referee.checkAnswer(snapshot, rows);
-    rows.sort(Comparator.comparingLong(SimulatedRow::id));
     return rows;
   }
 
