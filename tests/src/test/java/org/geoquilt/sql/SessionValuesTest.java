@@ -93,13 +93,14 @@ class SessionValuesTest {
     run("CREATE TEMP TABLE draft AS SELECT 1 AS n");
     for (String sql :
         List.of(
-            "DROP TABLE IF EXISTS public.draft",
+            "DROP TABLE public.draft",
             "INSERT INTO \"public\".\"draft\" VALUES (2)",
             "TRUNCATE PUBLIC.DRAFT",
             "ALTER TABLE public.draft ADD m int",
             "SELECT * FROM public.draft")) {
-      assertThat(answer(sql)).as(sql).isEqualTo("error 0A000");
+      assertThat(answer(sql)).as(sql).isEqualTo("error 42P01");
     }
+    run("DROP TABLE IF EXISTS public.draft");
     assertThat(answer("SELECT * FROM draft")).endsWith("[1]");
     run("DROP TABLE draft", "CREATE TABLE public.draft (n int)", "DROP TABLE public.draft");
   }

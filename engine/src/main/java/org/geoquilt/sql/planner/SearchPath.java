@@ -21,6 +21,8 @@ public record SearchPath(List<String> schemas, Optional<String> temporarySchema)
   public static final SearchPath PUBLIC =
       new SearchPath(List.of(Schema.PUBLIC.name()), Optional.empty());
 
+  private static final int MAX_SCHEMAS = 100;
+
   private static final Pattern ITEM =
       Pattern.compile("\\s*+(?:\"((?:[^\"]|\"\")*+)\"|([^\\s,\"][^\\s,]*+))\\s*+(?:,(?!$)|$)");
 
@@ -37,12 +39,14 @@ public record SearchPath(List<String> schemas, Optional<String> temporarySchema)
     return new SearchPath(names, temporarySchema);
   }
 
-  /** The names in a value of {@code search_path}. Nothing if it is not a list of names. */
+  /**
+   * The names in a value of {@code search_path}. Nothing if it is no list of names, or too long.
+   */
   public static Optional<List<String>> namesIn(String setting) {
     List<String> names = new ArrayList<>();
     Matcher item = ITEM.matcher(setting);
     for (int at = 0; at < setting.length() && !setting.isBlank(); at = item.end()) {
-      if (!item.region(at, setting.length()).lookingAt()) {
+      if (names.size() == MAX_SCHEMAS || !item.region(at, setting.length()).lookingAt()) {
         return Optional.empty();
       }
       String name =

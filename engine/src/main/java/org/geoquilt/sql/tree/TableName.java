@@ -1,5 +1,6 @@
 package org.geoquilt.sql.tree;
 
+import java.util.Comparator;
 import java.util.List;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
@@ -7,7 +8,11 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Tokens;
 
 /** The name of a table as it was written. The schema is null if none was. */
-public record TableName(String schema, String name) {
+public record TableName(String schema, String name) implements Comparable<TableName> {
+  private static final Comparator<TableName> ORDER =
+      Comparator.comparing(TableName::name)
+          .thenComparing(TableName::schema, Comparator.nullsFirst(Comparator.naturalOrder()));
+
   public static final String PUBLIC = "public";
 
   /**
@@ -65,6 +70,12 @@ public record TableName(String schema, String name) {
   /** The single name by which Calcite knows the table. */
   public String key() {
     return schema == null ? name : schema + ColumnNames.MARK + name;
+  }
+
+  /** A hash table needs an order to stay fast among names whose hash codes collide. */
+  @Override
+  public int compareTo(TableName other) {
+    return ORDER.compare(this, other);
   }
 
   @Override
