@@ -4,6 +4,7 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.function.RaiseError;
 import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.function.array.ArrayFunctions;
 import org.geoquilt.expression.function.comparison.ComparisonOperators;
@@ -52,6 +53,7 @@ public final class BuiltinFunctions {
     ComparisonOperators.defineIn(registry);
     RaiseError.defineIn(registry);
     SessionCallback.defineIn(registry);
+    SequenceCalls.defineIn(registry);
     OidNames.defineIn(registry);
     RecordFields.defineIn(registry);
 

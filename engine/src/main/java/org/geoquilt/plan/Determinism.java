@@ -2,7 +2,9 @@ package org.geoquilt.plan;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 
 /**
@@ -120,6 +122,18 @@ public final class Determinism {
 
   private static boolean choosesNoRow(List<AggregateCall> calls) {
     return calls.stream().noneMatch(call -> call.function().equals("any_value"));
+  }
+
+  /** Whether a logical operator calls a sequence function, which only the gateway can do. */
+  public static boolean callsSequences(Plan operator) {
+    return expressions(operator).stream().anyMatch(SequenceCalls::occurIn);
+  }
+
+  /** The calls of sequence functions in all the operators of a logical plan. */
+  public static Stream<Expr.Call> sequenceCalls(Plan plan) {
+    return Stream.concat(
+        expressions(plan).stream().filter(SequenceCalls::occurIn).flatMap(SequenceCalls::in),
+        plan.inputs().stream().flatMap(Determinism::sequenceCalls));
   }
 
   /** Those of one logical operator, and not of its inputs. */

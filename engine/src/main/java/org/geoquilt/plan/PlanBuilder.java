@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
@@ -172,5 +173,32 @@ public final class PlanBuilder {
     BitSet both = (BitSet) some.clone();
     both.or(others);
     return both;
+  }
+
+  /** A logical plan, with each expression of each of its operators rewritten. */
+  public static Plan mapExpressions(Plan plan, UnaryOperator<Expr> rewrite) {
+    Plan step = plan.mapInputs(input -> mapExpressions(input, rewrite));
+    return switch (step) {
+      case Filter(Plan input, Expr condition) -> new Filter(input, rewrite.apply(condition));
+      case Project(Plan input, List<Expr> values) ->
+          new Project(input, values.stream().map(rewrite).toList());
+      case Join join ->
+          new Join(join.kind(), join.left(), join.right(), rewrite.apply(join.condition()));
+      case NearestJoin join ->
+          new NearestJoin(
+              join.kind(),
+              join.left(),
+              join.right(),
+              rewrite.apply(join.condition()),
+              rewrite.apply(join.distance()),
+              join.tieBreaks().stream()
+                  .map(
+                      key ->
+                          new NearestJoin.TieBreak(
+                              rewrite.apply(key.value()), key.descending(), key.nullsFirst()))
+                  .toList(),
+              join.count());
+      default -> step;
+    };
   }
 }

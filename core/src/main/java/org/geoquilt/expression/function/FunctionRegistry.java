@@ -132,7 +132,7 @@ public final class FunctionRegistry {
       add(
           result,
           Overload.Nature.VOLATILE,
-          (call, arguments) -> BoxedCall.strict(call, arguments, body));
+          (call, arguments) -> BoxedCall.strict(call, arguments, body, kernels.of(call)));
     }
 
     public void returnsAnewGivenNulls(Type result, BoxedCall.Body body) {

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.factory;
 
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -9,7 +11,9 @@ import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.function.SessionCallback;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.GenerateOperator;
 import org.geoquilt.operator.PacedOperator;
 import org.geoquilt.operator.Projection;
@@ -29,6 +33,7 @@ import org.geoquilt.operator.write.FewRowsOperator;
 import org.geoquilt.operator.write.TableWriter;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Filter;
@@ -88,9 +93,14 @@ public final class OperatorFactory {
       case Values values -> BatchSource.inSlices(values.rows());
       case Filter filter -> filter(filter);
       case Project project -> project(project);
-      case Union union -> ConcatenatedSource.each(union.inputs(), this::open);
+      case Union union -> union(union);
       case IterativeDeepening attempts -> new DeepeningOperator(attempts, this::open, context);
       case Generate generate -> new GenerateOperator(generate, open(generate.input()), context);
+      // As in PostgreSQL, the rows that an OFFSET skips draw their numbers too.
+      case Limit(Project step, long offset, long count)
+          when offset > 0 && Determinism.callsSequences(step) ->
+          new LimitOperator(
+              open(new Limit(step, 0, LongMath.saturatedAdd(offset, count))), offset, count);
       // A projection must not fail for a row beyond the limit.
       case Limit(Project step, long offset, long count) ->
           open(step.mapInputs(rows -> new Limit(rows, offset, count)));
@@ -139,8 +149,30 @@ public final class OperatorFactory {
     return open(filter.input()).map(passing).withoutEmptyBatches();
   }
 
+  /** The rows of a list of VALUES are branches. One draw from a sequence serves them all. */
+  private BatchSource union(Union union) {
+    List<Expr> values = new ArrayList<>();
+    for (Plan branch : union.inputs()) {
+      if (branch instanceof Project(Values row, List<Expr> own) && row.rows().size() == 1) {
+        values.addAll(own);
+      }
+    }
+    SequenceCalls.expect(values, 1);
+    return ConcatenatedSource.each(union.inputs(), this::open);
+  }
+
   private BatchSource project(Project project) {
     Projection step = new Projection(project.expressions());
+    // Several calls of sequence functions take turns within each row.
+    if (Determinism.callsSequences(project)
+        && project.expressions().stream().flatMap(SequenceCalls::in).count() > 1) {
+      UnaryOperator<Batch> announce =
+          rows -> {
+            SequenceCalls.expect(project.expressions(), rows.size());
+            return rows;
+          };
+      return open(project.input()).map(announce).rowByRow().map(step);
+    }
     // What one row sets, that row and the next must read.
     if (project.expressions().stream().anyMatch(SessionCallback::setsParameter)) {
       return open(project.input()).rowByRow().map(step);

@@ -1,6 +1,7 @@
 package org.geoquilt.optimizer.distribution;
 
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.DistributedPlan;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
@@ -47,6 +48,8 @@ public final class ExchangePlanner {
       case PreAggregate _ -> new Placed(plan, new Distribution.Tiled());
       case Values _ -> Placed.atGateway(plan);
       case Fence fence -> place(fence.input());
+      case Project _, Filter _, Join _ when Determinism.callsSequences(plan) ->
+          Placed.atGateway(plan.mapInputs(ExchangePlanner::plan));
       case Project project -> project(project);
       case Filter _, Generate _, GroupLimit _ ->
           place(plan.inputs().getFirst()).then(rows -> plan.mapInputs(_ -> rows));

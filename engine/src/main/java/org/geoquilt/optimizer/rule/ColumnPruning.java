@@ -3,6 +3,8 @@ package org.geoquilt.optimizer.rule;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -60,7 +62,13 @@ public final class ColumnPruning {
           case NearestJoin join -> prune(join, read);
           case Window window -> prune(window, read);
           case Generate generate -> prune(generate, read);
-          case Project(Plan input, List<Expr> expressions) -> prune(input, pick(expressions, read));
+          case Project(Plan input, List<Expr> expressions) -> {
+            // A call that changes a sequence is made even if nothing reads its result.
+            IntStream.range(0, expressions.size())
+                .filter(i -> SequenceCalls.changeSequence(expressions.get(i)))
+                .forEach(read::set);
+            yield prune(input, pick(expressions, read));
+          }
           case Aggregate aggregate -> {
             read.set(0, aggregate.keys().size());
             List<AggregateCall> calls =

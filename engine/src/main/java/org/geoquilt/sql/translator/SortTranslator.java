@@ -15,6 +15,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
@@ -43,7 +44,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     Plan plan =
-        sorts ? new Sort(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
+        sorts ? sorted(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
     if (limited) {
       plan = new Limit(plan, offset, count);
     } else if (node.offset != null && relations.captured().isEmpty()) {
@@ -51,6 +52,36 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     }
     return OrderedPlan.project(
         plan, withLiterals(untyped, input.columns()), ordered ? order : List.of());
+  }
+
+  /**
+   * PostgreSQL calls the sequence functions of a select list after the sort, unless they are keys.
+   */
+  private Plan sorted(Plan rows, List<SortKey> order, long limit) {
+    if (!(rows instanceof Project(Plan source, List<Expr> items) && listCallsSequences())) {
+      return new Sort(rows, order, limit);
+    }
+    List<Integer> keys = order.stream().map(SortKey::column).distinct().toList();
+    Plan keyed = PlanBuilder.append(source, keys.stream().map(items::get).toList());
+    IntUnaryOperator moved = column -> PlanBuilder.width(source) + keys.indexOf(column);
+    List<Expr> later = new ArrayList<>(items);
+    keys.forEach(key -> later.set(key, PlanBuilder.columns(keyed).get(moved.applyAsInt(key))));
+    return new Project(
+        new Sort(
+            keyed,
+            order.stream().map(key -> key.on(moved.applyAsInt(key.column()))).toList(),
+            limit),
+        later);
+  }
+
+  private boolean listCallsSequences() {
+    return node.getInput() instanceof LogicalProject list
+        && !OpaqueCalls.find(
+                list.getProjects(),
+                meaning ->
+                    meaning instanceof CallMeaning.Function call
+                        && SequenceCalls.isFunction(call.name()))
+            .isEmpty();
   }
 
   /** A literal that is no sort key is left without a type, for INSERT to give it its column's. */

@@ -10,8 +10,10 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
@@ -163,9 +165,14 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     return names.contains(ColumnNames.PLACEHOLDER) ? 0 : names.size();
   }
 
-  /** A subquery is joined to all rows, so no guard could keep it from setting a parameter. */
+  /**
+   * A subquery is joined to all rows, so no guard could keep it from setting a parameter or a
+   * sequence.
+   */
   private Plan keepingEffects(Plan subquery, Use use, RelNode query) {
-    if (ExpressionExtractor.expressions(subquery).noneMatch(SessionCallback::setsParameter)) {
+    if (ExpressionExtractor.expressions(subquery).noneMatch(SessionCallback::setsParameter)
+        && Determinism.sequenceCalls(subquery)
+            .noneMatch(call -> call.function().equals(SequenceCalls.SETVAL))) {
       return subquery;
     }
     Expr guard = expressions.guard();
@@ -173,12 +180,13 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
       return new Limit(subquery, 0, 0);
     }
     if (!guard.equals(Expr.TRUE) || !expressions.guardIsWhole()) {
-      throw SqlException.unsupported("set_config in a subquery that only some rows need");
+      throw SqlException.unsupported("set_config or setval in a subquery that only some rows need");
     }
     // EXISTS leaves out its own select list in PostgreSQL too, but not those below it.
     boolean inOwnList =
         query instanceof LogicalProject list
-            && list.getProjects().stream().anyMatch(item -> calls(item, "set_config"));
+            && list.getProjects().stream()
+                .anyMatch(item -> calls(item, "set_config") || calls(item, SequenceCalls.SETVAL));
     return use == Use.EXISTS && !inOwnList ? new Fence(subquery) : subquery;
   }
 

@@ -8,17 +8,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
-import org.geoquilt.plan.Filter;
-import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
-import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Values;
 import org.geoquilt.runtime.InterruptibleText;
@@ -61,7 +58,7 @@ public final class ConfigHoisting {
         return plan;
       }
       Expr result = new Expr.Constant(make(first), first.call().type());
-      plan = mapExpressions(plan, value -> replace(value, first.call(), result));
+      plan = PlanBuilder.mapExpressions(plan, value -> replace(value, first.call(), result));
     }
   }
 
@@ -143,31 +140,5 @@ public final class ConfigHoisting {
             call.function(),
             call.arguments().stream().map(each -> replace(each, made, result)).toList(),
             call.type());
-  }
-
-  private static Plan mapExpressions(Plan plan, UnaryOperator<Expr> rewrite) {
-    Plan step = plan.mapInputs(input -> mapExpressions(input, rewrite));
-    return switch (step) {
-      case Filter(Plan input, Expr condition) -> new Filter(input, rewrite.apply(condition));
-      case Project(Plan input, List<Expr> values) ->
-          new Project(input, values.stream().map(rewrite).toList());
-      case Join join ->
-          new Join(join.kind(), join.left(), join.right(), rewrite.apply(join.condition()));
-      case NearestJoin join ->
-          new NearestJoin(
-              join.kind(),
-              join.left(),
-              join.right(),
-              rewrite.apply(join.condition()),
-              rewrite.apply(join.distance()),
-              join.tieBreaks().stream()
-                  .map(
-                      key ->
-                          new NearestJoin.TieBreak(
-                              rewrite.apply(key.value()), key.descending(), key.nullsFirst()))
-                  .toList(),
-              join.count());
-      default -> step;
-    };
   }
 }
