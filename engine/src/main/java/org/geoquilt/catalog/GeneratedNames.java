@@ -32,6 +32,11 @@ public final class GeneratedNames {
     return name;
   }
 
+  /** Whether SQL can write the name without its being cut. */
+  public static boolean fits(String name) {
+    return Utf8.encodedLength(name) <= MAX_BYTES;
+  }
+
   private static String joined(String table, String columns, String label) {
     int room = MAX_BYTES - label.length() - (columns.isEmpty() ? 1 : 2);
     int forTable = Utf8.encodedLength(table);

@@ -50,6 +50,10 @@ public record SequenceOptions(
     return increment == 1 && !cycle;
   }
 
+  public boolean contains(long value) {
+    return value >= min && value <= max;
+  }
+
   /** Throws unless a sequence with these options can be restarted with the value. */
   public void requireRestartable(long value) {
     requireBetween("RESTART", value, min, max);

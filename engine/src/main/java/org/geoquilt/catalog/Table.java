@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -20,8 +19,6 @@ import org.geoquilt.geometry.KeyRanges;
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
  * @param keyWrites how many commits have written values of a key that a client chose
  * @param statistics for the optimiser alone, so tasks do not carry them
- * @param counter the id of the counter of its serial column: its own, or that of the table that it
- *     is an altered copy of
  */
 public record Table(
     long id,
@@ -32,8 +29,7 @@ public record Table(
     List<Part> parts,
     long deletions,
     long keyWrites,
-    TableStatistics statistics,
-    long counter)
+    TableStatistics statistics)
     implements Relation {
   public Table {
     columns = List.copyOf(columns);
@@ -53,8 +49,7 @@ public record Table(
         parts,
         0,
         0,
-        TableStatistics.NONE,
-        id);
+        TableStatistics.NONE);
   }
 
   @Override
@@ -66,20 +61,19 @@ public record Table(
 
   @Override
   public Set<Long> dependencies() {
-    return view().stream()
-        .flatMap(view -> view.sources().stream())
-        .map(ViewSource::oid)
+    return Stream.concat(
+            view().stream().flatMap(view -> view.sources().stream()).map(ViewSource::oid),
+            rules(TableRule.Default.class).stream().flatMap(rule -> rule.sequences().stream()))
         .collect(Collectors.toSet());
   }
 
   public Table withParts(List<Part> others) {
     return new Table(
-        id, identity, columns, columnIds, rules, others, deletions, keyWrites, statistics, counter);
+        id, identity, columns, columnIds, rules, others, deletions, keyWrites, statistics);
   }
 
   public Table withStatistics(TableStatistics others) {
-    return new Table(
-        id, identity, columns, columnIds, rules, parts, deletions, keyWrites, others, counter);
+    return new Table(id, identity, columns, columnIds, rules, parts, deletions, keyWrites, others);
   }
 
   public Table withRules(List<TableRule> others) {
@@ -105,12 +99,7 @@ public record Table(
 
   private Table defined(
       RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {
-    return new Table(id, as, shape, ids, all, parts, deletions, keyWrites, statistics, counter);
-  }
-
-  public Table countingOn(long other) {
-    return new Table(
-        id, identity, columns, columnIds, rules, parts, deletions, keyWrites, statistics, other);
+    return new Table(id, as, shape, ids, all, parts, deletions, keyWrites, statistics);
   }
 
   /** The id of the column of this name. Fails with 42703 if there is none. */
@@ -189,38 +178,38 @@ public record Table(
     return view().filter(view -> !view.readable()).isPresent();
   }
 
-  /** A table has one counter, and so at most one such column. */
-  public Optional<Column> serial() {
-    return columns.stream().filter(Column::serial).findAny();
+  public Optional<TableRule.Default> defaultOf(String column) {
+    return rules(TableRule.Default.class).stream()
+        .filter(rule -> rule.column().equals(column))
+        .findAny();
   }
 
-  /** That of its serial column. */
-  public Optional<TableRule.Sequence> sequence() {
-    return rules(TableRule.Sequence.class).stream()
-        .findAny()
-        .or(() -> usualSequence().map(usual -> new TableRule.Sequence(usual, true)));
+  /** The oid of the sequence that numbers the column, if that is serial. */
+  public Optional<Long> sequenceOf(Column column) {
+    return column.serial()
+        ? defaultOf(column.name()).flatMap(TableRule.Default::drawsFrom)
+        : Optional.empty();
   }
 
-  /** What its sequence would be called if it were made now. */
-  public Optional<String> usualSequence() {
-    return serial().map(column -> TableRule.Sequence.usualName(name(), column.name()));
+  public boolean isIdentity(String column) {
+    return rules(TableRule.Identity.class).stream().anyMatch(rule -> rule.column().equals(column));
   }
 
-  public Table withSequence(TableRule.Sequence other) {
-    return withRules(Stream.concat(withUsualSequence().rules.stream(), Stream.of(other)).toList());
-  }
-
-  public Table withUsualSequence() {
-    return withRules(rules.stream().filter(rule -> !(rule instanceof TableRule.Sequence)).toList());
-  }
-
-  /** The greatest number that its serial column can hold. Without one, there is no limit. */
-  public long greatestSerial() {
-    return switch (serial().map(Column::type).orElse(Type.BIGINT)) {
-      case SMALLINT -> Short.MAX_VALUE;
-      case INTEGER -> Integer.MAX_VALUE;
-      default -> Long.MAX_VALUE;
-    };
+  /** This table with other rules, and with just those columns serial that the rules number. */
+  public Table withDefaults(List<TableRule> others) {
+    Table ruled = withRules(others);
+    List<Column> marked =
+        columns.stream()
+            .map(
+                column ->
+                    column.numbered(
+                        column.type().isInteger()
+                            && ruled
+                                .defaultOf(column.name())
+                                .flatMap(TableRule.Default::drawsFrom)
+                                .isPresent()))
+            .toList();
+    return ruled.withColumns(marked, columnIds);
   }
 
   public Optional<TableRule.View> view() {
@@ -238,8 +227,7 @@ public record Table(
         parts,
         deletions + moreDeletions,
         keyWrites + moreKeyWrites,
-        statistics,
-        counter);
+        statistics);
   }
 
   public <R extends TableRule> List<R> rules(Class<R> kind) {

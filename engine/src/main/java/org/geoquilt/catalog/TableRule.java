@@ -1,6 +1,8 @@
 package org.geoquilt.catalog;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** What a table's definition says beyond the names and types of its columns. */
 public sealed interface TableRule {
@@ -87,8 +89,33 @@ public sealed interface TableRule {
   /** No row makes this SQL condition false. */
   record Check(String name, String condition) implements TableRule {}
 
-  /** The SQL for a column's value where none is given. */
-  record Default(String column, String value) implements TableRule {}
+  /**
+   * The SQL for a column's value where none is given.
+   *
+   * @param sequences the oids of the sequences that it names. The SQL has $1, $2 and so on in place
+   *     of their names, and so outlasts their renaming
+   */
+  record Default(String column, String value, List<Long> sequences) implements TableRule {
+    private static final String NEXT_VALUE = "nextval ( $1 )";
+
+    public Default {
+      sequences = List.copyOf(sequences);
+    }
+
+    public Default(String column, String value) {
+      this(column, value, List.of());
+    }
+
+    /** The default of a serial or identity column. */
+    public static Default nextValue(String column, long sequence) {
+      return new Default(column, NEXT_VALUE, List.of(sequence));
+    }
+
+    /** The oid of the sequence, if the value is nothing but that sequence's next number. */
+    public Optional<Long> drawsFrom() {
+      return value.equals(NEXT_VALUE) ? sequences.stream().findFirst() : Optional.empty();
+    }
+  }
 
   /** The SQL that computes a column from the row's others. */
   record Generated(String column, String value) implements TableRule {}
@@ -102,15 +129,31 @@ public sealed interface TableRule {
   record Identity(String column, boolean always) implements TableRule {}
 
   /**
-   * What PostgreSQL would call the sequence of the serial column. Without this rule it is named
-   * after the table and the column, and owned.
+   * What formats 1 and 2, which had no sequences, say of a table's one serial column. An upgrade or
+   * a restore puts a sequence in its place.
    *
-   * @param owned whether it goes when the table does
+   * @param sequence the sequence's name, or empty for the usual one
+   * @param owned whether the sequence goes when the table does
+   * @param counter the id of the column's counter, or 0 if that is the table's own id
    */
-  record Sequence(String name, boolean owned) implements TableRule {
-    /** The name that PostgreSQL gives it at first. */
-    public static String usualName(String table, String column) {
-      return table + "_" + column + "_seq";
+  record EarlierSerial(String sequence, boolean owned, long counter) implements TableRule {
+    public static final EarlierSerial USUAL = new EarlierSerial("", true, 0);
+
+    public static EarlierSerial of(List<TableRule> rules) {
+      return rules.stream()
+          .filter(EarlierSerial.class::isInstance)
+          .map(EarlierSerial.class::cast)
+          .findAny()
+          .orElse(USUAL);
+    }
+
+    /**
+     * A name for the sequence that is free and that SQL can write. Those formats ensured neither.
+     */
+    public String freeName(String table, String column, Predicate<String> taken) {
+      return sequence.isEmpty() || !GeneratedNames.fits(sequence)
+          ? GeneratedNames.choose(table, column, "seq", taken)
+          : GeneratedNames.numbered(sequence, taken);
     }
   }
 

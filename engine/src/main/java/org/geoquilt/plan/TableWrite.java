@@ -1,6 +1,7 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
@@ -22,9 +23,10 @@ public record TableWrite(
   /**
    * How rows are added.
    *
-   * @param numbered whether the serial column is to be filled. A spool then counts from 0 in it
+   * @param numbered the increment of each column that a sequence is to fill, by its position. A
+   *     spool counts from 0 in these
    */
-  public record Additions(RowConstraints constraints, boolean numbered, RowIds ids) {}
+  public record Additions(RowConstraints constraints, Map<Integer, Long> numbered, RowIds ids) {}
 
   /** Whether its tasks must be told their positions, by {@link #at}. */
   public boolean isPositional() {

@@ -82,7 +82,9 @@ public final class Catalog implements AutoCloseable {
             lease,
             base ->
                 new CatalogChange(
-                    NamespaceUpgrade.isNeededFor(base) ? NamespaceUpgrade.apply(base) : base,
+                    NamespaceUpgrade.isNeededFor(base)
+                        ? NamespaceUpgrade.apply(base, new SerialUpgrade(entries, this::newId))
+                        : base,
                     List.of(),
                     true));
       }
@@ -220,8 +222,8 @@ public final class Catalog implements AutoCloseable {
     return users;
   }
 
-  public Sequences sequences() {
-    return new Sequences(entries);
+  public SequenceCounters sequences() {
+    return new SequenceCounters(entries);
   }
 
   /**

@@ -61,7 +61,7 @@ record CatalogEntries(MetadataStore store) {
   /** Ephemeral: the members that are up. */
   static final String ALIVE = TOP + "/alive";
 
-  /** For each table with a SERIAL column a Scalar, by the id of its counter. */
+  /** The SequenceCounters, by id. */
   static final String SEQUENCES = TOP + "/sequences";
 
   /** Scalars such as settings, by name; also the Starts, the Accounts and the AccountsStamp. */

@@ -3,6 +3,7 @@ package org.geoquilt.metadata;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.statistics.ColumnStatistics;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.format.TypeModifierText;
@@ -43,9 +45,7 @@ final class ChunkMessages {
     for (int at = 0; at < table.columns().size(); at++) {
       index.addColumns(message(table.columns().get(at), table.columnIds().ids().get(at)));
     }
-    if (table.counter() != table.id()) {
-      index.setCounterId(table.counter());
-    }
+
     return index
         .setId(table.id())
         .setHeader(ObjectMessages.header(table.identity()))
@@ -72,12 +72,24 @@ final class ChunkMessages {
                 Lists.transform(index.getColumnsList(), CatalogProto.Column::getId),
                 index.getLastColumnId())
             : ColumnIds.ofNew(columns.size()),
-        Lists.transform(index.getRulesList(), RuleMessages::rule),
+        rules(index),
         inDoubt ? parts.stream().map(ChunkMessages::withShapesInDoubt).toList() : parts,
         index.getDeletions(),
         index.getKeyWrites(),
-        statistics(index.getStatistics()),
-        index.hasCounterId() ? index.getCounterId() : index.getId());
+        statistics(index.getStatistics()));
+  }
+
+  /** Format 2 kept the id of a serial column's counter beside the rules. */
+  private static List<TableRule> rules(CatalogProto.TableIndex index) {
+    List<TableRule> rules =
+        new ArrayList<>(Lists.transform(index.getRulesList(), RuleMessages::rule));
+    if (index.hasCounterId()) {
+      TableRule.EarlierSerial serial = TableRule.EarlierSerial.of(rules);
+      rules.remove(serial);
+      rules.add(
+          new TableRule.EarlierSerial(serial.sequence(), serial.owned(), index.getCounterId()));
+    }
+    return rules;
   }
 
   private static boolean mayHaveGeographyPolygons(List<Column> columns, List<Part> parts) {

@@ -131,7 +131,7 @@ final class DefinitionQuota {
                   .sum()
               + index.included().stream().mapToInt(String::length).sum();
       case TableRule.Identity _ -> 0;
-      case TableRule.Sequence sequence -> sequence.name().length();
+      case TableRule.EarlierSerial serial -> serial.sequence().length();
       case TableRule.Comment comment -> comment.text().length();
       case TableRule.View view -> view.query().length();
     };

@@ -52,11 +52,11 @@ final class NamespaceUpgrade {
     return snapshot.committedAt().equals(Instant.EPOCH);
   }
 
-  static Snapshot apply(Snapshot old) {
+  static Snapshot apply(Snapshot old, SerialUpgrade serials) {
     NamespaceUpgrade upgrade = new NamespaceUpgrade(old.namespace());
     upgrade.dropTemporaryTables();
     upgrade.namespace.tables().forEach(upgrade::upgradeRules);
-    return old.withNamespace(upgrade.namespace);
+    return old.withNamespace(serials.apply(upgrade.namespace, () -> upgrade.nextOid++));
   }
 
   private void dropTemporaryTables() {

@@ -5,6 +5,8 @@ import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequenceOptions;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.metadata.proto.CatalogProto;
 
@@ -35,15 +37,20 @@ final class ObjectMessages {
   }
 
   static CatalogProto.Definition definition(Sequence sequence) {
+    SequenceOptions options = sequence.options();
     CatalogProto.Sequence.Builder own =
         CatalogProto.Sequence.newBuilder()
-            .setTypeOid(sequence.type().oid())
-            .setStart(sequence.start())
-            .setIncrement(sequence.increment())
-            .setMin(sequence.min())
-            .setMax(sequence.max())
-            .setCycle(sequence.cycle())
-            .setCounter(sequence.counter());
+            .setTypeOid(options.type().oid())
+            .setStart(options.start())
+            .setIncrement(options.increment())
+            .setMin(options.min())
+            .setMax(options.max())
+            .setCycle(options.cycle())
+            .setCache(options.cache())
+            .setCounter(sequence.counter())
+            .setOrigin(sequence.origin().id())
+            .setOriginLast(sequence.origin().position().last())
+            .setOriginCalled(sequence.origin().position().called());
     sequence
         .ownedBy()
         .ifPresent(
@@ -78,13 +85,18 @@ final class ObjectMessages {
     CatalogProto.Sequence.OwnedBy owner = stored.getOwnedBy();
     return new Sequence(
         identity,
-        Type.withOid(stored.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a sequence")),
-        stored.getStart(),
-        stored.getIncrement(),
-        stored.getMin(),
-        stored.getMax(),
-        stored.getCycle(),
+        new SequenceOptions(
+            Type.withOid(stored.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a sequence")),
+            stored.getStart(),
+            stored.getIncrement(),
+            stored.getMin(),
+            stored.getMax(),
+            stored.getCycle(),
+            stored.getCache()),
         stored.getCounter(),
+        new Sequence.Origin(
+            stored.getOrigin(),
+            new SequencePosition(stored.getOriginLast(), stored.getOriginCalled())),
         stored.hasOwnedBy()
             ? Optional.of(
                 new Sequence.OwnedBy(owner.getTable(), owner.getColumn(), owner.getIdentity()))

@@ -35,14 +35,18 @@ final class RuleMessages {
       case TableRule.Check check ->
           message.getCheckBuilder().setName(check.name()).setCondition(check.condition());
       case TableRule.Default given ->
-          message.getDefaultValueBuilder().setColumn(given.column()).setExpression(given.value());
+          message
+              .getDefaultValueBuilder()
+              .setColumn(given.column())
+              .setExpression(given.value())
+              .addAllSequences(given.sequences());
       case TableRule.Generated made ->
           message.getGeneratedBuilder().setColumn(made.column()).setExpression(made.value());
       case TableRule.Identity identity when identity.always() ->
           message.setIdentityColumn(identity.column());
       case TableRule.Identity identity -> message.setIdentityByDefaultColumn(identity.column());
-      case TableRule.Sequence sequence ->
-          message.getSequenceBuilder().setName(sequence.name()).setOwned(sequence.owned());
+      case TableRule.EarlierSerial _ ->
+          throw new IllegalArgumentException("only earlier formats have " + rule);
       case TableRule.Comment comment ->
           message.getCommentBuilder().setColumn(comment.column()).setText(comment.text());
       case TableRule.View view ->
@@ -71,7 +75,9 @@ final class RuleMessages {
       case CHECK -> new TableRule.Check(rule.getCheck().getName(), rule.getCheck().getCondition());
       case DEFAULT_VALUE ->
           new TableRule.Default(
-              rule.getDefaultValue().getColumn(), rule.getDefaultValue().getExpression());
+              rule.getDefaultValue().getColumn(),
+              rule.getDefaultValue().getExpression(),
+              rule.getDefaultValue().getSequencesList());
       case GENERATED ->
           new TableRule.Generated(
               rule.getGenerated().getColumn(), rule.getGenerated().getExpression());
@@ -79,7 +85,8 @@ final class RuleMessages {
       case IDENTITY_BY_DEFAULT_COLUMN ->
           new TableRule.Identity(rule.getIdentityByDefaultColumn(), false);
       case SEQUENCE ->
-          new TableRule.Sequence(rule.getSequence().getName(), rule.getSequence().getOwned());
+          new TableRule.EarlierSerial(
+              rule.getSequence().getName(), rule.getSequence().getOwned(), 0);
       case COMMENT ->
           new TableRule.Comment(rule.getComment().getColumn(), rule.getComment().getText());
       case VIEW ->

@@ -69,8 +69,6 @@ public record Command(Statement statement, String text) {
   /** Whether its result is {@code StatementResult.Rows}. */
   public boolean returnsRows() {
     return statement instanceof Statement.Query
-        || statement instanceof Statement.SetVal
-        || statement instanceof Statement.NextVal
         || statement instanceof Statement.Explain
         || statement instanceof Statement.Show
         || (statement instanceof Statement.AlterTable alter && alter.answer() != null)

@@ -4,11 +4,13 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -57,12 +59,12 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
             request -> services.loader().append(tables, request, checkpoint));
       }
       case "system.advance/2" -> {
-        Load load = transaction.load("CALL");
+        transaction.load("CALL");
         long used = (Long) TextFormat.parse(Type.BIGINT, arguments.getLast());
-        load.takeSerials(
-            context.table(TableName.ofListed(arguments.getFirst())).id(),
-            0,
-            last -> Math.max(last, used));
+        advance(
+            context.table(TableName.ofListed(arguments.getFirst())),
+            used,
+            context.snapshot().namespace());
       }
       case "system.forget_labels/1" -> {
         transaction.requireAlone("system.forget_labels", inBlock);
@@ -87,6 +89,21 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
                   + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...),"
                   + " advance(table, serial) and forget_labels(version).",
               null);
+    }
+  }
+
+  /** Moves a table's sequences past a number. The backups of earlier releases call this. */
+  private void advance(Table table, long used, Namespace namespace) {
+    for (Column column : table.columns()) {
+      table
+          .sequenceOf(column)
+          .flatMap(namespace::sequence)
+          .ifPresent(
+              sequence ->
+                  services
+                      .catalog()
+                      .sequences()
+                      .movePast(sequence, Math.min(used, sequence.options().max())));
     }
   }
 

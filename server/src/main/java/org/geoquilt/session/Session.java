@@ -19,7 +19,6 @@ import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.ddl.DdlStatements;
-import org.geoquilt.session.ddl.NamedSequences;
 import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.Returning;
@@ -28,6 +27,7 @@ import org.geoquilt.session.query.QueryStatements;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.SessionSequences;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.StatementKinds;
@@ -61,6 +61,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final TransactionControl control;
   private final Backend backend;
   private final SignalFunctions signals;
+  private final SessionSequences sequences;
   private volatile boolean admitted;
 
   /** Why it was ended from outside, or null. */
@@ -88,6 +89,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.backend =
         services.backends().add(access.name(), settings.database(), application, peer, this);
     this.signals = new SignalFunctions(services.backends(), backend, access, cancellation::check);
+    this.sequences = new SessionSequences(services.catalog());
     this.stopListening = services.catalog().users().listen(this::reviewAccess);
   }
 
@@ -294,7 +296,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   private StatementResult run(Statement statement, StatementContext context) {
     DmlStatements writes = new DmlStatements(context, this::checkpoint);
-    var sequences = new NamedSequences(context, services.catalog().sequences().kept());
+
     return switch (statement) {
       case Statement.Query query -> QueryStatements.query(query, context);
       case Statement.CopyTo copy -> QueryStatements.copy(copy, context);
@@ -302,22 +304,13 @@ public final class Session implements Backend.Target, AutoCloseable {
           QueryStatements.explain(explain, context, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition -> {
-        StatementResult result =
-            new DdlStatements(context, writes, sequences, client::notice).run(definition);
+        StatementResult result = new DdlStatements(context, writes, client::notice).run(definition);
         context.transaction().checkKeys();
         yield result;
       }
       case Statement.Restoration step ->
-          new DdlStatements(context, writes, sequences, client::notice)
-              .restore(step, this::checkpoint);
+          new DdlStatements(context, writes, client::notice).restore(step, this::checkpoint);
       case Statement.Update update -> writes.update(update);
-      case Statement.SetVal set -> {
-        sequences.setVal(set).ifPresent(client::notice);
-        yield QueryStatements.query(set.query(), context);
-      }
-      case Statement.NextVal next ->
-          QueryStatements.query(next.giving(sequences.nextVal(next.sequence())), context);
-      case Statement.SequenceChange change -> sequences.change(change);
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
       case Statement.Delete delete -> writes.delete(delete);
@@ -346,6 +339,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       }
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", () -> discardAll(context.transaction()));
+      case Statement.DiscardSequences _ -> done("DISCARD SEQUENCES", sequences::discard);
       case Statement.NoOp idle ->
           done(idle.tag(), () -> idle.tables().forEach(context.names()::require));
     };
@@ -367,6 +361,7 @@ public final class Session implements Backend.Target, AutoCloseable {
         control.transaction(access),
         temporaryTables,
         signals,
+        sequences,
         memory,
         statement,
         command.text(),
@@ -387,6 +382,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);
+    sequences.discard();
     temporaryTables.dropAll();
   }
 
@@ -424,7 +420,8 @@ public final class Session implements Backend.Target, AutoCloseable {
   @Override
   public void close() {
     try (memory;
-        signals) {
+        signals;
+        sequences) {
       services.backends().remove(backend);
       stopListening.run();
       cursors.close(null);

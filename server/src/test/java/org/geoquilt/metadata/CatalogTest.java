@@ -61,21 +61,6 @@ class CatalogTest {
     connection.setFaults(() -> next.hasNext() ? next.next() : Fault.NONE);
   }
 
-  @Test
-  void aDroppedTablesCounterStaysWhileASnapshotWithItIsPinned() {
-    Table table = new Table(writer.newId(), "q", List.of(), List.of());
-    change(base -> base.withTable(table));
-    writer.sequences().take(table.counter(), 100, 0);
-    try (SnapshotPin _ = writer.pin()) {
-      change(base -> base.withoutTable(table.id()));
-      other.trim();
-      assertThat(writer.sequences().last(table.counter())).isEqualTo(100);
-    }
-    writer.maintain();
-    other.trim();
-    assertThat(writer.sequences().last(table.counter())).isZero();
-  }
-
   private void change(UnaryOperator<Snapshot> how) {
     try (Lease lease = writer.openWrite()) {
       writer.update(lease, base -> new CatalogChange(how.apply(base)));

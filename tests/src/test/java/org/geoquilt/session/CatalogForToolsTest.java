@@ -226,7 +226,6 @@ class CatalogForToolsTest {
   }
 
   @Test
-  @KnownBug(name = "qgis-cannot-save-some-edits", failsWith = "nextval(regclass) does not exist")
   void qgisCanDrawANumberForASerialThatIsNotTheKey() throws SQLException {
     client.run("CREATE TABLE t (id int PRIMARY KEY, n serial)");
     client.run("INSERT INTO t (id, n) VALUES (5, nextval('t_n_seq'::regclass))");

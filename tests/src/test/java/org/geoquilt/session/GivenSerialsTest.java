@@ -113,7 +113,6 @@ class GivenSerialsTest {
       strings = {
         "SELECT setval('t_id_seq', 3000000000)",
         "SELECT setval('t_id_seq', 3000000000); ALTER TABLE t ADD a int",
-        "CALL system.advance('t', 3000000000)",
         "INSERT INTO t VALUES (3000000000)"
       })
   void aWideningThatIsRolledBackLeavesNumbersToDraw(String beyond) throws SQLException {
@@ -131,8 +130,8 @@ class GivenSerialsTest {
     ann.run("SELECT setval('t_id_seq', 70)");
     ann.run("ALTER TABLE t ADD a int");
     CLUSTER.catalog().trim();
-    assertThat(ann.run("SELECT sql FROM system.definitions WHERE kind = 'counter'"))
-        .containsExactly("CALL system.advance('t', 70)");
+    assertThat(ann.run("SELECT sql FROM system.definitions WHERE kind = 'sequence'"))
+        .contains("SELECT setval('\"t_id_seq\"', 70, true)");
     assertThat(ann.run(DRAW)).containsExactly("71");
   }
 

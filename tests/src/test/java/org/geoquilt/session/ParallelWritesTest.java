@@ -104,6 +104,23 @@ class ParallelWritesTest {
   }
 
   @Test
+  void testWorkersNumberSeveralColumnsAndExplicitCalls() throws SQLException {
+    client.run("CREATE SEQUENCE down INCREMENT -3");
+    client.run("CREATE TABLE t AS SELECT nextval('down') AS n, id FROM track ORDER BY id");
+    client.run(
+        "ALTER TABLE t ADD a serial, ADD b bigint GENERATED ALWAYS AS IDENTITY (INCREMENT 5)");
+    assertThat(
+            client.run("SELECT count(*) FROM t WHERE n = 2 - 3 * id AND a = id AND b = 5 * id - 4"))
+        .containsExactly("" + ROWS);
+    client.run("UPDATE t SET n = nextval('down')");
+    client.run("INSERT INTO t (n, id) SELECT nextval('down'), id FROM track");
+    assertThat(
+            client.run(
+                "SELECT count(DISTINCT n), max(n), min(n), max(a), max(b), currval('down') FROM t"))
+        .containsExactly("120000|-180001|-539998|120000|599996|-539998");
+  }
+
+  @Test
   void oneBadRowRefusesAll() throws SQLException {
     client.run(
         "CREATE TABLE t (id int PRIMARY KEY, note text NOT NULL CHECK (note <> ''), geom geometry)");

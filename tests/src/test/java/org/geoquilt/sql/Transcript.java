@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Tokens;
@@ -38,9 +39,14 @@ record Transcript(List<Exchange> exchanges) {
           "guards",
           "scalars",
           "letters",
-          "changes");
+          "changes",
+          "sequences");
 
   private static final String ANSWER = "  -- ";
+
+  /** The driver makes these names up if it is told which table a column is from. */
+  private static final Map<String, String> SERIALS =
+      Map.of("smallserial", "int2", "serial", "int4", "bigserial", "int8");
 
   /** The answer is null if none has been recorded yet. */
   record Exchange(String statement, String answer) {}
@@ -107,7 +113,8 @@ record Transcript(List<Exchange> exchanges) {
   private static String heading(ResultSetMetaData columns) throws SQLException {
     StringJoiner heading = new StringJoiner(", ", "(", ")");
     for (int column = 1; column <= columns.getColumnCount(); column++) {
-      heading.add(columns.getColumnLabel(column) + " " + columns.getColumnTypeName(column));
+      String type = columns.getColumnTypeName(column);
+      heading.add(columns.getColumnLabel(column) + " " + SERIALS.getOrDefault(type, type));
     }
     return heading.toString();
   }

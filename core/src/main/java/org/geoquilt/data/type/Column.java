@@ -11,7 +11,7 @@ import org.geoquilt.error.SqlState;
  *
  * @param modifiers what follows the type in brackets, as in {@code varchar(20)} or {@code
  *     geometry(Point, 4326)}
- * @param serial whether rows that have no value in it are numbered
+ * @param serial whether it is an integer whose default is the next value of a sequence
  * @param tiling whether the user has chosen it to place its table's rows
  * @param collated whether its text has the collation "C", to which only ASCII has letters. That of
  *     a {@code name} goes without saying

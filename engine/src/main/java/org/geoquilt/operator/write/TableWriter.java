@@ -1,7 +1,9 @@
 package org.geoquilt.operator.write;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -100,12 +102,12 @@ public final class TableWriter extends ConcatenatedSource {
       makeRoom();
     }
     return new WriteReceipt(
-        adder.flatMap(each -> keep(each.sorter, each.additions.numbered() ? each.serial : -1)),
-        tombstones.flatMap(sorter -> keep(sorter, -1)),
+        adder.flatMap(each -> keep(each.sorter)),
+        tombstones.flatMap(this::keep),
         sampler.sample(),
         adder.map(each -> each.statistics.statistics()).orElse(TableStatistics.NONE),
         adder.map(each -> each.blocks).map(RowIdBlocks::first).orElse(0L),
-        adder.map(each -> each.serials).orElse(GivenSerials.NONE));
+        adder.map(each -> each.givenValues).orElse(Map.of()));
   }
 
   private PartSorter newSorter(SegmentSchema schema) {
@@ -121,13 +123,13 @@ public final class TableWriter extends ConcatenatedSource {
     }
   }
 
-  private Optional<WriteReceipt.Rows> keep(PartSorter sorter, int serial) {
+  private Optional<WriteReceipt.Rows> keep(PartSorter sorter) {
     if (sorter.rows() == 0) {
       return Optional.empty();
     }
     PartFacts facts = sorter.finish(context::checkpoint);
     Spool spool =
-        new Spool(context.node(), plan.id(), ThreadLocalRandom.current().nextLong(), serial, 0);
+        new Spool(context.node(), plan.id(), ThreadLocalRandom.current().nextLong(), Map.of());
     spools.keep(spool, sorter);
     sorters.remove(sorter);
     return Optional.of(new WriteReceipt.Rows(spool, facts));
@@ -137,7 +139,7 @@ public final class TableWriter extends ConcatenatedSource {
   private final class Adder {
     final TableWrite.Additions additions;
     final List<Integer> all;
-    final int serial;
+
     final ConstraintChecker checker;
     final PartSorter sorter;
     final StatisticsCollector statistics;
@@ -145,13 +147,13 @@ public final class TableWriter extends ConcatenatedSource {
     /** Null if the ids are shifted. */
     final RowIdBlocks blocks;
 
-    GivenSerials serials = GivenSerials.NONE;
+    final Map<Integer, GivenValues> givenValues = new HashMap<>();
 
     Adder(TableWrite.Additions additions) {
       this.additions = additions;
       List<Column> columns = additions.constraints().columns();
       all = PlanBuilder.positions(0, columns.size());
-      serial = all.stream().filter(i -> columns.get(i).serial()).findAny().orElse(-1);
+
       checker = new ConstraintChecker(additions.constraints());
       sorter = newSorter(SegmentSchema.of(columns));
       statistics = new StatisticsCollector(columns);
@@ -175,7 +177,10 @@ public final class TableWriter extends ConcatenatedSource {
     }
 
     void add(Batch given) {
-      Batch rows = checker.finish(withSerialNumbers(given.select(all)));
+      Batch rows = checker.finish(numbered(given.select(all)));
+      GivenValues.ofSerialColumns(
+              additions.constraints().columns(), additions.numbered().keySet(), rows)
+          .forEach((column, values) -> givenValues.merge(column, values, GivenValues::merge));
       all.forEach(column -> checker.requireStorable(rows, column));
       statistics.add(rows);
       sorter.append(
@@ -187,18 +192,20 @@ public final class TableWriter extends ConcatenatedSource {
           });
     }
 
-    private Batch withSerialNumbers(Batch rows) {
-      if (additions.numbered()) {
-        List<Vector> columns = new ArrayList<>(rows.columns());
-        long first = sorter.rows();
-        columns.set(serial, new LongVector(LongStream.range(first, first + rows.size()).toArray()));
-        return new Batch(rows.size(), columns);
-      } else if (serial >= 0) {
-        checker.requireStorable(rows, serial);
-        long[] numbers = ((LongVector) rows.column(serial).flat()).values();
-        serials = serials.merge(GivenSerials.of(numbers));
-      }
-      return rows;
+    private Batch numbered(Batch rows) {
+      List<Vector> columns = new ArrayList<>(rows.columns());
+      long first = sorter.rows();
+      additions
+          .numbered()
+          .forEach(
+              (column, increment) ->
+                  columns.set(
+                      column,
+                      new LongVector(
+                          LongStream.range(first, first + rows.size())
+                              .map(row -> row * increment)
+                              .toArray())));
+      return new Batch(rows.size(), columns);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.operator.write;
 
+import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.codec.RecordCodec;
@@ -13,7 +14,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * @param sample of the added rows
  * @param statistics of the same
  * @param firstRowId by which receipts are put in order; 0 if ids are shifted
- * @param serials the values that the rows brought for a serial column
+ * @param given the values that the rows brought for each serial column, by its position
  */
 public record WriteReceipt(
     Optional<Rows> added,
@@ -21,7 +22,7 @@ public record WriteReceipt(
     Sample sample,
     TableStatistics statistics,
     long firstRowId,
-    GivenSerials serials) {
+    Map<Integer, GivenValues> given) {
   public static final RecordCodec<WriteReceipt> CODEC = RecordCodec.of(WriteReceipt.class);
 
   /** At least one row or tombstone. */

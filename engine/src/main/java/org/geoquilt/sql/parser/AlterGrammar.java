@@ -25,9 +25,7 @@ final class AlterGrammar {
 
   static Statement alter(Tokens tokens) {
     tokens.expect("alter");
-    if (tokens.at("sequence")) {
-      return SequenceGrammar.definition("ALTER SEQUENCE", tokens);
-    }
+
     if (tokens.accept("schema")) {
       return SchemaGrammar.alter(tokens);
     }
@@ -41,6 +39,8 @@ final class AlterGrammar {
     } else if (isTuning(kind, tokens)) {
       tokens.skipRest();
       return new Statement.AlterRelation(kind, table, ifExists, null, null);
+    } else if (kind == RelationKind.SEQUENCE && !tokens.atEnd()) {
+      return new Statement.AlterSequence(table, ifExists, SequenceGrammar.ofStatement(tokens));
     } else if (kind != RelationKind.TABLE) {
       throw SqlException.unsupported("this form of ALTER " + kind.keywords());
     }

@@ -34,8 +34,9 @@ final class DdlGrammar {
     if (tokens.at("unique", "index") || tokens.at("index")) {
       return IndexGrammar.create(tokens);
     }
-    if (tokens.at("sequence")) {
-      return SequenceGrammar.definition("CREATE SEQUENCE", tokens);
+    if (tokens.accept("sequence")) {
+      Statement.Definition creation = SequenceGrammar.create(tokens);
+      return temporary ? new Statement.Temporary(creation) : creation;
     }
     if (tokens.accept("schema")) {
       return SchemaGrammar.create(tokens);
@@ -129,7 +130,7 @@ final class DdlGrammar {
       definition = builder.table();
     }
     return new Statement.CreateTable(
-        table, ifNotExists, definition.columns(), definition.rules(), elements.namesSequence());
+        table, ifNotExists, definition.columns(), definition.rules(), elements.identities());
   }
 
   /**
@@ -189,7 +190,7 @@ final class DdlGrammar {
       commentText(tokens);
       return new Statement.AlterSchema("COMMENT", schema, null);
     }
-    if (tokens.atAny("extension", "sequence", "constraint")) {
+    if (tokens.atAny("extension", "constraint")) {
       return withoutEffect("COMMENT", List.of(), tokens);
     }
     if (tokens.accept("column")) {
@@ -219,6 +220,8 @@ final class DdlGrammar {
       return RelationKind.MATERIALIZED_VIEW;
     } else if (tokens.accept("index")) {
       return RelationKind.INDEX;
+    } else if (tokens.accept("sequence")) {
+      return RelationKind.SEQUENCE;
     }
     throw SqlException.unsupported(command + " " + tokens.label().toUpperCase(Locale.ROOT));
   }

@@ -4,8 +4,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -34,6 +38,7 @@ record RestoredDefinition(String kind, String name) {
         switch (kind) {
           case "table", "view" ->
               RestoredRelationGrammar.parse(HIDDEN_COLUMN.matcher(sql).replaceFirst("$1"), types);
+          case "sequence" -> sequence(sql);
           case "setting" -> setting(sql);
           default -> single(sql);
         };
@@ -50,6 +55,30 @@ record RestoredDefinition(String kind, String name) {
   private static Optional<Statement> single(String sql) {
     List<Statement> statements = StatementParser.parse(sql);
     return statements.size() == 1 ? Optional.of(statements.getFirst()) : Optional.empty();
+  }
+
+  /** CREATE SEQUENCE, ALTER SEQUENCE with OWNED BY, or a call of {@code setval} with literals. */
+  private static Optional<Statement> sequence(String sql) {
+    Tokens tokens = new Tokens(Lexer.tokens(sql));
+    Statement statement;
+    if (tokens.accept("select", "setval", "(")) {
+      TableName sequence =
+          TableName.parse(new Tokens(Lexer.tokens(tokens.expect(Token.Kind.STRING))));
+      tokens.expect(",");
+      long last = SequenceGrammar.number(tokens);
+      boolean called = tokens.accept(",", "true", ")");
+      if (!called) {
+        tokens.expect(",", "false", ")");
+      }
+      statement = new Statement.RestorePosition(sequence, new SequencePosition(last, called));
+    } else if (tokens.accept("alter", "sequence")) {
+      TableName sequence = TableName.parse(tokens);
+      tokens.expect("owned", "by");
+      statement = new Statement.RestoreOwner(sequence, tokens.dottedName());
+    } else {
+      return single(sql);
+    }
+    return Optional.of(statement).filter(_ -> tokens.atEnd());
   }
 
   private static Optional<Statement> setting(String sql) {
@@ -91,6 +120,12 @@ record RestoredDefinition(String kind, String name) {
               && is("counter", arguments.getFirst());
       case Statement.Comment comment -> is("comment", comment.table().listed());
       case Statement.CreateIndex index -> is("index", index.table().listed());
+      case Statement.CreateSequence create ->
+          !create.ifNotExists()
+              && create.clauses().ownedBy() == null
+              && is("sequence", create.name().listed());
+      case Statement.RestorePosition set -> is("sequence", set.sequence().listed());
+      case Statement.RestoreOwner owner -> is("sequence", owner.sequence().listed());
       case Statement.CreateSchema schema -> is("schema", schema.name());
       case Statement.DefineUser user -> user.isNew() && is("user", user.name());
       case Statement.SetForRole(String role, Statement.Set change) ->

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
@@ -70,14 +71,18 @@ final class RestoredRelationGrammar {
       } while (tokens.accept(","));
       tokens.expect(")");
     }
-    return tokens.atEnd() ? Optional.of(new Statement.RestoreTable(name, table)) : Optional.empty();
+    return tokens.atEnd()
+        ? Optional.of(new Statement.RestoreTable(name, table, builder.identities()))
+        : Optional.empty();
   }
 
   private Table withParameter(Table table) {
     boolean owned = tokens.at("sequence");
-    if (table.serial().isPresent() && tokens.acceptAny("sequence", "unowned_sequence")) {
+    if (tokens.acceptAny("sequence", "unowned_sequence")) {
       tokens.expect("=");
-      return table.withSequence(new TableRule.Sequence(wholeName(), owned));
+      return table.withRules(
+          PlanBuilder.concat(
+              table.rules(), List.of(new TableRule.EarlierSerial(wholeName(), owned, 0))));
     }
     tokens.expect("tile_by", "=");
     return tiledBy(table, tokens.name());
@@ -103,14 +108,15 @@ final class RestoredRelationGrammar {
     String name = tokens.name();
     builder.add(typed(name, tokens));
     if (tokens.accept("generated", "by", "default", "as", "identity")) {
-      // Every release writes a serial column so. What was declared as an identity has an option.
-      builder.setNotNull(name, true);
-      builder.makeSerial(name);
-      if (tokens.accept("(", "no", "cycle", ")")) {
-        builder.makeIdentity(name, false);
+      // Earlier releases wrote a serial column so, and gave a true identity an option.
+      if (tokens.at("(")) {
+        builder.makeIdentity(name, false, SequenceGrammar.ofIdentity(tokens));
+      } else {
+        builder.setNotNull(name, true);
+        builder.makeSerial(name);
       }
     } else if (tokens.accept("generated", "always", "as", "identity")) {
-      builder.makeIdentity(name, true);
+      builder.makeIdentity(name, true, SequenceGrammar.ofIdentity(tokens));
     }
     if (tokens.accept("not", "null")) {
       builder.setNotNull(name, true);

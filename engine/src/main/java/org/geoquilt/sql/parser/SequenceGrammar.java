@@ -1,161 +1,120 @@
 package org.geoquilt.sql.parser;
 
-import static org.geoquilt.catalog.TableRule.Sequence.usualName;
-
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.OptionalLong;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TypeName;
 
-/**
- * The grammar of sequences. There are no sequences apart from tables. What dumps and GDAL say about
- * the sequence of a serial column is understood, if it has the name that PostgreSQL gives it, and
- * all else is refused.
- */
+/** The grammar of CREATE SEQUENCE, and of the clauses that it shares with ALTER and identities. */
 final class SequenceGrammar {
-  private static final Pattern UNUSUAL_OPTION =
-      Pattern.compile(
-          "\\b(start|increment|minvalue)( with| by)? (\\+ )?(-|[02-9]|1\\d)"
-              + "|\\brestart\\b|(?<!no )\\b(maxvalue|cycle)\\b");
+  private final Tokens tokens;
+  private Type type;
+  private Long increment;
+  private OptionalLong min;
+  private OptionalLong max;
+  private Long start;
+  private OptionalLong restart;
+  private Long cache;
+  private Boolean cycle;
+  private List<String> ownedBy;
+  private TableName name;
 
-  /** What is between the quotes of a literal, as {@link Token#written} writes it. */
-  private static final String TEXT = "(?:[^']++|'')*+";
+  SequenceGrammar(Tokens tokens) {
+    this.tokens = tokens;
+  }
 
-  private static final String SETVAL =
-      "(?s)select (?:pg_catalog \\. )?setval \\( (?:'(?<sequence>%1$s)'(?: :: regclass)?"
-              .formatted(TEXT)
-          + "|pg_get_serial_sequence \\( '(?<table>%1$s)' , '(?<column>%1$s)' \\)) , "
-              .formatted(TEXT);
-  private static final Pattern SET_TO_NUMBER =
-      Pattern.compile(SETVAL + "(?<number>\\d+)(?: , (?<used>true|false))? \\)");
-  private static final String NAME = "(?:[\\w$\\P{ASCII}]+|\"(?:[^\"]++|\"\")*+\")";
-  private static final String GREATEST = "max \\( (?<of>" + NAME + ") \\)";
-  private static final String FROM = " from (?<from>" + NAME + "(?: \\. " + NAME + ")?)";
+  /** What follows CREATE SEQUENCE. */
+  static Statement.Definition create(Tokens tokens) {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    return new Statement.CreateSequence(TableName.parse(tokens), ifNotExists, ofStatement(tokens));
+  }
 
-  /** Of the column's own values, this asks for nothing: its counter is always past them. */
-  private static final List<Pattern> SET_TO_GREATEST =
-      List.of(
-          Pattern.compile(SETVAL + GREATEST + " \\)" + FROM + "(?: where .*)?"),
-          Pattern.compile(SETVAL + "\\( select " + GREATEST + FROM + " \\) \\)"));
-
-  private static final Pattern NEXT_VALUE =
-      Pattern.compile("nextval \\( '(" + TEXT + ")'(?: :: regclass)? \\)");
-
-  private SequenceGrammar() {}
-
-  /** CREATE SEQUENCE or ALTER SEQUENCE. */
-  static Statement definition(String tag, Tokens tokens) {
-    requireUsual(tokens.rest());
-    tokens.expect("sequence");
-    boolean mayExist = tokens.accept("if", "not", "exists");
-    tokens.accept("if", "exists");
-    String name = TableName.parse(tokens).name();
-    if (tokens.accept("rename", "to")) {
-      return new Statement.RenameSequence(name, tokens.name());
-    }
-    List<String> owner = List.of();
+  /** The clauses up to the end of a statement. */
+  static SequenceClauses ofStatement(Tokens tokens) {
+    SequenceGrammar grammar = new SequenceGrammar(tokens);
     while (!tokens.atEnd()) {
-      if (tokens.accept("owned", "by")) {
-        owner = tokens.dottedName();
+      if (tokens.accept("as")) {
+        grammar.type = once(grammar.type, TypeName.parse(tokens).resolve());
+      } else if (tokens.accept("owned", "by")) {
+        grammar.ownedBy =
+            once(grammar.ownedBy, tokens.accept("none") ? List.of() : tokens.dottedName());
       } else {
-        tokens.skip();
+        grammar.option();
       }
     }
-    // One that is made with an owner has not outlived that.
-    if (tag.equals("CREATE SEQUENCE") && (!mayExist || owner.size() > 1)) {
-      return new Statement.CreateSequence(name);
-    } else if (tag.equals("ALTER SEQUENCE") && !owner.isEmpty()) {
-      return new Statement.OwnSequence(name, owner.size() > 1 ? owner.get(owner.size() - 2) : null);
-    }
-    return DdlGrammar.withoutEffect(tag, List.of(), tokens);
+    return grammar.clauses();
   }
 
-  static void requireUsual(List<Token> options) {
-    if (UNUSUAL_OPTION.matcher(Token.written(options)).find()) {
-      throw SqlException.unsupported("a sequence that does anything but count from 1 by 1");
-    }
-  }
-
-  /** The sequence that a default counts with. */
-  static String countedBy(String columnDefault) {
-    Matcher call = NEXT_VALUE.matcher(columnDefault);
-    if (!call.matches()) {
-      throw SqlException.unsupported("computing with nextval");
-    }
-    return name(unquoted(call.group(1)));
-  }
-
-  /** As QGIS evaluates a default. No other query can call {@code nextval}. */
-  static Optional<Statement> nextval(Tokens tokens) {
-    if (!tokens.at("select", "nextval", "(")) {
-      return Optional.empty();
-    }
-    Matcher call = NEXT_VALUE.matcher(Token.written(tokens.rest().stream().skip(1).toList()));
-    if (!call.matches()) {
-      return Optional.empty();
-    }
-    tokens.skipRest();
-    return Optional.of(new Statement.NextVal(name(unquoted(call.group(1)))));
-  }
-
-  static boolean callsSetval(List<Token> statement) {
-    for (int i = 1; i < statement.size(); i++) {
-      if (statement.get(i - 1).names("setval") && statement.get(i).is("(")) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  static Statement setval(Tokens tokens) {
-    String text = Token.written(tokens.rest());
-    Matcher call = SET_TO_NUMBER.matcher(text);
-    if (call.matches()) {
-      long number = (Long) TextFormat.parse(Type.BIGINT, call.group("number"));
-      long used = "false".equals(call.group("used")) ? number - 1 : number;
-      return call.group("sequence") == null
-          ? new Statement.SetVal(
-              null,
-              name(unquoted(call.group("table"))),
-              sequence(call),
-              used,
-              DmlGrammar.query(tokens))
-          : new Statement.SetVal(sequence(call), null, null, used, DmlGrammar.query(tokens));
-    }
-    for (Pattern form : SET_TO_GREATEST) {
-      call = form.matcher(text);
-      if (call.matches()) {
-        String column = usualName(name(call.group("from")), name(call.group("of")));
-        if (sequence(call).equals(column)) {
-          return DmlGrammar.query(tokens);
-        } else if (call.group("sequence") != null) {
-          return new Statement.SetVal(sequence(call), null, column, null, DmlGrammar.query(tokens));
+  /** The clauses in the brackets after AS IDENTITY, if there are any. */
+  static SequenceClauses ofIdentity(Tokens tokens) {
+    SequenceGrammar grammar = new SequenceGrammar(tokens);
+    if (tokens.accept("(")) {
+      do {
+        if (tokens.accept("sequence", "name")) {
+          grammar.name = once(grammar.name, TableName.parse(tokens));
+        } else {
+          grammar.option();
         }
-      }
+      } while (!tokens.accept(")"));
     }
-    throw SqlException.unsupported(
-        "this use of setval", "Write SELECT setval('table_column_seq', number).");
+    return grammar.clauses();
   }
 
-  private static String sequence(Matcher call) {
-    return call.group("sequence") != null
-        ? name(unquoted(call.group("sequence")))
-        : usualName(name(unquoted(call.group("table"))), unquoted(call.group("column")));
+  /** Reads one of the clauses that say how a sequence counts. */
+  void option() {
+    if (tokens.accept("increment")) {
+      tokens.accept("by");
+      increment = once(increment, number(tokens));
+    } else if (tokens.at("minvalue") || tokens.at("no", "minvalue")) {
+      min = once(min, bound());
+    } else if (tokens.at("maxvalue") || tokens.at("no", "maxvalue")) {
+      max = once(max, bound());
+    } else if (tokens.accept("start")) {
+      tokens.accept("with");
+      start = once(start, number(tokens));
+    } else if (tokens.accept("restart")) {
+      boolean hasValue =
+          tokens.accept("with")
+              || tokens.atAny("+", "-")
+              || tokens.peek().kind() == Token.Kind.NUMBER;
+      restart = once(restart, hasValue ? OptionalLong.of(number(tokens)) : OptionalLong.empty());
+    } else if (tokens.accept("cache")) {
+      cache = once(cache, number(tokens));
+    } else {
+      cycle = once(cycle, !tokens.accept("no"));
+      tokens.expect("cycle");
+    }
   }
 
-  private static String unquoted(String text) {
-    return text.replace("''", "'");
+  SequenceClauses clauses() {
+    return new SequenceClauses(
+        type, increment, min, max, start, restart, cache, cycle, ownedBy, name);
   }
 
-  private static String name(String written) {
-    return TableName.parse(new Tokens(Lexer.tokens(written))).name();
+  private OptionalLong bound() {
+    boolean none = tokens.accept("no");
+    tokens.next();
+    return none ? OptionalLong.empty() : OptionalLong.of(number(tokens));
+  }
+
+  /** A whole number with an optional sign. */
+  static long number(Tokens tokens) {
+    String sign = tokens.atAny("+", "-") ? tokens.next().text() : "";
+    return (Long) TextFormat.parse(Type.BIGINT, sign + tokens.expect(Token.Kind.NUMBER));
+  }
+
+  private static <T> T once(T earlier, T value) {
+    if (earlier != null) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+    }
+    return value;
   }
 }

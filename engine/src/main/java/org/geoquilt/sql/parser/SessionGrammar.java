@@ -214,9 +214,10 @@ final class SessionGrammar {
     if (tokens.atAny("temp", "temporary")) {
       throw SqlException.unsupported("DISCARD TEMP", "Drop the tables, or use DISCARD ALL.");
     }
-    if (tokens.atAny("plans", "sequences")) {
-      String what = tokens.next().text().toUpperCase(Locale.ROOT);
-      return new Statement.NoOp("DISCARD " + what, List.of());
+    if (tokens.accept("plans")) {
+      return new Statement.NoOp("DISCARD PLANS", List.of());
+    } else if (tokens.accept("sequences")) {
+      return new Statement.DiscardSequences();
     }
     tokens.expect("all");
     return new Statement.DiscardAll();

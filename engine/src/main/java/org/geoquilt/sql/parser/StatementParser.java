@@ -61,10 +61,7 @@ public final class StatementParser {
   }
 
   private static Statement whole(Tokens tokens) {
-    Statement statement =
-        tokens.accept("explain")
-            ? explain(tokens)
-            : SequenceGrammar.nextval(tokens).orElseGet(() -> statement(tokens));
+    Statement statement = tokens.accept("explain") ? explain(tokens) : statement(tokens);
     if (!tokens.atEnd()) {
       throw tokens.unexpected();
     }
@@ -72,9 +69,7 @@ public final class StatementParser {
   }
 
   private static Statement statement(Tokens tokens) {
-    if (SequenceGrammar.callsSetval(tokens.rest())) {
-      return SequenceGrammar.setval(tokens);
-    }
+
     List<Token> with = DmlGrammar.leadingWith(tokens);
     if (QueryGrammar.atQuery(tokens)) {
       return AlterGrammar.atPostgisProcedure(tokens)

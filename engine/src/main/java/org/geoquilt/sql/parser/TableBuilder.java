@@ -1,8 +1,10 @@
 package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -18,6 +20,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.ColumnNames;
@@ -32,13 +35,10 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   private final List<Column> columns;
   private final TableRulesBuilder rules;
-  private String name;
+  private final String name;
   private ColumnIds columnIds;
 
-  /**
-   * For each column, the SQL for its value over a row of the table as it was; null for NULL or a
-   * new number.
-   */
+  /** For each column, the SQL for its value over a row of the table as it was; null for NULL. */
   private final List<String> sources;
 
   private final List<String> added = new ArrayList<>();
@@ -48,7 +48,7 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   private boolean rewrites;
 
-  private boolean namesSequence;
+  private final Map<String, SequenceClauses> identities = new HashMap<>();
 
   public TableBuilder(Table table) {
     original = table;
@@ -59,13 +59,11 @@ public final class TableBuilder implements TableDefinitionEditor {
     sources = new ArrayList<>(columns.stream().map(c -> Quoting.name(c.name())).toList());
   }
 
-  /** A table with the model's columns and rules. Its keys and indexes have yet to be named. */
+  /**
+   * A table with the model's columns and rules. Its keys and indexes have yet to be named, and its
+   * identities to get sequences of their own.
+   */
   public static Table like(Table model, String name) {
-    if (model.serial().isPresent()) {
-      throw SqlException.unsupported(
-          "LIKE INCLUDING ALL of a table that has a serial column",
-          "Two tables cannot share a counter. Write out the columns.");
-    }
     List<TableRule> others =
         model.rules().stream()
             .map(
@@ -73,6 +71,9 @@ public final class TableBuilder implements TableDefinitionEditor {
                     rule instanceof TableRule.Indexed index
                         ? index.as(TableRule.Indexed.NEW_UNNAMED, "")
                         : rule)
+            .filter(
+                rule ->
+                    !(rule instanceof TableRule.Default value && model.isIdentity(value.column())))
             .filter(
                 rule -> !(rule instanceof TableRule.Comment comment && comment.column().isEmpty()))
             .toList();
@@ -94,13 +95,13 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
   }
 
-  /** The original, with its new definition. */
+  /**
+   * The original, with its new definition. A serial column that has no default needs a new
+   * sequence.
+   */
   public Table table() {
-    if (columns.stream().filter(Column::serial).count() > 1) {
-      throw SqlException.unsupported("a second serial column in one table");
-    }
     checkColumns(columns.stream().map(Column::name).toList());
-    return original.named(name).withColumns(columns, columnIds).withRules(rules.all());
+    return original.withColumns(columns, columnIds).withRules(rules.all());
   }
 
   /** The defaults, formulas and checks that the subcommands have written. */
@@ -123,9 +124,14 @@ public final class TableBuilder implements TableDefinitionEditor {
     return !retyped.isEmpty();
   }
 
-  /** Whether its serial column is a new one, which counts from 1. */
-  public boolean restartsSequence() {
-    return table().serial().filter(column -> added.contains(column.name())).isPresent();
+  /** The clauses for the sequence of each identity that was made or altered, by its column. */
+  public Map<String, SequenceClauses> identities() {
+    return Map.copyOf(identities);
+  }
+
+  /** Whether a subcommand has added the column. */
+  public boolean adds(String column) {
+    return added.contains(column);
   }
 
   /**
@@ -142,11 +148,6 @@ public final class TableBuilder implements TableDefinitionEditor {
     tokens.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
     List<String> names = given.stream().map(i -> columns.get(i).name()).toList();
     return new Statement.Insert(to, names, false, new Statement.Query(tokens), List.of());
-  }
-
-  public void rename(String other) {
-    keepSequenceName();
-    name = other;
   }
 
   @Override
@@ -169,9 +170,7 @@ public final class TableBuilder implements TableDefinitionEditor {
   public void drop(String column) {
     int position = position(column);
     rules.dropColumn(column);
-    if (column(column).serial()) {
-      rules.dropSequence();
-    }
+
     columns.remove(position);
     columnIds = columnIds.minusColumnAt(position);
     sources.remove(position);
@@ -181,9 +180,7 @@ public final class TableBuilder implements TableDefinitionEditor {
   @Override
   public void rename(String column, String other) {
     checkColumns(List.of(column, other));
-    if (column(column).serial()) {
-      keepSequenceName();
-    }
+
     change(
         column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
     rules.renameColumn(column, other);
@@ -246,70 +243,80 @@ public final class TableBuilder implements TableDefinitionEditor {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "column \"" + column + "\" is in a primary key");
     }
-    if (!notNull && column(column).serial()) {
-      throw SqlException.unsupported("NULL in a serial column", "Drop its default first.");
+    if (!notNull && table().isIdentity(column)) {
+      throw isGenerated(column);
     }
     rewrites |= notNull && !column(column).notNull();
     change(column, old -> new Column(column, old.type(), old.modifiers(), notNull, old.serial()));
   }
 
   @Override
-  public void setSequenceDefault(String column, String sequence) {
-    Optional<TableRule.Sequence> own =
-        sequence().filter(it -> column(column).serial() && it.name().equals(sequence));
-    String usual = TableRule.Sequence.usualName(name, column);
-    if (own.isEmpty() && !sequence.equals(usual)) {
-      throw SqlException.unsupported(
-          "a sequence that is not the column's own",
-          "Make the column serial, or name the sequence %s.".formatted(usual));
-    }
-    namesSequence |= own.isEmpty();
-    makeSerial(column);
-    rules.add(own.orElse(new TableRule.Sequence(sequence, false)));
-  }
-
-  private Optional<TableRule.Sequence> sequence() {
-    return new Table(0, name, columns, List.of()).withRules(rules.all()).sequence();
-  }
-
-  /** Before a name changes that it may be derived from. */
-  private void keepSequenceName() {
-    Optional<TableRule.Sequence> sequence = sequence();
-    rules.dropSequence();
-    sequence.ifPresent(rules::add);
-  }
-
-  /** Whether a column has been given another sequence, by a default of nextval. */
-  public boolean namesSequence() {
-    return namesSequence;
-  }
-
-  @Override
-  public void makeIdentity(String column, boolean always) {
-    if (added.contains(column)) {
+  public void makeIdentity(String column, boolean always, SequenceClauses clauses) {
+    if (!column(column).type().isInteger()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "identity column type must be smallint, integer, or bigint");
+    } else if (added.contains(column)) {
       setNotNull(column, true);
+    }
+    if (column(column).serial()
+        || table().defaultOf(column).isPresent()
+        || table().generates(column)) {
+      throw new SqlException(
+          added.contains(column) ? SqlState.SYNTAX_ERROR : SqlState.NOT_IN_PREREQUISITE_STATE,
+          "column \"" + column + "\" already has a default value, or is generated");
+    } else if (!column(column).notNull()) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "column \"" + column + "\" must be declared NOT NULL before identity can be added");
     }
     makeSerial(column);
     rules.add(new TableRule.Identity(column, always));
+    identities.put(column, clauses);
   }
 
   void makeSerial(String column) {
-    if (!column(column).type().isInteger() || !column(column).notNull()) {
-      throw SqlException.unsupported("numbering a column that is not an integer and NOT NULL");
-    }
-    // The copy moves the counter past the stored values, which the check of keys relies on.
-    rewrites |= !column(column).serial();
-    setDefault(column, null);
     change(column, old -> old.numbered(true));
   }
 
   @Override
-  public void setDefault(String column, String value) {
-    if (table().generates(column) || rules.all().contains(new TableRule.Identity(column, true))) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
+  public void alterIdentity(String column, Optional<Boolean> always, SequenceClauses clauses) {
+    requireIdentity(column);
+    always.ifPresent(chosen -> rules.setIdentity(column, chosen));
+    if (identities.putIfAbsent(column, clauses) != null) {
+      throw SqlException.unsupported("altering an identity twice in one statement");
     }
-    if (column(column).serial()) {
-      rules.dropSequence();
+  }
+
+  @Override
+  public void dropIdentity(String column, boolean ifExists) {
+    if (!ifExists || table().isIdentity(column(column).name())) {
+      requireIdentity(column);
+      rules.dropDefault(column);
+      change(column, old -> old.numbered(false));
+    }
+  }
+
+  private void requireIdentity(String column) {
+    if (!table().isIdentity(column(column).name())) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "column \"%s\" of relation \"%s\" is not an identity column".formatted(column, name));
+    }
+  }
+
+  private static SqlException isGenerated(String column) {
+    return new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
+  }
+
+  /** Unlike in PostgreSQL, dropping the default of an identity BY DEFAULT ends the identity. */
+  @Override
+  public void setDefault(String column, String value) {
+    boolean isNewSerial = added.contains(column) && column(column).serial();
+    if (table().generates(column)
+        || rules.all().contains(new TableRule.Identity(column, true))
+        || (value != null && (isNewSerial || table().isIdentity(column)))) {
+      throw isGenerated(column);
     }
     change(column, old -> old.numbered(false));
     rules.dropDefault(column);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -11,6 +12,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TypeName;
@@ -34,6 +36,9 @@ final class TableElementGrammar {
           Type.BIGINT,
           "serial8",
           Type.BIGINT);
+
+  private static final List<String> IDENTITY_OPTIONS =
+      List.of("generated", "increment", "minvalue", "maxvalue", "start", "cache", "cycle", "no");
 
   private final Tokens tokens;
 
@@ -119,6 +124,14 @@ final class TableElementGrammar {
     if (tokens.accept("add", "generated")) {
       return identity(column);
     }
+    if (tokens.accept("drop", "identity")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return editor -> editor.dropIdentity(column, ifExists);
+    }
+    if (tokens.at("restart")
+        || IDENTITY_OPTIONS.stream().anyMatch(option -> tokens.at("set", option))) {
+      return alteredIdentity(column);
+    }
     boolean sets = !tokens.accept("drop") && tokens.accept("set");
     if (tokens.accept("not", "null")) {
       return editor -> editor.setNotNull(column, sets);
@@ -169,26 +182,40 @@ final class TableElementGrammar {
     return tokens.accept("generated") ? identity(column) : constraint(column);
   }
 
-  /** There are no sequences apart from tables, so the next value of one makes a serial column. */
   private Consumer<TableDefinitionEditor> defaultClause(String column, boolean isNew) {
-    boolean counts = tokens.at("nextval", "(");
     String value =
         Token.written(tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::term));
-    if (counts) {
-      String sequence = SequenceGrammar.countedBy(value);
-      return editor -> editor.setSequenceDefault(column, sequence);
-    }
     Consumer<TableDefinitionEditor> set = editor -> editor.setDefault(column, value);
     return isNew ? set.andThen(editor -> editor.fill(column, value)) : set;
   }
 
   private Consumer<TableDefinitionEditor> identity(String column) {
-    boolean always = !tokens.accept("by", "default") && tokens.accept("always");
+    boolean always = isAlways();
     tokens.expect("as", "identity");
-    if (tokens.at("(")) {
-      SequenceGrammar.requireUsual(tokens.consumedBy(tokens::skip));
+    SequenceClauses clauses = SequenceGrammar.ofIdentity(tokens);
+    return editor -> editor.makeIdentity(column, always, clauses);
+  }
+
+  private boolean isAlways() {
+    boolean always = tokens.accept("always");
+    if (!always) {
+      tokens.expect("by", "default");
     }
-    return editor -> editor.makeIdentity(column, always);
+    return always;
+  }
+
+  private Consumer<TableDefinitionEditor> alteredIdentity(String column) {
+    SequenceGrammar options = new SequenceGrammar(tokens);
+    Optional<Boolean> always = Optional.empty();
+    while (tokens.at("restart") || tokens.accept("set")) {
+      if (tokens.accept("generated")) {
+        always = Optional.of(isAlways());
+      } else {
+        options.option();
+      }
+    }
+    Optional<Boolean> chosen = always;
+    return editor -> editor.alterIdentity(column, chosen, options.clauses());
   }
 
   private boolean atConstraint() {

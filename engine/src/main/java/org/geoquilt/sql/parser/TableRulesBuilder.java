@@ -39,8 +39,12 @@ final class TableRulesBuilder {
                 && goesWith(rule, column));
   }
 
-  void dropSequence() {
-    rules.removeIf(TableRule.Sequence.class::isInstance);
+  void setIdentity(String column, boolean always) {
+    rules.replaceAll(
+        rule ->
+            rule.equals(new TableRule.Identity(column, !always))
+                ? new TableRule.Identity(column, always)
+                : rule);
   }
 
   void dropColumn(String column) {
@@ -66,7 +70,7 @@ final class TableRulesBuilder {
       case TableRule.Generated generated -> generated.column().equals(column);
       case TableRule.Identity identity -> identity.column().equals(column);
       case TableRule.Comment comment -> comment.column().equals(column);
-      case TableRule.View _, TableRule.Sequence _ -> false;
+      case TableRule.View _, TableRule.EarlierSerial _ -> false;
     };
   }
 
@@ -92,7 +96,9 @@ final class TableRulesBuilder {
                       check.name(), ColumnReferences.renamed(check.condition(), column, other));
               case TableRule.Default columnDefault ->
                   new TableRule.Default(
-                      renamed.apply(columnDefault.column()), columnDefault.value());
+                      renamed.apply(columnDefault.column()),
+                      columnDefault.value(),
+                      columnDefault.sequences());
               case TableRule.Generated how ->
                   new TableRule.Generated(
                       renamed.apply(how.column()),
@@ -101,7 +107,7 @@ final class TableRulesBuilder {
                   new TableRule.Identity(renamed.apply(identity.column()), identity.always());
               case TableRule.Comment comment ->
                   new TableRule.Comment(renamed.apply(comment.column()), comment.text());
-              case TableRule.View _, TableRule.Sequence _ -> rule;
+              case TableRule.View _, TableRule.EarlierSerial _ -> rule;
             });
   }
 

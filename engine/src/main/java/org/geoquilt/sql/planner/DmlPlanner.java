@@ -84,24 +84,14 @@ record DmlPlanner(QueryPlanner queries) {
                 (i, value) -> i < width ? Expressions.assign(value, targets.get(i)) : value);
     List<Expr> given = PlanBuilder.columns(rows);
     List<Expr> values = new ArrayList<>();
-    List<Column> columns = new ArrayList<>();
     for (Column column : table.columns()) {
       int position = targets.indexOf(column);
       values.add(position < 0 ? defaultOf(table, column) : given.get(position));
-      boolean supplied = position >= 0 && !defaults.inEveryRow(column.name());
-      columns.add(supplied ? supplied(table, column, defaults, insert.overriding()) : column);
+      if (position >= 0 && !defaults.inEveryRow(column.name())) {
+        requireTakesValues(table, column, insert.overriding());
+      }
     }
-    return new PlannedQuery(PlanBuilder.project(rows, values), columns);
-  }
-
-  private static Column supplied(
-      Table table, Column column, DefaultValues defaults, boolean overriding) {
-    requireTakesValues(table, column, overriding);
-    if (column.serial() && defaults.inAnyRow(column.name())) {
-      throw SqlException.unsupported(
-          "DEFAULT for a serial column in only some of the rows", "Insert them separately.");
-    }
-    return column.numbered(false);
+    return new PlannedQuery(PlanBuilder.project(rows, values), table.columns());
   }
 
   private static void requireTakesValues(Table table, Column column, boolean overriding) {
@@ -114,16 +104,15 @@ record DmlPlanner(QueryPlanner queries) {
   }
 
   private Expr defaultOf(Table table, Column column) {
-    return table.rules(TableRule.Default.class).stream()
-        .filter(rule -> rule.column().equals(column.name()))
-        .findAny()
+    return table
+        .defaultOf(column.name())
         .map(
             rule ->
                 SessionZone.withUtcLiterals(
                     () ->
                         Expressions.assign(
                             QueryPlanner.expression(
-                                rule.value(),
+                                SequenceLiterals.sql(rule, queries.environment()),
                                 List.of(),
                                 new RowRules.RuleEnvironment(queries.environment(), false)),
                             column)))

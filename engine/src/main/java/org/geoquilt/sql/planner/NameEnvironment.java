@@ -2,6 +2,8 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
@@ -38,6 +40,11 @@ public interface NameEnvironment {
    * table's rule, which somebody else may have written.
    */
   default void requireNoEffect(String function) {}
+
+  /** Where a sequence stands now, whatever the snapshot is. */
+  default SequencePosition positionOf(Sequence sequence) {
+    throw SqlException.unsupported("reading a sequence here");
+  }
 
   /** Whether making one of its volatile calls twice is the same as making it once. */
   default boolean isIdempotent(Expr.Call call) {

@@ -33,10 +33,9 @@ public final class Planner {
   private Planner() {}
 
   /**
-   * The rows of a statement. For INSERT they have exactly the table's columns, of which one is
-   * serial only if it is still to be numbered; for DELETE they are the row id of each deleted row,
-   * once, and its tiled geometry if the table has one; for UPDATE, the table's columns with their
-   * new values, and then as for DELETE, in any order.
+   * The rows of a statement. For INSERT they have exactly the table's columns; for DELETE they are
+   * the row id of each deleted row, once, and its tiled geometry if the table has one; for UPDATE,
+   * the table's columns with their new values, and then as for DELETE, in any order.
    *
    * @param parameters the values of $1, $2...; one of type UNKNOWN is read like a quoted literal
    */
@@ -180,12 +179,7 @@ public final class Planner {
       case Statement.Update update -> new DmlPlanner(queries).update(update);
       case Statement.CreateTableAs create ->
           QueryPlanner.renamed(queries.shown(create), create.columns());
-      case Statement.Query _,
-          Statement.CopyTo _,
-          Statement.Declare _,
-          Statement.SetVal _,
-          Statement.NextVal _ ->
-          queries.shown(statement);
+      case Statement.Query _, Statement.CopyTo _, Statement.Declare _ -> queries.shown(statement);
     };
   }
 }

@@ -17,6 +17,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.write.ConstraintChecker;
 import org.geoquilt.plan.PlanBuilder;
@@ -45,15 +46,19 @@ public final class RowRules {
     List<RowConstraints.Check> checks = new ArrayList<>();
     for (TableRule rule : table.rules()) {
       switch (rule) {
-        case TableRule.Default(String column, String value)
-            when omitted.contains(position(column)) ->
+        case TableRule.Default given
+            when omitted.contains(position(given.column())) && !isSerial(given.column()) ->
             defaults.put(
-                position(column),
+                position(given.column()),
                 ExpressionCompiler.compile(
                     SessionZone.withUtcLiterals(
                         () ->
                             value(
-                                column, QueryPlanner.expression(value, List.of(), environment)))));
+                                given.column(),
+                                QueryPlanner.expression(
+                                    SequenceLiterals.sql(given, session),
+                                    List.of(),
+                                    environment)))));
         case TableRule.Generated(String column, String value) ->
             generated.put(
                 position(column),
@@ -65,7 +70,7 @@ public final class RowRules {
         case TableRule.Default _,
             TableRule.Indexed _,
             TableRule.Identity _,
-            TableRule.Sequence _,
+            TableRule.EarlierSerial _,
             TableRule.View _,
             TableRule.Comment _ -> {}
       }
@@ -75,8 +80,11 @@ public final class RowRules {
   }
 
   private Expr violation(String condition, NameEnvironment environment) {
-    return Expressions.call(
-        "not", QueryPlanner.expression(condition, table.columns(), environment));
+    Expr holds = QueryPlanner.expression(condition, table.columns(), environment);
+    if (SequenceCalls.occurIn(holds)) {
+      throw SqlException.unsupported("a sequence function in a check");
+    }
+    return Expressions.call("not", holds);
   }
 
   /** Fails if one of the table's expressions would be valid in no session. */
@@ -139,6 +147,10 @@ public final class RowRules {
         SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
   }
 
+  private boolean isSerial(String column) {
+    return table.columns().get(position(column)).serial();
+  }
+
   private int position(String column) {
     return Column.positions(table.columns(), List.of(column)).getFirst();
   }
@@ -147,7 +159,7 @@ public final class RowRules {
     return Expressions.assign(value, table.columns().get(position(column)));
   }
 
-  /** The rows with the defaults of the columns that they omit. */
+  /** The rows with the defaults of the columns that they omit, but for the serial ones. */
   public Batch complete(Batch rows) {
     List<Vector> columns = new ArrayList<>(rows.columns());
     defaults.forEach((i, value) -> columns.set(i, value.evaluate(rows)));

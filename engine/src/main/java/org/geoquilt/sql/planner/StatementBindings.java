@@ -12,6 +12,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Column;
@@ -28,7 +30,6 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
@@ -91,8 +92,12 @@ final class StatementBindings implements Bindings {
     }
     Optional<ViewSource> source = ViewText.sourceOf(table, sources);
     if (source.isPresent()) {
-      Table used = environment.snapshot().namespace().table(source.get().oid()).orElseThrow();
-      relations.put(table, stored(table, BoundTable.of(source.get(), used)));
+      var used = environment.snapshot().namespace().relation(source.get().oid()).orElseThrow();
+      relations.put(
+          table,
+          used instanceof Sequence sequence
+              ? stateOf(sequence)
+              : stored(table, BoundTable.of(source.get(), (Table) used)));
       return true;
     }
     NameResolver names =
@@ -105,7 +110,11 @@ final class StatementBindings implements Bindings {
               table,
               names
                   .find(new TableName(found, table.name()))
-                  .map(known -> stored(table, BoundTable.whole(NameResolver.asTable(known))))
+                  .map(
+                      known ->
+                          known instanceof Sequence sequence
+                              ? stateOf(sequence)
+                              : stored(table, BoundTable.whole(NameResolver.asTable(known))))
                   .or(() -> virtual(found, table.name()))
                   .orElseThrow());
         });
@@ -128,8 +137,7 @@ final class StatementBindings implements Bindings {
         throw SqlException.unsupported(
             "telling two tables named \"" + qualifier.name() + "\" apart by their schemas",
             "Give each an alias.");
-      } else if (!meant.isEmpty()
-          && !meant.contains(environment.searchPath().actualName(qualifier.schema()))) {
+      } else if (!meant.contains(environment.searchPath().actualName(qualifier.schema()))) {
         throw new SqlException(
             SqlState.UNDEFINED_TABLE,
             "invalid reference to FROM-clause entry for table \"" + qualifier.name() + "\"");
@@ -201,7 +209,9 @@ final class StatementBindings implements Bindings {
   }
 
   ViewQuery queryOf(Table view) {
-    Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+    Statement.Query query =
+        new Statement.Query(
+            ViewText.tokens(view.view().orElseThrow(), environment.snapshot().namespace()));
     Tokens parsed = new Tokens(query.tokens());
     new QueryGrammar(parsed, new NodeFactory()).query();
     if (viewDepth >= MAX_VIEW_DEPTH || viewLevels + parsed.deepest() > MAX_VIEW_LEVELS) {
@@ -222,15 +232,18 @@ final class StatementBindings implements Bindings {
   }
 
   private Optional<Relation> virtual(String schema, String name) {
-    return environment
-        .virtualTable(schema, name)
-        .map(
-            table ->
-                held(
-                    table.columns(),
-                    withRows
-                        ? table.rows()
-                        : () -> Batch.ofRows(typesOf(table.columns()), List.of())));
+    return environment.virtualTable(schema, name).map(this::computed);
+  }
+
+  private Relation stateOf(Sequence sequence) {
+    return computed(
+        new VirtualTable(SequencePosition.COLUMNS, () -> environment.positionOf(sequence).row()));
+  }
+
+  private Relation computed(VirtualTable table) {
+    return held(
+        table.columns(),
+        withRows ? table.rows() : () -> Batch.ofRows(typesOf(table.columns()), List.of()));
   }
 
   /** Rows that the gateway holds, whose ids are their positions. */

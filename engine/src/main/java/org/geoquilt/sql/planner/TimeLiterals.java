@@ -64,7 +64,7 @@ public final class TimeLiterals {
   }
 
   private static TableRule ofRule(TableRule rule, Table table, NameEnvironment environment) {
-    if (rule instanceof TableRule.Default(String column, String sql)) {
+    if (rule instanceof TableRule.Default(String column, String sql, List<Long> _)) {
       Supplier<Expr> value = () -> value(table, column, sql, environment);
       return new TableRule.Default(column, written(sql, value));
     } else if (rule instanceof TableRule.Check(String name, String sql)) {
@@ -82,11 +82,12 @@ public final class TimeLiterals {
 
   /** A default that is kept, as it may be put among the tokens of this session's statement. */
   static List<Token> ofDefault(Table table, TableRule.Default rule, NameEnvironment environment) {
+    String sql = SequenceLiterals.sql(rule, environment);
     return unambiguous(
-        Lexer.tokens(rule.value()),
+        Lexer.tokens(sql),
         TimeSettings.DEFAULT,
         SessionZone.settings(),
-        () -> value(table, rule.column(), rule.value(), environment));
+        () -> value(table, rule.column(), sql, environment));
   }
 
   private static Expr value(Table table, String column, String sql, NameEnvironment environment) {

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.ViewSource;
@@ -35,8 +37,8 @@ public final class ViewText {
     NameResolver names = environment.names();
     List<ViewSource> sources = new ArrayList<>();
     for (TableName name : TableReferences.namesIn(query.tokens())) {
-      Optional<Table> table = names.find(name).map(NameResolver::asTable);
-      table.ifPresent(used -> sources.add(ViewSource.of(name.schema(), name.name(), used)));
+      Optional<Relation> table = names.find(name);
+      table.ifPresent(used -> sources.add(source(name, used)));
       Optional<String> schema = names.schemaHaving(name);
       if (table.isEmpty()
           && schema.isPresent()
@@ -46,7 +48,35 @@ public final class ViewText {
             "Write %s.%s.".formatted(schema.get(), name.name()));
       }
     }
+    for (TableName name : SequenceLiterals.namesIn(query.tokens())) {
+      names
+          .find(name)
+          .filter(Sequence.class::isInstance)
+          .ifPresent(used -> sources.add(source(name, used)));
+    }
     return sources;
+  }
+
+  private static ViewSource source(TableName name, Relation used) {
+    return used instanceof Sequence
+        ? new ViewSource(name.schema(), name.name(), used.oid(), List.of(), List.of())
+        : ViewSource.of(name.schema(), name.name(), NameResolver.asTable(used));
+  }
+
+  /** The view's query, with the present full name of each sequence that it calls a function on. */
+  static List<Token> tokens(TableRule.View view, Namespace namespace) {
+    return SequenceLiterals.replace(
+        Lexer.tokens(view.query()),
+        name ->
+            sourceOf(name, view.sources())
+                .flatMap(source -> namespace.sequence(source.oid()))
+                .map(
+                    used ->
+                        List.of(new Token(Token.Kind.STRING, fullName(used, namespace).sql()))));
+  }
+
+  private static TableName fullName(Relation relation, Namespace namespace) {
+    return new TableName(namespace.schemaOf(relation).name(), relation.name());
   }
 
   static Optional<ViewSource> sourceOf(TableName name, List<ViewSource> sources) {
@@ -63,7 +93,7 @@ public final class ViewText {
     if (view.sources().isEmpty()) {
       return view.query();
     }
-    List<Token> stored = Lexer.tokens(view.query());
+    List<Token> stored = tokens(view, namespace);
     TableReferences references = new TableReferences(stored);
     List<Token> query = new ArrayList<>(stored);
     for (TableReference reference : references.all().reversed()) {
@@ -78,15 +108,18 @@ public final class ViewText {
         place.addAll(Lexer.tokens((afterKeyword ? "SELECT * FROM " : "") + now.get()));
       }
     }
-    return query.equals(stored) ? view.query() : Token.written(query);
+    return query.equals(Lexer.tokens(view.query())) ? view.query() : Token.written(query);
   }
 
   /** Nothing if the reference can stay as it is. */
   private static Optional<String> rewritten(
       TableReference reference, ViewSource source, TableReferences query, Namespace namespace) {
-    Table table = namespace.table(source.oid()).orElseThrow();
-    TableName name = new TableName(namespace.schemaOf(table).name(), table.name());
+    Relation used = namespace.relation(source.oid()).orElseThrow();
+    TableName name = fullName(used, namespace);
     String alias = reference.alias() == null ? " AS " + Quoting.name(source.name()) : "";
+    if (!(used instanceof Table table)) {
+      return Optional.of(name.sql() + alias);
+    }
     BoundTable bound = BoundTable.of(source, table);
     if (query.mayUse(changedNames(bound))) {
       return Optional.of("(SELECT %s FROM %s)%s".formatted(items(bound), name.sql(), alias));

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * The clauses of CREATE SEQUENCE, ALTER SEQUENCE or an identity column. Each is null if the
@@ -14,7 +15,7 @@ import org.geoquilt.data.type.Type;
  * @param max empty for NO MAXVALUE
  * @param restart empty for a RESTART without a value
  * @param ownedBy the dotted name of a column; empty for OWNED BY NONE
- * @param name the dotted name in an identity's SEQUENCE NAME
+ * @param name that of an identity's SEQUENCE NAME
  */
 public record SequenceClauses(
     Type type,
@@ -26,11 +27,26 @@ public record SequenceClauses(
     Long cache,
     Boolean cycle,
     List<String> ownedBy,
-    List<String> name) {
+    TableName name) {
   public static final SequenceClauses NONE = ofType(null);
 
   public static SequenceClauses ofType(Type type) {
     return new SequenceClauses(type, null, null, null, null, null, null, null, null, null);
+  }
+
+  /** The clauses that give a sequence these options, but for its type. */
+  public static SequenceClauses copying(SequenceOptions model) {
+    return new SequenceClauses(
+        null,
+        model.increment(),
+        OptionalLong.of(model.min()),
+        OptionalLong.of(model.max()),
+        model.start(),
+        null,
+        model.cache(),
+        model.cycle(),
+        null,
+        null);
   }
 
   /** The options of a new sequence, which has this type unless the clauses give one. */

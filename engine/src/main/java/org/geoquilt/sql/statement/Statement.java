@@ -1,16 +1,17 @@
 package org.geoquilt.sql.statement;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.tree.TableName;
 
@@ -67,45 +68,11 @@ public sealed interface Statement {
    */
   record Delete(TableName table, Query query, Query asJoin) implements Plannable {}
 
-  /**
-   * A call of {@code setval}, and the query that gives its result.
-   *
-   * @param sequence null if the table and the column tell
-   * @param table null unless they do
-   * @param column the usual name for the sequence of the column that must be meant, or null
-   * @param used null for the column's greatest value, which its counter is always past
-   */
-  record SetVal(String sequence, String table, String column, Long used, Query query)
-      implements Plannable {}
+  record CreateSequence(TableName name, boolean ifNotExists, SequenceClauses clauses)
+      implements Definition {}
 
-  /** A SELECT of nothing but a call of {@code nextval}. */
-  record NextVal(String sequence) implements Plannable {
-    /** Only for its description. */
-    @Override
-    public Query query() {
-      return giving(0);
-    }
-
-    public Query giving(long number) {
-      return new Query(Lexer.tokens("SELECT " + number + "::bigint AS nextval"));
-    }
-  }
-
-  /** What CREATE SEQUENCE and ALTER SEQUENCE can change. */
-  sealed interface SequenceChange extends Statement {
-    String sequence();
-
-    default String tag() {
-      return this instanceof CreateSequence ? "CREATE SEQUENCE" : "ALTER SEQUENCE";
-    }
-  }
-
-  record CreateSequence(String sequence) implements SequenceChange {}
-
-  record RenameSequence(String sequence, String other) implements SequenceChange {}
-
-  /** The table is null for NONE. */
-  record OwnSequence(String sequence, String table) implements SequenceChange {}
+  record AlterSequence(TableName name, boolean ifExists, SequenceClauses clauses)
+      implements Definition {}
 
   /**
    * The query selects each row's id, its columns, and then the new values of these columns.
@@ -134,7 +101,15 @@ public sealed interface Statement {
   /** A step of a restore. It puts back what was stored, and does not judge it by today's rules. */
   sealed interface Restoration extends Statement {}
 
-  record RestoreTable(TableName table, Table definition) implements Restoration {}
+  /** The map is as for {@link CreateTable}. */
+  record RestoreTable(TableName table, Table definition, Map<String, SequenceClauses> identities)
+      implements Restoration {}
+
+  /** Sets a sequence that the same restore has made. */
+  record RestorePosition(TableName sequence, SequencePosition position) implements Restoration {}
+
+  /** Gives a sequence that the same restore has made to the column with this dotted name. */
+  record RestoreOwner(TableName sequence, List<String> column) implements Restoration {}
 
   /**
    * A materialised one has yet to be filled.
@@ -155,13 +130,13 @@ public sealed interface Statement {
 
   record Explain(Plannable statement, boolean analyze, boolean json) implements Statement {}
 
-  /** With {@code namesSequence}, its serial column is written as a default of nextval. */
+  /** The map has the clauses of each identity column's sequence, by the name of the column. */
   record CreateTable(
       TableName table,
       boolean ifNotExists,
       List<Column> columns,
       List<TableRule> rules,
-      boolean namesSequence)
+      Map<String, SequenceClauses> identities)
       implements Definition {}
 
   /** Without {@code withRules}, only the columns are copied. */
@@ -280,6 +255,8 @@ public sealed interface Statement {
   record Deallocate(String name) implements Statement {}
 
   record DiscardAll() implements Statement {}
+
+  record DiscardSequences() implements Statement {}
 
   /** A statement that changes users. One that names {@code CURRENT_USER} has the empty name. */
   sealed interface UserManagement extends Statement {}

@@ -1,6 +1,7 @@
 package org.geoquilt.sql.statement;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 
@@ -28,10 +29,12 @@ public interface TableDefinitionEditor {
 
   void setNotNull(String column, boolean notNull);
 
-  /** Makes the next value of a sequence the column's default. */
-  void setSequenceDefault(String column, String sequence);
+  void makeIdentity(String column, boolean always, SequenceClauses clauses);
 
-  void makeIdentity(String column, boolean always);
+  /** Without {@code always}, the identity takes values or not as before. */
+  void alterIdentity(String column, Optional<Boolean> always, SequenceClauses clauses);
+
+  void dropIdentity(String column, boolean ifExists);
 
   /** A null value takes the default away. */
   void setDefault(String column, String value);

@@ -54,7 +54,13 @@ public final class Spools implements AutoCloseable {
   public void export(
       Spool spool, PartIdentity part, KeyRanges ranges, OutputStream out, Runnable pause) {
     UnaryOperator<SegmentFields> numbering =
-        fields -> spool.serial() < 0 ? fields : fields.plus(spool.serial(), spool.firstNumber());
+        fields -> {
+          SegmentFields numbered = fields;
+          for (Map.Entry<Integer, Long> first : spool.firstNumbers().entrySet()) {
+            numbered = numbered.plus(first.getKey(), first.getValue());
+          }
+          return numbered;
+        };
     find(spool)
         .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "its sorted rows are gone"))
         .runs()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.format.copy.CopyOptions.Format;
 import org.geoquilt.data.type.Column;
@@ -50,7 +51,7 @@ class StatementParserTest {
                     new Column("a", Type.VARCHAR, List.of("5"), true),
                     new Column("g", Type.GEOMETRY, List.of("point", "4326"), false)),
                 List.of(),
-                false));
+                Map.of()));
   }
 
   @Test
@@ -112,7 +113,6 @@ class StatementParserTest {
         "CREATE FUNCTION f() RETURNS int AS 'java.lang.System.exit'",
         "UPDATE t SET a = 1 RETURNING a",
         "CREATE UNIQUE INDEX ON t (lower(a))",
-        "CREATE SEQUENCE s START 100",
         "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
         "SELECT (WITH RECURSIVE t AS (SELECT 1) SELECT 1)",
         "SELECT 1 FROM t TABLESAMPLE system (1)",

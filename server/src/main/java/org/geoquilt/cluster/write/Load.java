@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -23,7 +23,6 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.Member;
-import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.RowIdSpace;
@@ -223,14 +222,10 @@ public final class Load implements AutoCloseable {
     remove(table, TableEdit.Kind.REPLACE);
   }
 
-  /** Lets a copy, which has no rows yet, go on with the serial counter of its original. */
-  public void inheritCounter(long copy, long original) {
-    committer.counters().inherit(copy, original);
-  }
-
-  /** The first of so many serial numbers, after the one that {@code skip} gives for the last. */
-  public long takeSerials(long table, long count, LongUnaryOperator skip) {
-    return committer.counters().take(table, count, skip);
+  /** Sets a sequence's position in a way that a rollback undoes, and stores its definition. */
+  public void restart(Sequence sequence, SequencePosition position) {
+    givenValues().keepFromMoving(sequence);
+    put(sequence.withOrigin(newId(), position));
   }
 
   /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */
@@ -360,12 +355,8 @@ public final class Load implements AutoCloseable {
         PartSorter::appendTombstones);
   }
 
-  /**
-   * Says that the table's serial column gets values, which the commit moves its counter past.
-   * Returns all so far.
-   */
-  public GivenSerials noteGivenSerials(long table, GivenSerials values) {
-    return committer.counters().noteGiven(table, values);
+  public GivenColumnValues givenValues() {
+    return committer.givenValues();
   }
 
   /** Says that its definitions come from a backup. */

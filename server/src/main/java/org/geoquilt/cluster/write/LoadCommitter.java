@@ -65,7 +65,7 @@ final class LoadCommitter {
   private final LoadPreparation preparation;
   private final QuorumWriter writer;
   private final UniqueKeyCheck keys;
-  private final SerialCounters counters;
+  private final GivenColumnValues givenValues;
   private final long began;
   private boolean mayBeVisible;
   private boolean restores;
@@ -88,19 +88,19 @@ final class LoadCommitter {
     this.preparation = preparation;
     this.began = began;
     writer = new QuorumWriter(catalog, transport);
-    counters = new SerialCounters(catalog.sequences(), writes);
+    givenValues = new GivenColumnValues(catalog.sequences());
   }
 
-  SerialCounters counters() {
-    return counters;
+  GivenColumnValues givenValues() {
+    return givenValues;
   }
 
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
-    Runnable ofCounters = counters.savepoint();
+    Runnable ofValues = givenValues.savepoint();
     boolean restored = restores;
     return () -> {
-      ofCounters.run();
+      ofValues.run();
       restores = restored;
     };
   }
@@ -115,7 +115,7 @@ final class LoadCommitter {
     sorters.sealAll();
     LoadRequest request =
         asked.withRows(writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
-    counters.separateOverflows();
+
     List<StagedPart> staged = seal();
     for (int round = 0; round < MAX_VALIDATIONS; round++) {
       if (round > 0 || needsQueries(catalog.latest())) {
@@ -286,8 +286,9 @@ final class LoadCommitter {
               preparation.claimPriority();
             }
             Snapshot next = validate(head);
-            // Only now, since a counter never goes back; but before anybody can see the rows.
-            counters.movePastGiven();
+            // Only now, since no rollback moves a sequence back; but before anybody can see the
+            // rows.
+            givenValues.moveSequences(next.namespace());
             return new CatalogChange(
                 next,
                 writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),

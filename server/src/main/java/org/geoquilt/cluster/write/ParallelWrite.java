@@ -1,10 +1,13 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.geoquilt.catalog.NumberRun;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.operator.write.WriteReceipt;
@@ -71,14 +74,14 @@ public final class ParallelWrite implements AutoCloseable {
    * Returns once two replicas of every tile have synced the rows, which are then the load's.
    *
    * @param receipts one for each task that counts
-   * @param firstNumber the first of as many serial numbers as there are rows, if they need any
+   * @param numbers as many as there are rows, for the position of each column that is numbered
    * @param checkpoint called often; it throws to stop waiting
    * @return the worker whose spool was lost, if one was, so that the statement must run again
    */
   public Optional<String> finish(
-      List<WriteReceipt> receipts, long firstNumber, Runnable checkpoint) {
+      List<WriteReceipt> receipts, Map<Integer, NumberRun> numbers, Runnable checkpoint) {
     List<StagedPart> staged = new ArrayList<>();
-    stage(id + 1, false, numbered(receipts, firstNumber), staged);
+    stage(id + 1, false, numbered(receipts, numbers), staged);
     stage(
         id + 2, true, receipts.stream().flatMap(each -> each.removed().stream()).toList(), staged);
     try {
@@ -96,14 +99,18 @@ public final class ParallelWrite implements AutoCloseable {
   }
 
   /** Serial numbers follow the row ids, and leave no gap. */
-  private static List<WriteReceipt.Rows> numbered(List<WriteReceipt> receipts, long firstNumber) {
+  private static List<WriteReceipt.Rows> numbered(
+      List<WriteReceipt> receipts, Map<Integer, NumberRun> numbers) {
     List<WriteReceipt.Rows> shares = new ArrayList<>();
-    long next = firstNumber;
+    long next = 0;
     for (WriteReceipt receipt :
         receipts.stream().sorted(Comparator.comparingLong(WriteReceipt::firstRowId)).toList()) {
       if (receipt.added().isPresent()) {
         WriteReceipt.Rows rows = receipt.added().get();
-        shares.add(new WriteReceipt.Rows(rows.spool().numberedFrom(next), rows.facts()));
+        long before = next;
+        Map<Integer, Long> first =
+            Map.copyOf(Maps.transformValues(numbers, run -> run.get(before)));
+        shares.add(new WriteReceipt.Rows(rows.spool().numberedFrom(first), rows.facts()));
         next += rows.facts().rows();
       }
     }

@@ -61,7 +61,7 @@ record TableAppend(Table source, Table target) {
     if (!namespace.sequencesOwnedBy(from.oid()).isEmpty()) {
       throw SqlException.unsupported("appending a table that owns a sequence");
     }
-    if (to.serial().isPresent() || !to.bindingRules().isEmpty()) {
+    if (!to.bindingRules().isEmpty()) {
       throw SqlException.unsupported(
           "appending to a table that has a serial column or a constraint");
     }

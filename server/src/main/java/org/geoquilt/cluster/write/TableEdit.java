@@ -58,10 +58,6 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
         added);
   }
 
-  TableEdit countingOn(long counter) {
-    return new TableEdit(table.countingOn(counter), defined.countingOn(counter), kind, added);
-  }
-
   TableEdit redefined(Table other) {
     return new TableEdit(table, table.definedAs(other), kind, added);
   }

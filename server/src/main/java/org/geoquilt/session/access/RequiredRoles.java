@@ -20,9 +20,6 @@ public final class RequiredRoles {
           case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.Fetch _ ->
               Role.READER;
           case Statement.Definition _,
-              Statement.SetVal _,
-              Statement.NextVal _,
-              Statement.SequenceChange _,
               Statement.Update _,
               Statement.Truncate _,
               Statement.Insert _,
@@ -48,7 +45,8 @@ public final class RequiredRoles {
               Statement.Show _,
               Statement.Close _,
               Statement.Deallocate _,
-              Statement.DiscardAll _ ->
+              Statement.DiscardAll _,
+              Statement.DiscardSequences _ ->
               null;
           case null -> null;
         });

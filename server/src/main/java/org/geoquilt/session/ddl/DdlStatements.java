@@ -2,6 +2,7 @@ package org.geoquilt.session.ddl;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.ViewSource;
@@ -40,8 +42,10 @@ import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
+import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.planner.TimeLiterals;
 import org.geoquilt.sql.planner.ViewText;
+import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -52,31 +56,33 @@ import org.geoquilt.sql.tree.TableName;
 public final class DdlStatements {
   private final StatementContext context;
   private final DmlStatements writes;
-  private final NamedSequences sequences;
+  private final SequenceStatements sequences;
   private final Consumer<Notice> notices;
   private final DependentViews dependents;
   private final RelationNames names;
   private boolean temporary;
 
-  public DdlStatements(
-      StatementContext context,
-      DmlStatements writes,
-      NamedSequences sequences,
-      Consumer<Notice> notices) {
-    this.sequences = sequences;
+  public DdlStatements(StatementContext context, DmlStatements writes, Consumer<Notice> notices) {
+
     this.context = context;
     this.writes = writes;
     this.notices = notices;
     dependents = new DependentViews(context);
     names = new RelationNames(context, notices);
+    sequences = new SequenceStatements(context, names);
   }
 
   public StatementResult run(Statement.Definition statement) {
     return switch (statement) {
       case Statement.CreateTable create ->
-          create(create.table(), create.ifNotExists(), () -> definitionOf(create));
+          create(
+              create.table(), create.ifNotExists(), () -> definitionOf(create), create::identities);
       case Statement.CreateTableLike like ->
-          create(like.table(), like.ifNotExists(), () -> copyOf(like));
+          create(
+              like.table(),
+              like.ifNotExists(),
+              () -> copyOf(like),
+              () -> columnSequences().identitiesLike(context.table(like.model())));
       case Statement.CreateTableAs create -> createAs(create, "CREATE TABLE AS", false);
       case Statement.CreateView view ->
           view.materialised()
@@ -84,9 +90,10 @@ public final class DdlStatements {
               : createView(view);
       case Statement.Refresh refresh -> refresh(refresh.view());
       case Statement.AlterTable alter -> alter(alter);
+      case Statement.CreateSequence create -> sequences.create(create, temporary);
+      case Statement.AlterSequence alter -> sequences.alter(alter);
       case Statement.Comment comment -> comment(comment);
-      case Statement.AlterRelation alter ->
-          new RenameStatements(context, names, sequences).run(alter);
+      case Statement.AlterRelation alter -> new RenameStatements(context, names).run(alter);
       case Statement.Drop drop -> drops().run(drop);
       case Statement.CreateIndex create -> new IndexStatements(context, names).create(create);
       case Statement.SchemaChange change ->
@@ -98,20 +105,27 @@ public final class DdlStatements {
     };
   }
 
+  private ColumnSequences columnSequences() {
+    return new ColumnSequences(context, names, context.transaction().load("CREATE TABLE"));
+  }
+
   private DropStatements drops() {
-    return new DropStatements(context, names, sequences);
+    return new DropStatements(context, names);
   }
 
   public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
     context.transaction().load("a restore").noteRestore();
 
     return switch (step) {
-      case Statement.RestoreTable(TableName name, Table table) -> {
+      case Statement.RestoreTable(TableName name, Table table, var identities) -> {
         Load load = context.transaction().load("CREATE TABLE");
         RelationIdentity identity = context.newIdentity(schemaForRestored(load, name), name.name());
-        create(load, names.withIndexesNamed(load, table.withIdentity(identity), true));
+        Table numbered = columnSequences().restore(table.withIdentity(identity), identities);
+        create(load, names.withIndexesNamed(load, numbered, true));
         yield new StatementResult.Done("CREATE TABLE");
       }
+      case Statement.RestorePosition position -> sequences.restore(position);
+      case Statement.RestoreOwner owner -> sequences.restore(owner);
       case Statement.RestoreView view -> SessionZone.inUtc(() -> restoreView(view));
       case Statement.RestoreRows rows ->
           new RestoredRows(context, checkpoint, this::warn).copy(rows);
@@ -119,8 +133,9 @@ public final class DdlStatements {
   }
 
   /**
-   * Earlier releases let a table hide one of PostGIS's lists, or have the name of another's key,
-   * and their backups must restore. Such a key gives way if this restore has made it.
+   * Earlier releases let a table hide one of PostGIS's lists, or have the name of a key or a
+   * sequence, and their backups must restore. Such a key or sequence gives way if this restore has
+   * made it.
    */
   private Schema schemaForRestored(Load load, TableName name) {
     Schema schema = context.creationSchema(name, false);
@@ -130,6 +145,11 @@ public final class DdlStatements {
     if (namesake.orElse(null) instanceof Index key && committed.relation(key.oid()).isEmpty()) {
       new IndexStatements(context, names)
           .rename(load, key, namespace.freeName(schema.oid(), key.name()));
+    } else if (namesake.orElse(null) instanceof Sequence sequence
+        && committed.relation(sequence.oid()).isEmpty()) {
+      load.put(
+          sequence.withIdentity(
+              sequence.identity().named(namespace.freeName(schema.oid(), name.name()))));
     } else if (namesake.isPresent()) {
       throw Relation.duplicate(name.name());
     }
@@ -167,16 +187,17 @@ public final class DdlStatements {
     notices.accept(new Notice(Notice.Severity.WARNING, SqlState.WARNING, message));
   }
 
-  private StatementResult create(TableName name, boolean ifNotExists, Supplier<Table> definition) {
+  private StatementResult create(
+      TableName name,
+      boolean ifNotExists,
+      Supplier<Table> definition,
+      Supplier<Map<String, SequenceClauses>> identities) {
     Load load = context.transaction().load("CREATE TABLE");
     Schema schema = context.creationSchema(name, temporary);
     if (names.isFree(schema, name.name(), ifNotExists)) {
       Table table = definition.get().withIdentity(context.newIdentity(schema, name.name()));
-      Table created = create(load, names.withIndexesNamed(load, table, false));
-      requireValid(created);
-      if (hasUnownedSequence(table)) {
-        sequences.resume(load, created.id(), table);
-      }
+      Table numbered = columnSequences().define(table, identities.get());
+      requireValid(create(load, names.withIndexesNamed(load, numbered, false)));
     }
     return new StatementResult.Done("CREATE TABLE");
   }
@@ -207,14 +228,7 @@ public final class DdlStatements {
   private Table definitionOf(Statement.CreateTable create) {
     Table table =
         new Table(0, create.table().name(), create.columns(), List.of()).withRules(create.rules());
-    if (table.serial().isPresent()) {
-      table = sequences.withOwn(table, 0, create.namesSequence());
-    }
     return TimeLiterals.ofRules(table, create.rules(), context);
-  }
-
-  private static boolean hasUnownedSequence(Table table) {
-    return table.sequence().filter(sequence -> !sequence.owned()).isPresent();
   }
 
   private Table copyOf(Statement.CreateTableLike like) {
@@ -263,7 +277,7 @@ public final class DdlStatements {
     }
     if (!schema.isTemporary()
         && sources.stream()
-            .flatMap(source -> namespace.table(source.oid()).stream())
+            .flatMap(source -> namespace.relation(source.oid()).stream())
             .anyMatch(namespace::isTemporary)) {
       throw SqlException.unsupported("a lasting view of a temporary table");
     }
@@ -352,20 +366,18 @@ public final class DdlStatements {
 
   /** Segments never change, so new columns or types mean a copy that takes the table's place. */
   private void redefine(Load load, Table table, TableBuilder builder) {
+    Table stated = TimeLiterals.ofRules(builder.table(), builder.stated(), context);
     Table altered =
-        names.withIndexesNamed(
-            load, TimeLiterals.ofRules(builder.table(), builder.stated(), context), false);
-    Table holder = table;
-    boolean named = builder.namesSequence() && altered.serial().isPresent();
-    if (named
-        || (altered.serial().isPresent()
-            && altered.rules(TableRule.Sequence.class).isEmpty()
-            && !altered.sequence().equals(table.sequence()))) {
-      altered = sequences.withOwn(altered, table.id(), named);
-    } else if (altered.serial().isEmpty() && table.serial().isPresent()) {
-      sequences.release(load, table);
+        names.withIndexesNamed(load, columnSequences().alter(stated, builder.identities()), false);
+    for (Column column : ColumnSequences.awaitingSequences(stated)) {
+      if (builder.adds(column.name())) {
+        builder.fill(
+            column.name(),
+            SequenceLiterals.sql(altered.defaultOf(column.name()).orElseThrow(), context));
+      }
     }
-    if (builder.rewrites()) {
+    Table holder = table;
+    if (builder.rewrites() || numbersAnew(table, altered)) {
       Namespace namespace = context.snapshot().namespace();
       String copyName = namespace.freeName(table.schema(), table.name() + " (altered)");
       holder =
@@ -374,12 +386,6 @@ public final class DdlStatements {
               altered
                   .withRules(List.of())
                   .withIdentity(context.newIdentity(namespace.schemaOf(table), copyName)));
-      if (!builder.restartsSequence()) {
-        load.inheritCounter(holder.id(), table.id());
-      }
-      if (named) {
-        sequences.resume(load, holder.id(), altered);
-      }
       PlannedQuery copy =
           context.plan(
               builder.copy(context.names().fullName(table), context.names().fullName(holder)));
@@ -390,12 +396,24 @@ public final class DdlStatements {
       writes.copyAll(load, holder.definedAs(altered), copy);
       load.dropCopied(table.id(), holder.id());
     }
-    if (named && !builder.rewrites()) {
-      sequences.resume(load, table.id(), altered);
-    }
     requireValid(altered);
     load.redefine(holder.definedAs(altered));
     context.transaction().noteAlterationOf(table.id());
+  }
+
+  /**
+   * Whether a column is numbered by another sequence than before. That must learn of the stored
+   * values, or its numbers would be taken for new keys. A copy tells it of them.
+   */
+  private static boolean numbersAnew(Table table, Table altered) {
+    return altered.columns().stream()
+        .filter(Column::serial)
+        .anyMatch(
+            column ->
+                !altered
+                    .sequenceOf(column)
+                    .equals(
+                        table.column(altered.columnId(column.name())).flatMap(table::sequenceOf)));
   }
 
   private static boolean keepsEachRow(Plan plan) {

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
@@ -12,6 +14,7 @@ import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -21,7 +24,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /** Drops relations, with what depends on them. */
-record DropStatements(StatementContext context, RelationNames names, NamedSequences sequences) {
+record DropStatements(StatementContext context, RelationNames names) {
   StatementResult run(Statement.Drop drop) {
     String command = "DROP " + drop.kind().keywords();
     context.transaction().load(command);
@@ -52,26 +55,61 @@ record DropStatements(StatementContext context, RelationNames names, NamedSequen
 
   void drop(String command, List<Relation> named, boolean cascade) {
     Load load = context.transaction().load(command);
-    for (Relation relation : withViews(named, cascade)) {
+    List<Relation> dropped = withDependents(named, cascade);
+    dropDefaults(load, dropped, cascade);
+    for (Relation relation : dropped) {
       if (context.snapshot().namespace().relation(relation.oid()).isEmpty()) {
         // It has gone with its table.
         continue;
       }
       switch (relation) {
-        case Table table -> {
-          if (table.sequence().filter(sequence -> !sequence.owned()).isPresent()) {
-            sequences.release(load, table);
-          }
-          context.transaction().drop(command, table.id());
-        }
+        case Table table -> context.transaction().drop(command, table.id());
         case Index index -> new IndexStatements(context, names).drop(load, index);
         case Sequence sequence -> load.drop(sequence);
       }
     }
   }
 
-  /** These relations, and with CASCADE all the views that read them. */
-  private List<Relation> withViews(List<Relation> named, boolean cascade) {
+  /**
+   * Removes the defaults that name a dropped sequence from the tables that stay. That needs
+   * CASCADE.
+   */
+  private void dropDefaults(Load load, List<Relation> dropped, boolean cascade) {
+    Set<Long> gone = dropped.stream().map(Relation::oid).collect(Collectors.toSet());
+    for (Relation relation : dropped) {
+      if (!(relation instanceof Sequence sequence)) {
+        continue;
+      }
+      for (Relation user : context.snapshot().namespace().dependents(sequence.oid())) {
+        if (gone.contains(user.oid()) || !(user instanceof Table table)) {
+          continue;
+        }
+        boolean needed =
+            sequence.isOfIdentityColumn() && !gone.containsAll(sequence.dependencies());
+        if (needed || !cascade) {
+          throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS,
+              "cannot drop sequence \"%s\" because table \"%s\" depends on it"
+                  .formatted(sequence.name(), table.name()),
+              needed
+                  ? "Drop the identity of its column instead."
+                  : "Use DROP ... CASCADE to drop the defaults that name it too.",
+              null);
+        }
+        List<TableRule> rules = new ArrayList<>(table.rules());
+        rules.removeIf(
+            rule ->
+                rule instanceof TableRule.Default value
+                    && value.sequences().contains(sequence.oid()));
+        load.redefine(table.withDefaults(rules));
+      }
+    }
+  }
+
+  /**
+   * These relations, the sequences that they own, and with CASCADE all the views that read either.
+   */
+  private List<Relation> withDependents(List<Relation> named, boolean cascade) {
     Namespace namespace = context.snapshot().namespace();
     Map<Long, Relation> seen = new LinkedHashMap<>();
     named.forEach(relation -> seen.put(relation.oid(), relation));
@@ -91,6 +129,11 @@ record DropStatements(StatementContext context, RelationNames names, NamedSequen
       }
       views.forEach(view -> seen.put(view.oid(), view));
       dropped.addAll(views);
+      for (Sequence owned : namespace.sequencesOwnedBy(dropped.get(next).oid())) {
+        if (seen.putIfAbsent(owned.oid(), owned) == null) {
+          dropped.add(owned);
+        }
+      }
     }
     return dropped;
   }

@@ -13,17 +13,15 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /** RENAME TO and SET SCHEMA, for every kind of relation. Its oid and its storage stay. */
-record RenameStatements(StatementContext context, RelationNames names, NamedSequences sequences) {
+record RenameStatements(StatementContext context, RelationNames names) {
   StatementResult run(Statement.AlterRelation alter) {
     String command = "ALTER " + alter.kind().keywords();
     Load load = context.transaction().load(command);
-    Optional<Relation> found =
-        sequences.alters(alter) ? Optional.empty() : names.find(alter.name(), alter.ifExists());
+    Optional<Relation> found = names.find(alter.name(), alter.ifExists());
     if (found.isPresent()) {
       Relation relation = found.get();
       // As in PostgreSQL, ALTER TABLE takes any relation, and ALTER INDEX renames any.
@@ -44,11 +42,7 @@ record RenameStatements(StatementContext context, RelationNames names, NamedSequ
   private void rename(Load load, Relation relation, String name) {
     names.isFree(context.snapshot().namespace().schemaOf(relation), name, false);
     switch (relation) {
-      case Table table -> {
-        TableBuilder builder = new TableBuilder(table);
-        builder.rename(name);
-        redefine(load, builder.table());
-      }
+      case Table table -> redefine(load, table.named(name));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
       case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
     }

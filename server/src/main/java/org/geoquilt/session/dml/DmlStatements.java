@@ -3,12 +3,13 @@ package org.geoquilt.session.dml;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.copy.CopyLines;
 import org.geoquilt.data.format.copy.CopyReader;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -37,10 +38,14 @@ public final class DmlStatements {
 
   public StatementResult truncate(Statement.Truncate truncate) {
     context.transaction().truncate(truncate.tables(), name -> target(name).id());
-    if (truncate.restart()
-        && truncate.tables().stream().anyMatch(name -> context.table(name).serial().isPresent())) {
-      throw SqlException.unsupported(
-          "RESTART IDENTITY", "A counter never goes back. Drop the table and create it again.");
+    if (truncate.restart()) {
+      Load load = context.transaction().load("TRUNCATE");
+      for (TableName name : truncate.tables()) {
+        for (Sequence owned :
+            context.snapshot().namespace().sequencesOwnedBy(context.table(name).oid())) {
+          load.restart(owned, new SequencePosition(owned.options().start(), false));
+        }
+      }
     }
     return new StatementResult.Done("TRUNCATE TABLE");
   }
@@ -72,8 +77,7 @@ public final class DmlStatements {
     Load load = context.transaction().load("DELETE");
     Table table = target(delete.table());
     context.transaction().noteDeletionFrom(table);
-    RowChanges changes =
-        new RowChanges(table, RowChanges.Kind.DELETE, context.plan(delete).plan(), false);
+    RowChanges changes = RowChanges.of(table, RowChanges.Kind.DELETE, context.plan(delete).plan());
     return new StatementResult.Done("DELETE " + execution(load, changes).run());
   }
 
@@ -81,8 +85,7 @@ public final class DmlStatements {
   public StatementResult update(Statement.Update update) {
     Load load = context.transaction().load("UPDATE");
     Table table = target(update.table());
-    RowChanges changes =
-        new RowChanges(table, RowChanges.Kind.UPDATE, context.plan(update).plan(), false);
+    RowChanges changes = RowChanges.of(table, RowChanges.Kind.UPDATE, context.plan(update).plan());
     WriteExecution execution = execution(load, changes);
     long rows =
         DuplicateKeys.arePossibleByUpdate(table, update.columns())
@@ -117,7 +120,12 @@ public final class DmlStatements {
     RowRules rules = new RowRules(table, context, reader.omitted());
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
-    RowSink sink = new RowSink(load, table, rules.checker());
+    RowSink sink =
+        new RowSink(
+            load,
+            table,
+            ColumnNumbering.ofOmitted(context, load, table, reader.omitted()),
+            rules.checker());
     StatementResult.CopyIn lines =
         copyIn(reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
     return new StatementResult.CopyIn(
@@ -168,15 +176,11 @@ public final class DmlStatements {
 
   /** Fills a table that will take another's place, from projections of that one's sorted rows. */
   public void copyAll(Load load, Table table, PlannedQuery query) {
-    execution(load, RowChanges.copy(table, query.plan(), isNumbered(query))).run();
+    execution(load, RowChanges.copy(table, query.plan())).run();
   }
 
   private static RowChanges insertion(Table table, PlannedQuery query) {
-    return new RowChanges(table, RowChanges.Kind.INSERT, query.plan(), isNumbered(query));
-  }
-
-  private static boolean isNumbered(PlannedQuery query) {
-    return query.columns().stream().anyMatch(Column::serial);
+    return RowChanges.of(table, RowChanges.Kind.INSERT, query.plan());
   }
 
   private WriteExecution execution(Load load, RowChanges changes) {

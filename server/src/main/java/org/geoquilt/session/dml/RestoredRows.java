@@ -2,6 +2,7 @@ package org.geoquilt.session.dml;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -17,6 +18,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.write.ConstraintChecker;
+import org.geoquilt.operator.write.GivenValues;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -75,8 +77,19 @@ public record RestoredRows(
             ids[row] += first;
           }
           Batch rows = lines.select(PlanBuilder.positions(1, columns.size()));
-          load.append(table.id(), SerialNumbers.fill(load, table, rows), ids);
+          raiseMarks(load, table, rows);
+          load.append(table.id(), rows, ids);
         });
+  }
+
+  /** The sequences must know the values in their columns, but stay where the backup has them. */
+  private static void raiseMarks(Load load, Table table, Batch rows) {
+    GivenValues.ofSerialColumns(table.columns(), Set.of(), rows)
+        .forEach(
+            (column, values) ->
+                table
+                    .sequenceOf(table.columns().get(column))
+                    .ifPresent(oid -> load.givenValues().addRestored(oid, values)));
   }
 
   private static void requirePosition(long position, long end) {
@@ -96,7 +109,8 @@ public record RestoredRows(
         context,
         checkpoint,
         lines -> {
-          Batch rows = SerialNumbers.fill(load, table, lines);
+          raiseMarks(load, table, lines);
+          Batch rows = lines;
           for (UnaryOperator<Batch> formula : formulas) {
             rows = formula.apply(rows);
           }

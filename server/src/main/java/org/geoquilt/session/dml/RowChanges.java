@@ -1,6 +1,7 @@
 package org.geoquilt.session.dml;
 
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
@@ -12,9 +13,9 @@ import org.geoquilt.plan.Sort;
  * What a statement does to one table.
  *
  * @param plan logical, with the columns that the input of a {@code TableWrite} has
- * @param numbered whether the serial column is yet to be filled
+ * @param numbered the oid of the sequence for each column that is yet to be filled, by its position
  */
-record RowChanges(Table table, Kind kind, Plan plan, boolean numbered) {
+record RowChanges(Table table, Kind kind, Plan plan, Map<Integer, Long> numbered) {
   enum Kind {
     INSERT,
     DELETE,
@@ -24,9 +25,17 @@ record RowChanges(Table table, Kind kind, Plan plan, boolean numbered) {
     COPY
   }
 
+  static RowChanges of(Table table, Kind kind, Plan rows) {
+    if (kind == Kind.DELETE) {
+      return new RowChanges(table, kind, rows, Map.of());
+    }
+    DeferredDraws draws = DeferredDraws.of(rows, table);
+    return new RowChanges(table, kind, draws.plan(), draws.sequences());
+  }
+
   /** The copy that ALTER TABLE makes, from projections over a sort of a table by its row ids. */
-  static RowChanges copy(Table table, Plan sorted, boolean numbered) {
-    return new RowChanges(table, Kind.COPY, withKeyInPlaceOfSort(sorted), numbered);
+  static RowChanges copy(Table table, Plan sorted) {
+    return of(table, Kind.COPY, withKeyInPlaceOfSort(sorted));
   }
 
   private static Plan withKeyInPlaceOfSort(Plan plan) {

@@ -14,9 +14,11 @@ import org.geoquilt.plan.RowIds;
 final class RowSink {
   private final Load load;
   private final Table table;
+  private final ColumnNumbering numbering;
   private final ConstraintChecker checker;
 
-  RowSink(Load load, Table table, ConstraintChecker checker) {
+  RowSink(Load load, Table table, ColumnNumbering numbering, ConstraintChecker checker) {
+    this.numbering = numbering;
     this.load = load;
     this.table = table;
     this.checker = checker;
@@ -43,12 +45,6 @@ final class RowSink {
     if (!changes.adds()) {
       return rows;
     }
-    if (!changes.numbered()) {
-      // From here on a NULL in the serial column asks for a number, so none may have been given.
-      table
-          .serial()
-          .ifPresent(serial -> checker.requireStorable(rows, table.columns().indexOf(serial)));
-    }
     if (shift.isEmpty()) {
       return append(rows.select(added), added);
     }
@@ -59,10 +55,7 @@ final class RowSink {
   }
 
   private Batch finish(Batch given, List<Integer> uncheckedColumns) {
-    if (DuplicateKeys.arePossible(table, given)) {
-      load.noteChosenKeys(table.id());
-    }
-    Batch rows = checker.finish(SerialNumbers.fill(load, table, given));
+    Batch rows = checker.finish(numbering.fill(given));
     uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));
     return rows;
   }

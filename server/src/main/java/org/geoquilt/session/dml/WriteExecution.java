@@ -3,10 +3,12 @@ package org.geoquilt.session.dml;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.geoquilt.catalog.NumberRun;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
@@ -14,10 +16,10 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.WritePlacement;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.RowIds;
@@ -53,6 +55,7 @@ final class WriteExecution {
   private final RowChanges changes;
   private final Runnable checkpoint;
   private final RowRules rules;
+  private final ColumnNumbering numbering;
   private final RowSink sink;
   private final QueryRequest request;
 
@@ -67,7 +70,8 @@ final class WriteExecution {
     this.changes = changes;
     this.checkpoint = checkpoint;
     rules = changes.adds() ? new RowRules(changes.table(), context) : null;
-    sink = new RowSink(load, changes.table(), rules == null ? null : rules.checker());
+    numbering = new ColumnNumbering(context, load, changes.table(), changes.numbered());
+    sink = new RowSink(load, changes.table(), numbering, rules == null ? null : rules.checker());
     request = context.request(changes.plan());
     distributed = QueryDriver.plan(request);
   }
@@ -83,9 +87,10 @@ final class WriteExecution {
 
   /** Returns the number of rows. */
   long run() {
-    // Serial numbers come after a task has ended, so nothing in it can depend on them.
+    // A plan that still calls a sequence function must run once, and at the gateway.
     if (!WritePlacement.endsInTasks(distributed)
-        || (changes.numbered() && rules.constraints().reads(serial()))) {
+        || Determinism.sequenceCalls(request.plan()).findAny().isPresent()
+        || (numbering.fillsColumns() && !numbering.canFollowTasks(rules.constraints()))) {
       return throughGateway(_ -> {});
     }
     OptionalLong rows = isSorted() ? OptionalLong.empty() : ifFew();
@@ -101,10 +106,6 @@ final class WriteExecution {
 
   private boolean isSorted() {
     return changes.kind() == RowChanges.Kind.INSERT && WritePlacement.isSorted(changes.plan());
-  }
-
-  private int serial() {
-    return changes.table().columns().indexOf(changes.table().serial().orElseThrow());
   }
 
   /** Shows the new rows as they are stored, and returns how many there were. */
@@ -154,9 +155,9 @@ final class WriteExecution {
                       distributed,
                       workers.size() * RowIds.EACH,
                       first -> new RowIds.Allotted(workers, first)));
-      case UPDATE -> byShifting().or(this::bySorting);
+      case UPDATE -> numbering.fillsColumns() ? bySorting() : byShifting().or(this::bySorting);
       case COPY ->
-          changes.numbered()
+          numbering.fillsColumns()
               ? bySorting()
               : Optional.of(new Route(distributed, 0, _ -> RowIds.Shifted.KEPT));
     };
@@ -185,7 +186,8 @@ final class WriteExecution {
     try (ParallelWrite write = load.beginParallelWrite(changes.table().id(), route.rowIds)) {
       Optional<RowIds> ids = Optional.ofNullable(route.ids.apply(write.firstRowId()));
       Optional<TableWrite.Additions> additions =
-          ids.map(each -> new TableWrite.Additions(rules.constraints(), changes.numbered(), each));
+          ids.map(
+              each -> new TableWrite.Additions(rules.constraints(), numbering.increments(), each));
       List<WriteReceipt> receipts = new ArrayList<>();
       long resultRows =
           drain(
@@ -194,8 +196,9 @@ final class WriteExecution {
                   rows -> new TableWrite(rows, write.id(), additions, changes.removes(), shunned)),
               rows -> receive(rows, ids, receipts));
       long spooled = receipts.stream().mapToLong(WriteReceipt::rows).sum();
-      long firstNumber = spooled > 0 && changes.adds() ? noteKeys(receipts, spooled) : 0;
-      Optional<String> loser = write.finish(receipts, firstNumber, checkpoint);
+      Map<Integer, NumberRun> numbers =
+          spooled > 0 && changes.adds() ? numbering.reserve(receipts, spooled) : Map.of();
+      Optional<String> loser = write.finish(receipts, numbers, checkpoint);
       shunned = loser.filter(_ -> load.workers().size() > 1);
       return loser.isEmpty()
           ? OptionalLong.of(resultRows - receipts.size() + spooled)
@@ -220,21 +223,6 @@ final class WriteExecution {
           rows.take(own.toIntArray()),
           ids.filter(RowIds.Shifted.class::isInstance).map(RowIds.Shifted.class::cast));
     }
-  }
-
-  /** Tells the load and the counter of the spooled rows, and returns their first serial number. */
-  private long noteKeys(List<WriteReceipt> receipts, long rows) {
-    Table table = changes.table();
-    if (DuplicateKeys.arePossible(table, _ -> changes.numbered())) {
-      load.noteChosenKeys(table.id());
-    }
-    GivenSerials given =
-        receipts.stream().map(WriteReceipt::serials).reduce(GivenSerials.NONE, GivenSerials::merge);
-    long wanted = changes.numbered() ? rows : 0;
-    return table
-        .serial()
-        .map(column -> SerialNumbers.take(load, table, column, wanted, given))
-        .orElse(0L);
   }
 
   private long drain(Plan plan, Consumer<Batch> sink) {

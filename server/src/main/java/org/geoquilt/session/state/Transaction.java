@@ -474,4 +474,9 @@ public final class Transaction implements AutoCloseable {
       LOG.warn("a load that has committed could not be cleaned up", failure);
     }
   }
+
+  /** Its load, if it has begun to write. */
+  Optional<Load> begunLoad() {
+    return Optional.ofNullable(load);
+  }
 }

@@ -8,6 +8,8 @@ import java.util.Set;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
@@ -17,6 +19,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.ExchangeLimits;
@@ -30,6 +33,7 @@ import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.SessionSequences;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.StatementKinds;
@@ -39,6 +43,7 @@ import org.geoquilt.session.system.ConfigFunctions;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
 import org.geoquilt.session.system.SchemaDump;
+import org.geoquilt.session.system.SequenceFunctions;
 import org.geoquilt.session.system.SessionFunctions;
 import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.session.system.SystemTables;
@@ -69,6 +74,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final Transaction transaction;
   private final TemporaryTables temporaryTables;
   private final SignalFunctions signals;
+  private final SessionSequences sequences;
   private final ConfigFunctions config;
   private final SessionMemory memory;
   private final Instant started;
@@ -106,6 +112,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       Transaction transaction,
       TemporaryTables temporaryTables,
       SignalFunctions signals,
+      SessionSequences sequences,
       SessionMemory memory,
       Statement statement,
       String text,
@@ -116,6 +123,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.transaction = transaction;
     this.temporaryTables = temporaryTables;
     this.signals = signals;
+    this.sequences = sequences;
     this.config =
         new ConfigFunctions(
             settings,
@@ -155,6 +163,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private Snapshot allTables() {
     transaction.catchUp();
     return snapshot();
+  }
+
+  /** The session's sequences, ready for this statement's draws. */
+  public SessionSequences sequences() {
+    sequences.enter(transaction);
+    return sequences;
+  }
+
+  @Override
+  public SequencePosition positionOf(Sequence sequence) {
+    return services.catalog().sequences().positions(List.of(sequence)).getFirst();
   }
 
   public SessionMemory memory() {
@@ -223,6 +242,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     askedSession |= ofSession.isPresent();
     return ofSession
         .or(() -> signals.call(function, arguments))
+        .or(
+            () ->
+                new SequenceFunctions(this::database, names(), sequences.handle())
+                    .call(function, arguments))
         .or(() -> database().call(function, arguments));
   }
 
@@ -266,6 +289,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               transaction.access().name(),
               services.catalog().users().known(),
               this::allTables,
+              services.catalog().sequences(),
               names(),
               own);
     }
@@ -305,6 +329,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public QueryRequest request(Plan given) {
     Plan plan =
         config.wereCalled() ? new ConfigHoisting(this::run, !declaring).apply(given) : given;
+    if (Determinism.sequenceCalls(plan).findAny().isPresent()) {
+      plan = explaining ? plan : sequences().prepare(plan);
+    }
     Snapshot snapshot = NO_TABLES;
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();
@@ -382,6 +409,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public Query startHeld(Plan plan) {
     // PostgreSQL would make the calls at the commit, and not when their rows are fetched.
     signals.callbacks().requireNone(plan);
+    if (Determinism.sequenceCalls(plan).anyMatch(SequenceCalls::changeSequence)) {
+      throw SqlException.unsupported("nextval or setval in a cursor WITH HOLD");
+    }
     Query query = startShard(plan);
     Runnable stopListening =
         cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());

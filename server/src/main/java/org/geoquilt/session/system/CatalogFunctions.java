@@ -17,6 +17,7 @@ import org.geoquilt.expression.DeferredErrors;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
+import org.geoquilt.metadata.Oids;
 
 /**
  * Constant folding of catalog functions: one call of a function that reads the catalog. The catalog
@@ -50,8 +51,6 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
           new Constant(null, Type.BIGINT);
-      // Only its result: the statement has moved the counter, if there was any need.
-      case "setval" -> Expressions.cast(argument(1), Type.BIGINT);
       case "pg_size_pretty" ->
           argument(0) instanceof Constant size && size.value() == null ? text(null) : null;
       // The catalogs hold an expression as its SQL.
@@ -162,14 +161,14 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             Type.TEXT,
             2,
             database
-                .storedAttributes()
-                .filter(each -> each.column().serial())
+                .ownedSequences()
                 .map(
                     each ->
                         row(
-                            each.relation().oid(),
+                            Oids.shown(each.table().oid()),
                             each.column().name(),
-                            each.relation().sequence().orElseThrow().qualifiedName())));
+                            PgRelation.of(each.sequence(), database.schemaOf(each.sequence()))
+                                .qualifiedName())));
   }
 
   /** The whole statement, or the column of some number. */

@@ -8,8 +8,6 @@ final class EmptyCatalogs {
   static final List<SystemView> VIEWS =
       List.of(
           empty("pg_collation", "oid oid, collname name, collnamespace oid"),
-          empty(
-              "pg_depend", "classid oid, objid oid, refobjid oid, refobjsubid int4, deptype char"),
           empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
           empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
           empty(
@@ -23,12 +21,6 @@ final class EmptyCatalogs {
           empty(
               "pg_publication_rel",
               "oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2"),
-          empty(
-              "pg_sequence",
-              """
-              seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
-              seqmin int8, seqcache int8, seqcycle bool
-              """),
           empty(
               "pg_statistic_ext",
               """

@@ -3,7 +3,9 @@ package org.geoquilt.session.system;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
@@ -34,7 +36,9 @@ record InformationSchema(SystemCatalog database) {
             table_catalog name, table_schema name, table_name name, column_name name,
             ordinal_position int4, column_default varchar, is_nullable varchar,
             data_type varchar, character_maximum_length int4, udt_name name,
-            domain_schema name, domain_name name
+            domain_schema name, domain_name name, is_identity varchar, identity_generation varchar,
+            identity_start varchar, identity_increment varchar, identity_maximum varchar,
+            identity_minimum varchar, identity_cycle varchar
             """,
             () -> relations().flatMap(PgRelation::attributes).map(this::column)));
   }
@@ -52,6 +56,9 @@ record InformationSchema(SystemCatalog database) {
 
   private Object[] column(Attribute attribute) {
     Column column = attribute.column();
+    Optional<SequenceOptions> identity = database.identityOf(attribute);
+    boolean always =
+        attribute.relation().rules().contains(new TableRule.Identity(column.name(), true));
     String type = column.type().element() == null ? column.type().sqlName() : "ARRAY";
     return row(
         database.name(),
@@ -75,6 +82,13 @@ record InformationSchema(SystemCatalog database) {
         },
         CatalogType.name(column.type()),
         null,
-        null);
+        null,
+        identity.isPresent() ? "YES" : "NO",
+        identity.map(_ -> always ? "ALWAYS" : "BY DEFAULT").orElse(null),
+        identity.map(options -> Long.toString(options.start())).orElse(null),
+        identity.map(options -> Long.toString(options.increment())).orElse(null),
+        identity.map(options -> Long.toString(options.max())).orElse(null),
+        identity.map(options -> Long.toString(options.min())).orElse(null),
+        identity.filter(SequenceOptions::cycle).isPresent() ? "YES" : "NO");
   }
 }

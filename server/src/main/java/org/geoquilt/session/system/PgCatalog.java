@@ -33,7 +33,7 @@ record PgCatalog(SystemCatalog database) {
             """,
             () ->
                 Stream.concat(
-                    Stream.concat(database.relations().stream(), identitySequences())
+                    Stream.concat(database.relations().stream(), database.sequenceRelations())
                         .map(each -> relation(each, 0)),
                     new PgIndexes(database)
                         .all()
@@ -85,13 +85,6 @@ record PgCatalog(SystemCatalog database) {
             "pg_extension",
             "oid oid=16399, extname name=postgis, extnamespace oid=2200, extversion text",
             () -> Stream.<Object[]>of(row(PostgisViews.VERSION))));
-  }
-
-  /** QGIS looks for these, and sends NULL for the key without. A serial has its default to tell. */
-  private Stream<PgRelation> identitySequences() {
-    return database.tables().stream()
-        .filter(table -> table.rules().stream().anyMatch(TableRule.Identity.class::isInstance))
-        .flatMap(table -> table.sequence().stream());
   }
 
   private Stream<Object[]> descriptions() {

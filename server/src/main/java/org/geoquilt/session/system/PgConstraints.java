@@ -113,12 +113,8 @@ record PgConstraints(SystemCatalog database) {
   static String expression(Attribute attribute) {
     Column column = attribute.column();
     PgRelation table = attribute.relation();
-    if (column.serial() && table.rules().stream().noneMatch(TableRule.Identity.class::isInstance)) {
-      String sequence = Quoting.nameIfNeeded(table.sequence().orElseThrow().name());
-      return "nextval(" + Quoting.literal(sequence) + "::regclass)";
-    }
     for (TableRule rule : table.rules()) {
-      if (rule instanceof TableRule.Default(String name, String sql)
+      if (rule instanceof TableRule.Default(String name, String sql, List<Long> _)
           && name.equals(column.name())) {
         return shown(Lexer.tokens(sql), column);
       } else if (rule instanceof TableRule.Generated(String name, String sql)

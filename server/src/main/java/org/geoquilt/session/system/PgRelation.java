@@ -2,11 +2,12 @@ package org.geoquilt.session.system;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
@@ -22,7 +23,6 @@ record PgRelation(
     List<Column> columns,
     long rows,
     List<TableRule> rules) {
-  private static final long FIRST_SEQUENCE_OID = 3L << 30;
 
   /** One of a relation's columns, numbered from 1. */
   record Attribute(PgRelation relation, int number, Column column) {}
@@ -36,6 +36,17 @@ record PgRelation(
         table.columns(),
         table.rows(),
         table.rules());
+  }
+
+  static PgRelation of(Sequence sequence, String schema) {
+    return new PgRelation(
+        Oids.shown(sequence.oid()),
+        schema,
+        sequence.name(),
+        sequence.kind().code(),
+        SequencePosition.COLUMNS,
+        1,
+        List.of());
   }
 
   Stream<Attribute> attributes() {
@@ -80,17 +91,6 @@ record PgRelation(
         .filter(TableRule.Indexed.class::isInstance)
         .map(TableRule.Indexed.class::cast)
         .toList();
-  }
-
-  /** The one that PostgreSQL would have for the serial column. */
-  Optional<PgRelation> sequence() {
-    return new Table(0, name, columns, List.of())
-        .withRules(rules)
-        .sequence()
-        .map(TableRule.Sequence::name)
-        .map(
-            it ->
-                new PgRelation(FIRST_SEQUENCE_OID + oid, schema, it, "S", List.of(), 1, List.of()));
   }
 
   /** False for a materialised view that has yet to be refreshed. */

@@ -10,18 +10,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.metadata.Sequences;
+import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
@@ -39,7 +42,7 @@ import org.geoquilt.sql.tree.TableName;
  */
 public record SchemaDump(
     Supplier<Snapshot> snapshot,
-    Sequences sequences,
+    SequenceCounters counters,
     Supplier<Optional<Accounts>> accounts,
     Predicate<Table> works) {
   public List<SystemView> views() {
@@ -70,16 +73,27 @@ public record SchemaDump(
                 null));
       }
     }
+    SequenceDump sequences = new SequenceDump(namespace, counters);
+    BiConsumer<Sequence, String> ofSequence =
+        (sequence, sql) ->
+            rows.add(
+                row(rows.size(), "sequence", dumpedName(sequence, namespace).listed(), sql, null));
+    sequences.beforeTables(ofSequence);
     usedFirst(namespace).forEach(table -> addTable(table, namespace, rows));
+    sequences.afterTables(ofSequence);
     accounts.get().ifPresent(all -> addRoles(all, rows));
     return rows.stream();
   }
 
+  /** The name in a dump, which is read with only public on the search path. */
+  static TableName dumpedName(Relation relation, Namespace namespace) {
+    return new TableName(
+        relation.schema() == Schema.PUBLIC.oid() ? null : namespace.schemaOf(relation).name(),
+        relation.name());
+  }
+
   private void addTable(Table table, Namespace namespace, List<Object[]> rows) {
-    TableName name =
-        new TableName(
-            table.schema() == Schema.PUBLIC.oid() ? null : namespace.schemaOf(table).name(),
-            table.name());
+    TableName name = dumpedName(table, namespace);
     boolean broken = table.view().isPresent() && !works.test(table);
     String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
     // The rows of a materialised view are kept even if its query cannot be.
@@ -102,9 +116,6 @@ public record SchemaDump(
                 PgIndexes.definition(index, name.sql()),
                 null));
       }
-    }
-    if (table.serial().isPresent()) {
-      rows.add(row(rows.size(), "counter", name.listed(), advance(table, name), null));
     }
   }
 
@@ -175,7 +186,7 @@ public record SchemaDump(
           ViewText.current(view, namespace));
     }
     return Stream.concat(
-            table.namedColumns().stream().map(column -> column(column, table)),
+            table.namedColumns().stream().map(column -> column(column, table, namespace)),
             table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
         .collect(joining(", ", "CREATE TABLE " + name.sql() + " (", ")" + parameters(table)));
   }
@@ -189,28 +200,21 @@ public record SchemaDump(
   }
 
   private static String parameters(Table table) {
-    Stream<String> tiling =
-        table.columns().stream().filter(Column::tiling).map(it -> "tile_by = " + name(it.name()));
-    Stream<String> sequence =
-        table.rules(TableRule.Sequence.class).stream()
-            .map(it -> (it.owned() ? "sequence = " : "unowned_sequence = ") + name(it.name()));
-    String all = Stream.concat(tiling, sequence).collect(joining(", "));
+    String all =
+        table.columns().stream()
+            .filter(Column::tiling)
+            .map(it -> "tile_by = " + name(it.name()))
+            .collect(joining(", "));
     return all.isEmpty() ? "" : " WITH (" + all + ")";
   }
 
-  private static String column(Column column, Table table) {
-    String numbering =
-        table.rules(TableRule.Identity.class).stream()
-            .map(
-                identity ->
-                    identity.always() ? "ALWAYS AS IDENTITY" : "BY DEFAULT AS IDENTITY (NO CYCLE)")
-            .findAny()
-            .orElse("BY DEFAULT AS IDENTITY");
+  private static String column(Column column, Table table, Namespace namespace) {
     return name(column.name())
         + " "
         + typeOf(column)
-        + (column.serial() ? " GENERATED " + numbering : "")
+        + SequenceDump.identityClause(column, table, namespace)
         + (column.notNull() ? " NOT NULL" : "")
+        + SequenceDump.defaultClause(column, table, namespace)
         + table.rules().stream()
             .flatMap(rule -> clause(rule, column.name()).stream())
             .collect(joining());
@@ -228,8 +232,6 @@ public record SchemaDump(
                       names(key.columns()));
           case TableRule.Check check when column == null ->
               "CONSTRAINT %s CHECK (%s)".formatted(name(check.name()), check.condition());
-          case TableRule.Default columnDefault when columnDefault.column().equals(column) ->
-              " DEFAULT " + columnDefault.value();
           case TableRule.Generated how when how.column().equals(column) ->
               " GENERATED ALWAYS AS (%s) STORED".formatted(how.value());
           case TableRule.Indexed _,
@@ -237,7 +239,7 @@ public record SchemaDump(
               TableRule.Default _,
               TableRule.Generated _,
               TableRule.Identity _,
-              TableRule.Sequence _,
+              TableRule.EarlierSerial _,
               TableRule.Comment _,
               TableRule.View _ ->
               null;
@@ -246,12 +248,6 @@ public record SchemaDump(
 
   private static String names(List<String> names) {
     return names.stream().map(Quoting::name).collect(joining(", "));
-  }
-
-  /** A counter is outside the snapshot, and can only be ahead of it. */
-  private String advance(Table table, TableName name) {
-    return "CALL system.advance(%s, %d)"
-        .formatted(literal(name.listed()), sequences.last(table.counter()));
   }
 
   private static String create(User user) {

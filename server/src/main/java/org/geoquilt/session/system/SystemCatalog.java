@@ -9,14 +9,21 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.sql.planner.NameResolver;
+import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.planner.VirtualTable;
-import org.geoquilt.sql.tree.TableName;
 
 /**
  * The system catalogs as one statement sees them. They list themselves too. The snapshot is asked
@@ -41,6 +48,7 @@ public final class SystemCatalog {
       String user,
       Accounts accounts,
       Supplier<Snapshot> snapshot,
+      SequenceCounters counters,
       NameResolver names,
       List<SystemView> ownViews) {
     this.name = name;
@@ -52,6 +60,7 @@ public final class SystemCatalog {
     views.addAll(new PgCatalog(this).views());
     views.addAll(new PgConstraints(this).views());
     views.addAll(new PgIndexes(this).views());
+    views.addAll(new PgSequences(this, counters).views());
     views.addAll(EmptyCatalogs.VIEWS);
     views.addAll(new InformationSchema(this).views());
     views.addAll(new PostgisViews(this).views());
@@ -101,11 +110,6 @@ public final class SystemCatalog {
 
   /** Whether its name finds it without a schema. */
   boolean isVisible(PgRelation relation) {
-    // The sequence of a serial column is not stored, so it is visible if no relation hides it.
-    if (relation.kind().equals("S")
-        && names.schemaHaving(new TableName(null, relation.name())).isEmpty()) {
-      return names.currentSchemas(true).contains(relation.schema());
-    }
     return relation.schema().equals(Schema.PG_CATALOG)
         || names.isVisible(relation.schema(), relation.name());
   }
@@ -126,7 +130,7 @@ public final class SystemCatalog {
     return Streams.concat(
         relations().stream(),
         new PgIndexes(this).all().map(PgIndexes.Listed::relation),
-        tables().stream().flatMap(table -> table.sequence().stream()));
+        sequenceRelations());
   }
 
   /** That of {@code pg_class} itself. */
@@ -140,8 +144,72 @@ public final class SystemCatalog {
     Namespace namespace = snapshot.get().namespace();
     return namespace.tables().stream()
         .filter(table -> !names.isOfOtherSession(namespace.schemaOf(table)))
-        .map(table -> PgRelation.of(table, namespace.schemaOf(table).name()))
+        .map(table -> PgRelation.of(withDefaultsShown(table, namespace), schemaOf(table)))
         .toList();
+  }
+
+  /** PostgreSQL shows no default for an identity, and any other with the names of its sequences. */
+  private Table withDefaultsShown(Table table, Namespace namespace) {
+    List<TableRule> rules = new ArrayList<>();
+    for (TableRule rule : table.rules()) {
+      if (!(rule instanceof TableRule.Default value)) {
+        rules.add(rule);
+      } else if (!table.isIdentity(value.column())) {
+        rules.add(
+            new TableRule.Default(
+                value.column(), SequenceLiterals.shown(value, namespace, names::sqlName)));
+      }
+    }
+    return table.withRules(rules);
+  }
+
+  String schemaOf(Relation relation) {
+    return snapshot.get().namespace().schemaOf(relation).name();
+  }
+
+  /** The sequences, but for the temporary ones of other sessions. */
+  List<Sequence> sequences() {
+    Namespace namespace = snapshot.get().namespace();
+    return namespace.sequences().stream()
+        .filter(each -> !names.isOfOtherSession(namespace.schemaOf(each)))
+        .toList();
+  }
+
+  Stream<PgRelation> sequenceRelations() {
+    return sequences().stream().map(each -> PgRelation.of(each, schemaOf(each)));
+  }
+
+  /** A sequence with the column that owns it. */
+  record OwnedSequence(Sequence sequence, Table table, Column column) {}
+
+  Stream<OwnedSequence> ownedSequences() {
+    Namespace namespace = snapshot.get().namespace();
+    return sequences().stream()
+        .flatMap(
+            sequence ->
+                sequence.ownedBy().stream()
+                    .map(
+                        owner -> {
+                          Table table = namespace.table(owner.table()).orElseThrow();
+                          return new OwnedSequence(
+                              sequence, table, table.column(owner.column()).orElseThrow());
+                        }));
+  }
+
+  /** The options of an identity column's sequence. */
+  Optional<SequenceOptions> identityOf(PgRelation.Attribute attribute) {
+    Namespace namespace = snapshot.get().namespace();
+    if (!attribute.column().serial()) {
+      return Optional.empty();
+    }
+    return namespace
+        .schema(attribute.relation().schema())
+        .flatMap(schema -> namespace.relation(schema.oid(), attribute.relation().name()))
+        .flatMap(relation -> namespace.table(relation.oid()))
+        .filter(table -> table.isIdentity(attribute.column().name()))
+        .flatMap(table -> table.sequenceOf(attribute.column()))
+        .flatMap(namespace::sequence)
+        .map(Sequence::options);
   }
 
   /** The columns of the stored tables. */

@@ -3,6 +3,7 @@ package org.geoquilt.cluster.simulation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
@@ -13,7 +14,6 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.write.GivenSerials;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.Spool;
@@ -44,7 +44,7 @@ record SimulatedStatement(World world, Load load, long table) {
                   Sample.NONE,
                   TableStatistics.NONE,
                   id,
-                  GivenSerials.NONE));
+                  Map.of()));
         }
         for (SimulatedRow row : deleted) {
           receipts.add(
@@ -54,9 +54,9 @@ record SimulatedStatement(World world, Load load, long table) {
                   Sample.NONE,
                   TableStatistics.NONE,
                   0,
-                  GivenSerials.NONE));
+                  Map.of()));
         }
-        boolean finished = write.finish(receipts, 0, () -> {}).isEmpty();
+        boolean finished = write.finish(receipts, Map.of(), () -> {}).isEmpty();
         world.referee().count(finished ? "parallel writes" : "spools lost");
         if (finished) {
           // The transaction goes on, while tiles move and workers restart.
@@ -74,7 +74,7 @@ record SimulatedStatement(World world, Load load, long table) {
     Collections.shuffle(workers, world.random());
     for (SimulatedWorker worker : workers) {
       world.time().sleep(world.latency());
-      Spool spool = new Spool(worker.name(), write.id(), world.random().nextLong(), -1, 0);
+      Spool spool = new Spool(worker.name(), write.id(), world.random().nextLong(), Map.of());
       if (worker.spool(spool, Set.of(row)) && !world.loses()) {
         PartFacts facts =
             new PartFacts(1, KeyRanges.of(row.key(), row.key() + 1), GeometrySummary.NONE);

@@ -1,0 +1,223 @@
+package org.geoquilt.metadata;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.NumberRun;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequenceOptions;
+import org.geoquilt.catalog.SequencePosition;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.operator.write.GivenValues;
+
+/**
+ * The state of sequences. It is outside all transactions, so that concurrent loads never conflict
+ * over a sequence, and a load that is aborted leaves a gap. A number is given out only after the
+ * compare-and-set that passes it is durable. An attempt whose outcome is unknown is repeated, which
+ * may skip numbers but gives none twice.
+ *
+ * <p>The state has two parts. The <em>position</em> is what {@code setval} sets. It is kept under
+ * the id of the sequence's {@link Sequence.Origin}. The <em>high-water mark</em> is the greatest
+ * number that was ever drawn, or stored in a column that the sequence numbers. It is kept under
+ * {@link Sequence#counter} and never goes back, so a number above it repeats no key.
+ */
+public final class SequenceCounters {
+  /**
+   * Numbers that belong to the caller alone.
+   *
+   * @param fresh whether no row can have them yet in a column that the sequence numbers
+   */
+  public record Draw(NumberRun numbers, boolean fresh) {}
+
+  private final CatalogEntries entries;
+
+  SequenceCounters(CatalogEntries entries) {
+    this.entries = entries;
+  }
+
+  /**
+   * Draws so many numbers, or fewer if the sequence reaches its limit. With none left it throws.
+   *
+   * @param given the values that the caller's transaction has put in the sequence's columns
+   */
+  public Draw draw(Sequence sequence, long wanted, GivenValues given) {
+    SequenceOptions options = sequence.options();
+    return CatalogEntries.retry(
+        () -> {
+          State state = new State(sequence);
+          SequencePosition from = state.position();
+          if (options.countsUpByOne() && given.greatest() > state.mark()) {
+            from = given.pastThoseInTheWay(from, wanted, options);
+          }
+          Optional<NumberRun> run = options.after(from, wanted);
+          if (run.isEmpty()) {
+            // The read may have lagged behind a setval.
+            if (state.isCurrent()) {
+              throw exhausted(sequence);
+            }
+            return Optional.empty();
+          }
+          NumberRun numbers = run.get();
+          boolean fresh =
+              numbers.least() > state.mark()
+                  && (options.countsUpByOne() || numbers.least() > given.greatest());
+          return Optional.of(new Draw(numbers, fresh))
+              .filter(
+                  _ -> state.write(new SequencePosition(numbers.last(), true), numbers.greatest()));
+        });
+  }
+
+  public static SqlException exhausted(Sequence sequence) {
+    SequenceOptions options = sequence.options();
+    boolean ascends = options.increment() > 0;
+    return new SqlException(
+        SqlState.SEQUENCE_LIMIT_EXCEEDED,
+        "nextval: reached %s value of sequence \"%s\" (%d)"
+            .formatted(
+                ascends ? "maximum" : "minimum",
+                sequence.name(),
+                ascends ? options.max() : options.min()));
+  }
+
+  public void set(Sequence sequence, SequencePosition position) {
+    CatalogEntries.retryUntil(() -> new State(sequence).write(position, 0));
+  }
+
+  /** Raises the high-water mark to a value that a row may get, and leaves the position alone. */
+  public void raiseMark(Sequence sequence, long value) {
+    CatalogEntries.retryUntil(
+        () -> {
+          State state = new State(sequence);
+          return value <= state.mark() || state.write(state.position(), value);
+        });
+  }
+
+  /**
+   * Raises the high-water mark to a value that is about to be stored. If that is a new mark, a
+   * sequence that counts up by one also moves past it.
+   */
+  public void movePast(Sequence sequence, long value) {
+    SequenceOptions options = sequence.options();
+    CatalogEntries.retryUntil(
+        () -> {
+          State state = new State(sequence);
+          SequencePosition now = state.position();
+          boolean moves = options.countsUpByOne() && value >= now.last() && value <= options.max();
+          return value <= state.mark()
+              || state.write(moves ? new SequencePosition(value, true) : now, value);
+        });
+  }
+
+  /** The positions of these sequences, with every change that was made before this call. */
+  public List<SequencePosition> positions(List<Sequence> sequences) {
+    if (!sequences.isEmpty()) {
+      CatalogEntries.retryUntil(entries::catchUp);
+    }
+    return sequences.stream().map(sequence -> new State(sequence).position()).toList();
+  }
+
+  /**
+   * Deletes the entries of sequences that were dropped or restarted, or never committed. A backup
+   * reads those of its snapshot, so they stay while that is retained.
+   */
+  void forgetDropped(long firstOpenId, Snapshot latest, Supplier<Retention> retention) {
+    Set<Long> unused = new HashSet<>(entries.numbers(CatalogEntries.SEQUENCES));
+    unused.removeIf(id -> id >= firstOpenId);
+    removeUsed(unused, latest);
+    if (!unused.isEmpty()) {
+      retention.get().snapshots().forEach(kept -> removeUsed(unused, kept));
+    }
+    for (long id : unused) {
+      entries.apply(List.of(new StoreOperation.Delete(pathOf(id), StoreOperation.ANY)));
+    }
+  }
+
+  private static void removeUsed(Set<Long> ids, Snapshot snapshot) {
+    for (Sequence sequence : snapshot.namespace().sequences()) {
+      ids.remove(sequence.counter());
+      ids.remove(sequence.origin().id());
+    }
+  }
+
+  private static String pathOf(long id) {
+    return CatalogEntries.path(CatalogEntries.SEQUENCES, id);
+  }
+
+  /** One entry as it was read. It need not exist yet. */
+  private record Entry(
+      String path, Optional<CatalogEntries.Read<CatalogProto.SequenceCounter>> read) {
+    long mark() {
+      return read.map(entry -> entry.value().getMark()).orElse(0L);
+    }
+
+    /** Formats 1 and 2 kept one number, which was both the mark and the last one given out. */
+    Optional<SequencePosition> position() {
+      CatalogProto.SequenceCounter stored =
+          read.map(CatalogEntries.Read::value)
+              .orElse(CatalogProto.SequenceCounter.getDefaultInstance());
+      if (stored.hasLast()) {
+        return Optional.of(new SequencePosition(stored.getLast(), stored.getCalled()));
+      }
+      return Optional.of(new SequencePosition(mark(), true))
+          .filter(_ -> !stored.hasCalled() && mark() > 0);
+    }
+
+    StoreOperation replacedBy(long mark, Optional<SequencePosition> position) {
+      CatalogProto.SequenceCounter.Builder next =
+          CatalogProto.SequenceCounter.newBuilder().setMark(mark).setCalled(false);
+      position.ifPresent(at -> next.setLast(at.last()).setCalled(at.called()));
+      byte[] data = CatalogEntries.encode(next.build());
+      return read.isPresent()
+          ? new StoreOperation.Replace(path, data, read.get().revision())
+          : new StoreOperation.Create(path, data, false);
+    }
+  }
+
+  /** One attempt's view of a sequence. Unless that was restarted, both parts are in one entry. */
+  private final class State {
+    private final Sequence sequence;
+    private final Entry counter;
+    private final Entry origin;
+
+    State(Sequence sequence) {
+      this.sequence = sequence;
+      counter = entry(sequence.counter());
+      origin = sequence.wasRestarted() ? entry(sequence.origin().id()) : counter;
+    }
+
+    private Entry entry(long id) {
+      return new Entry(pathOf(id), entries.read(pathOf(id), CatalogProto.SequenceCounter.parser()));
+    }
+
+    long mark() {
+      return counter.mark();
+    }
+
+    SequencePosition position() {
+      return origin.position().orElse(sequence.origin().position());
+    }
+
+    boolean isCurrent() {
+      return write(position(), 0);
+    }
+
+    /** Returns whether nobody else has written since the read. The mark is never lowered. */
+    boolean write(SequencePosition position, long reached) {
+      long mark = Math.max(mark(), reached);
+      if (!sequence.wasRestarted()) {
+        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position))));
+      }
+      // The first position stays as it is, since the restart may yet be rolled back.
+      return entries.apply(
+          List.of(
+              counter.replacedBy(mark, counter.position()),
+              origin.replacedBy(0, Optional.of(position))));
+    }
+  }
+}
