@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -59,12 +58,6 @@ class CatalogTest {
   private void failWith(Fault... faults) {
     Iterator<Fault> next = List.of(faults).iterator();
     connection.setFaults(() -> next.hasNext() ? next.next() : Fault.NONE);
-  }
-
-  private void change(UnaryOperator<Snapshot> how) {
-    try (Lease lease = writer.openWrite()) {
-      writer.update(lease, base -> new CatalogChange(how.apply(base)));
-    }
   }
 
   @Test

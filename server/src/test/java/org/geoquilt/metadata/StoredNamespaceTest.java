@@ -124,8 +124,11 @@ class StoredNamespaceTest {
     return new TableRule.View(query, List.of(), false, true);
   }
 
-  private static Namespace upgraded(Table... tables) {
-    return NamespaceUpgrade.apply(new Snapshot(1, List.of(tables), Layout.UNPLACED)).namespace();
+  private Namespace upgraded(Table... tables) {
+    SerialUpgrade serials =
+        new SerialUpgrade(new CatalogEntries(ensemble.connect()), writer::newId);
+    return NamespaceUpgrade.apply(new Snapshot(1, List.of(tables), Layout.UNPLACED), serials)
+        .namespace();
   }
 
   @Test
