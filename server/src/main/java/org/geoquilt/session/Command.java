@@ -71,6 +71,7 @@ public record Command(Statement statement, String text) {
     return statement instanceof Statement.Query
         || statement instanceof Statement.Explain
         || statement instanceof Statement.Show
+        || statement instanceof Statement.DropGeometryTable
         || (statement instanceof Statement.AlterTable alter && alter.answer() != null)
         || (statement instanceof Statement.Insert insert && !insert.returning().isEmpty())
         || (statement instanceof Statement.Fetch fetch && !fetch.move());

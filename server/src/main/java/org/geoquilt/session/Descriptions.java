@@ -28,6 +28,8 @@ record Descriptions(StatementContext context, Settings settings, Cursors cursors
               QueryStatements.columns(explain));
       case Statement.AlterTable alter when alter.answer() != null ->
           new StatementDescription(declared, alter.answer().columns());
+      case Statement.DropGeometryTable drop ->
+          new StatementDescription(declared, drop.answer().columns());
       case Statement.Show show ->
           new StatementDescription(declared, QueryStatements.show(show, settings).columns());
       case Statement.Fetch fetch -> {

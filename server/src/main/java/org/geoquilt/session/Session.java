@@ -64,6 +64,9 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final SessionSequences sequences;
   private volatile boolean admitted;
 
+  /** The one statement of the implicit transaction, if it may run again; otherwise null. */
+  private LoneChange loneChange;
+
   /** Why it was ended from outside, or null. */
   private volatile SqlException termination;
 
@@ -276,6 +279,18 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
+    loneChange = null;
+    StatementResult result = run(command, parameters);
+    if ((command.statement() instanceof Statement.Update
+            || command.statement() instanceof Statement.Delete)
+        && !control.inBlock()
+        && control.transaction(access).mayRunAgain()) {
+      loneChange = new LoneChange(result, () -> run(command, parameters));
+    }
+    return result;
+  }
+
+  private StatementResult run(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
     if (!StatementKinds.tidiesUp(statement)) {
       cancellation.check();
@@ -338,6 +353,8 @@ public final class Session implements Backend.Target, AutoCloseable {
         yield new StatementResult.Done(context.transaction().changeUsers(change, this::warn));
       }
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
+      case Statement.DiscardTemp _ ->
+          new DdlStatements(context, writes, client::notice).discard(temporaryTables);
       case Statement.DiscardAll _ -> done("DISCARD ALL", () -> discardAll(context.transaction()));
       case Statement.DiscardSequences _ -> done("DISCARD SEQUENCES", sequences::discard);
       case Statement.NoOp idle ->
@@ -398,7 +415,13 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Commits, unless a block is open. */
   public void endImplicitTransaction() {
-    control.endImplicitTransaction();
+    LoneChange change = loneChange;
+    loneChange = null;
+    if (change == null) {
+      control.endImplicitTransaction();
+    } else {
+      change.commit(control);
+    }
   }
 
   /**
@@ -408,6 +431,7 @@ public final class Session implements Backend.Target, AutoCloseable {
    * @return the error to report, which is 23G01 if a retry has met its first attempt's effects
    */
   public SqlException fail(SqlException error) {
+    loneChange = null;
     return control.fail(error);
   }
 

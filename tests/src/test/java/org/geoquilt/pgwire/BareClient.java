@@ -79,6 +79,11 @@ public final class BareClient implements AutoCloseable {
     return message('S').answers();
   }
 
+  /** The answers up to the next tag. No Sync is sent, so an implicit transaction stays open. */
+  List<String> flush() throws IOException {
+    return message('H').answersUpTo('C');
+  }
+
   void send() throws IOException {
     socket.getOutputStream().write(unsent.toByteArray());
     unsent = ByteStreams.newDataOutput();
@@ -91,9 +96,13 @@ public final class BareClient implements AutoCloseable {
 
   /** The rows, tags and SQLSTATEs up to ReadyForQuery. */
   private List<String> answers() throws IOException {
+    return answersUpTo('Z');
+  }
+
+  private List<String> answersUpTo(char last) throws IOException {
     send();
     List<String> answers = new ArrayList<>();
-    for (int type = 0; type != 'Z'; ) {
+    for (int type = 0; type != last; ) {
       type = input.readByte();
       byte[] body = input.readNBytes(input.readInt() - Integer.BYTES);
       String text = new String(body, UTF_8);

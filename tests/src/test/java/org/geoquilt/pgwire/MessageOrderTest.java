@@ -60,6 +60,36 @@ class MessageOrderTest {
   }
 
   @Test
+  void testLoneUpdateRunsAgainAfterConflict() throws Exception {
+    assertThat(raceWithUpdate("UPDATE nests SET id = id * 2")).isEmpty();
+    assertThat(client.query(IDS)).containsExactly("22", "SELECT 1");
+  }
+
+  @Test
+  void testLoneUpdateFailsIfItWouldFindOtherRows() throws Exception {
+    assertThat(raceWithUpdate("UPDATE nests SET id = 2 WHERE id = 1")).containsExactly("40001");
+    assertThat(client.query(IDS)).containsExactly("11", "SELECT 1");
+  }
+
+  @Test
+  void testUpdateDoesNotRunAgainUnlessItIsAloneAndReadsCommitted() throws Exception {
+    client.open("", "INSERT INTO nests VALUES (-1)").execute("").flush();
+    assertThat(raceWithUpdate("UPDATE nests SET id = 2 WHERE id > 0")).containsExactly("40001");
+    client.query("SET default_transaction_isolation = 'repeatable read'");
+    assertThat(raceWithUpdate("UPDATE nests SET id = 2")).containsExactly("40001");
+    assertThat(client.query(IDS)).containsExactly("21", "SELECT 1");
+  }
+
+  /** Returns the answers to the Sync that commits it, after another client has added 10. */
+  private List<String> raceWithUpdate(String update) throws Exception {
+    assertThat(client.open("", update).execute("").flush()).containsExactly("UPDATE 1");
+    try (BareClient other = new BareClient(CLUSTER.url(1))) {
+      other.query("UPDATE nests SET id = id + 10");
+    }
+    return client.sync();
+  }
+
+  @Test
   void describingChangesNothing() throws IOException {
     client.query("SET app.mark = 'old'");
     for (String sql :

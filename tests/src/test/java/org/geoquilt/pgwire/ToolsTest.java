@@ -279,6 +279,17 @@ class ToolsTest {
         .contains("no_key False ['a', 'b'] True saved [(1, 'a'), (2, 'b'), (3, 'c')]");
   }
 
+  @Test
+  void testQgisExportsWithOverwrite() throws Exception {
+    assertThat(qgisSaving("overwrite")).contains("overwrite ['', ''] [(1, 'c')]");
+  }
+
+  @Test
+  void testQgisNumbersSerialBesideKey() throws Exception {
+    assertThat(qgisSaving("serial_beside_the_key"))
+        .contains("serial_beside_the_key True saved [(1, 1), (2, 2), (7, 3)]");
+  }
+
   private List<String> qgisSaving(String... scenes) throws Exception {
     List<String> words = new ArrayList<>(List.of("/usr/bin/python3", resource("qgis_saving.py")));
     words.addAll(List.of(scenes));

@@ -62,10 +62,20 @@ class DefinitionsTest {
         "ALTER TABLE u ADD CHECK (c < nextval('t_id_seq'))",
         "SELECT CASE WHEN a = 5 THEN (SELECT setval('t_id_seq', 9)) END FROM t",
         "ALTER TABLE u ADD CHECK (c < '10'); ALTER TABLE u ALTER c TYPE text",
-        "DISCARD TEMP"
+        "SELECT DropGeometryTable(tablename) FROM pg_tables"
       })
   void whatWouldMeanSomethingElseIsRefused(String sql) {
     assertThat(ann.failure(sql)).isEqualTo("0A000");
+  }
+
+  @Test
+  void testDropGeometryTableDropsOnlyIfItIsCalled() throws SQLException {
+    String call = "SELECT DropGeometryTable('public', 'u') FROM pg_class WHERE relname = ";
+    assertThat(ann.run(call + "'other'")).isEmpty();
+    ann.run("TABLE u");
+    assertThat(ann.run(call + "'u'")).containsExactly("public.u dropped.");
+    assertThat(ann.failure("TABLE u")).isEqualTo("42P01");
+    assertThat(ann.run("SELECT DropGeometryTable('u')")).containsExactly("public.u dropped.");
   }
 
   @Test

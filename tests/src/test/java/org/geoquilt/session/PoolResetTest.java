@@ -6,6 +6,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +28,8 @@ class PoolResetTest {
       textBlock =
           """
           asyncpg       | SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL
+          npgsql        | SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *; SELECT pg_advisory_unlock_all(); DISCARD SEQUENCES; DISCARD TEMP
+          sqlalchemy    | BEGIN; CLOSE ALL; RESET ALL; DISCARD TEMP; ROLLBACK
           pgbouncer     | DISCARD ALL
           pgbouncer_old | RESET ALL; SET SESSION AUTHORIZATION DEFAULT; UNLISTEN *; DEALLOCATE ALL
           hikari        | ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED; SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE; SET SESSION search_path TO DEFAULT
@@ -37,6 +40,18 @@ class PoolResetTest {
       client.run("CREATE TABLE " + pool + " AS SELECT 1 AS n");
       client.run(reset);
       assertThat(client.run("TABLE " + pool)).containsExactly("1");
+    }
+  }
+
+  @Test
+  void testDiscardTempIsTransactional() throws SQLException {
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      client.run("CREATE TEMP TABLE own (id serial PRIMARY KEY); CREATE TEMP TABLE other (n int)");
+      client.run("BEGIN; DISCARD TEMP; ROLLBACK");
+      client.run("TABLE own");
+      client.run("DISCARD TEMP");
+      assertThat(client.failure("TABLE own")).isEqualTo("42P01");
+      client.run("CREATE TEMP TABLE other (n int)");
     }
   }
 }

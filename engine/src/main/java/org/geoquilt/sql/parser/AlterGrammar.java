@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Quoting;
@@ -75,13 +76,18 @@ final class AlterGrammar {
 
   static boolean atPostgisProcedure(Tokens tokens) {
     Token name = tokens.peek(tokens.peek(1).is("public") ? 3 : 1);
-    return tokens.at("select") && (name.is("addgeometrycolumn") || name.is("updategeometrysrid"));
+    return tokens.at("select")
+        && Stream.of("addgeometrycolumn", "updategeometrysrid", "dropgeometrytable")
+            .anyMatch(name::is);
   }
 
-  /** {@code SELECT AddGeometryColumn(...)} or {@code UpdateGeometrySRID(...)}, with literals. */
+  /** {@code SELECT AddGeometryColumn(...)} and its like, with literals. */
   static Statement postgisProcedure(Tokens tokens) {
     tokens.expect("select");
     String function = tokens.dottedName().getLast();
+    if (function.equals("dropgeometrytable")) {
+      return dropGeometryTable(function, tokens);
+    }
     List<String> given = new ArrayList<>(tokens.bracketed(() -> tokens.list(tokens::setting)));
     given.removeIf(argument -> argument.equals("true"));
     boolean adds = function.equals("addgeometrycolumn");
@@ -103,6 +109,34 @@ final class AlterGrammar {
             : place + " changed to " + srid;
     return new Statement.AlterTable(
         "SELECT 1", table, false, List.of(change), new Statement.Answer(function, answer));
+  }
+
+  /** QGIS calls it with a FROM clause that has a row if the table exists. */
+  private static Statement dropGeometryTable(String function, Tokens tokens) {
+    List<String> given = tokens.bracketed(() -> tokens.list(() -> literal(function, tokens)));
+    if (given.size() > 3) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, function + " needs fewer arguments");
+    } else if (!tokens.atEnd() && !tokens.at("from")) {
+      throw SqlException.unsupported("anything but a FROM clause after " + function);
+    }
+    String schema = given.size() == 1 ? "" : given.get(given.size() - 2);
+    TableName table = new TableName(schema.isEmpty() ? null : schema, given.getLast());
+    String calls = "SELECT count(*) FROM (SELECT 1 %s) AS calls";
+    String answer = (schema.isEmpty() ? TableName.PUBLIC : schema) + "." + table.name();
+    return new Statement.DropGeometryTable(
+        new Statement.Drop(RelationKind.TABLE, List.of(table), true, false),
+        (Statement.Query)
+            StatementParser.parse(
+                    calls.formatted(Token.written(tokens.consumedBy(tokens::skipRest))))
+                .getFirst(),
+        new Statement.Answer(function, answer + " dropped."));
+  }
+
+  private static String literal(String function, Tokens tokens) {
+    if (tokens.peek().kind() != Token.Kind.STRING) {
+      throw SqlException.unsupported(function + " of anything but string literals");
+    }
+    return tokens.next().text();
   }
 
   private static Consumer<TableDefinitionEditor> add(

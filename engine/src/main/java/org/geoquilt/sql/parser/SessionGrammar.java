@@ -211,8 +211,8 @@ final class SessionGrammar {
       return new Statement.NoOp("UNLISTEN", List.of());
     }
     tokens.expect("discard");
-    if (tokens.atAny("temp", "temporary")) {
-      throw SqlException.unsupported("DISCARD TEMP", "Drop the tables, or use DISCARD ALL.");
+    if (tokens.acceptAny("temp", "temporary")) {
+      return new Statement.DiscardTemp();
     }
     if (tokens.accept("plans")) {
       return new Statement.NoOp("DISCARD PLANS", List.of());

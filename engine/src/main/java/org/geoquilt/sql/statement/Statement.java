@@ -179,6 +179,13 @@ public sealed interface Statement {
   record Drop(RelationKind kind, List<TableName> names, boolean ifExists, boolean cascade)
       implements Definition {}
 
+  /**
+   * PostGIS's function, which drops a table if it is called at all.
+   *
+   * @param calls counts the rows for which it is called
+   */
+  record DropGeometryTable(Drop drop, Query calls, Answer answer) implements Definition {}
+
   /** The index has an empty name if none was given. */
   record CreateIndex(TableName table, TableRule.Indexed index, boolean ifNotExists)
       implements Definition {}
@@ -255,6 +262,8 @@ public sealed interface Statement {
   record Deallocate(String name) implements Statement {}
 
   record DiscardAll() implements Statement {}
+
+  record DiscardTemp() implements Statement {}
 
   record DiscardSequences() implements Statement {}
 

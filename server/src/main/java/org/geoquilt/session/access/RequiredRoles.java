@@ -45,6 +45,7 @@ public final class RequiredRoles {
               Statement.Show _,
               Statement.Close _,
               Statement.Deallocate _,
+              Statement.DiscardTemp _,
               Statement.DiscardAll _,
               Statement.DiscardSequences _ ->
               null;

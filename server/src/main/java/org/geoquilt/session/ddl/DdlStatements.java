@@ -33,6 +33,7 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -95,6 +96,7 @@ public final class DdlStatements {
       case Statement.Comment comment -> comment(comment);
       case Statement.AlterRelation alter -> new RenameStatements(context, names).run(alter);
       case Statement.Drop drop -> drops().run(drop);
+      case Statement.DropGeometryTable drop -> drops().run(drop);
       case Statement.CreateIndex create -> new IndexStatements(context, names).create(create);
       case Statement.SchemaChange change ->
           new SchemaStatements(context, drops(), notices).run(change);
@@ -107,6 +109,10 @@ public final class DdlStatements {
 
   private ColumnSequences columnSequences() {
     return new ColumnSequences(context, names, context.transaction().load("CREATE TABLE"));
+  }
+
+  public StatementResult discard(TemporaryTables temporary) {
+    return drops().discard(temporary);
   }
 
   private DropStatements drops() {

@@ -16,8 +16,13 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
@@ -33,6 +38,38 @@ record DropStatements(StatementContext context, RelationNames names) {
       find(name, drop).ifPresent(found -> named.add(RelationNames.ofKind(drop.kind(), found)));
     }
     drop(command, named, drop.cascade());
+    return new StatementResult.Done(command);
+  }
+
+  StatementResult run(Statement.DropGeometryTable function) {
+    long calls;
+    try (BatchSource count = context.run(context.plan(function.calls()).plan())) {
+      calls = (Long) count.withoutEmptyBatches().next().column(0).get(0);
+    }
+    if (calls > 0) {
+      run(function.drop());
+    }
+    String text = function.answer().text();
+    BatchSource rows =
+        BatchSource.inSlices(
+            Math.toIntExact(calls),
+            Batch.TARGET_ROWS,
+            (from, to) ->
+                new Batch(to - from, List.of(Vector.constant(Type.TEXT, text, to - from))));
+    return new StatementResult.Rows(function.answer().columns(), rows, false, n -> "SELECT " + n);
+  }
+
+  /** Pools send it after every use, so it writes nothing unless there is something to drop. */
+  StatementResult discard(TemporaryTables temporary) {
+    String command = "DISCARD TEMP";
+    temporary
+        .schemaName()
+        .flatMap(name -> context.snapshot().namespace().schema(name))
+        .map(
+            schema ->
+                List.<Relation>copyOf(context.snapshot().namespace().relationsIn(schema.oid())))
+        .filter(relations -> !relations.isEmpty())
+        .ifPresent(relations -> drop(command, relations, true));
     return new StatementResult.Done(command);
   }
 

@@ -160,6 +160,13 @@ public final class Transaction implements AutoCloseable {
     return settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
   }
 
+  /**
+   * Whether it is one statement that may be run again on a later snapshot, unknown to its client.
+   */
+  public boolean mayRunAgain() {
+    return statements == 1 && !isRepeatable() && label.name() == null;
+  }
+
   /** Whether its statements may read anything but the latest committed version. */
   public boolean hasOwnSnapshot() {
     return load != null || isRepeatable();
