@@ -66,6 +66,14 @@ public interface TaskContext extends OperatorContext {
   /** Counts rows that were joined in a certain way, for EXPLAIN ANALYZE. */
   default void count(String way, long rows) {}
 
+  /**
+   * Whether to take a fast path that gives the same answer as the plain one. A node takes those
+   * that are worthwhile. Tests answer otherwise, so that small tables reach every path.
+   */
+  default boolean takesFastPath(boolean worthwhile) {
+    return worthwhile;
+  }
+
   /** About how many workers a plan over all keys would run on. */
   default int workers() {
     return 1;

@@ -42,7 +42,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
   final Where where;
   private final DerivedDataCache cache;
   private final JoinIndexBlock[] blocks;
-  private final BlockSummary[] summaries;
+  public final IndexSummaries summaries;
 
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
@@ -55,16 +55,13 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** Of the last block that was built; the next will be much like it. */
   private int blockBytes = JoinIndexBlock.NONE.bytes();
 
-  /** Whether the cache has refused a summary since a task last began to use this. */
-  private boolean summaryRefused;
-
   private JoinIndex(Segment probes, Where where, DerivedDataCache cache) {
     this.where = where;
     this.cache = cache;
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
-    summaries = new BlockSummary[accounts.length];
+    summaries = new IndexSummaries(this, accounts.length, cache);
   }
 
   /** {@code where} is for probes that are points; shapes are always tested for intersection. */
@@ -83,25 +80,14 @@ public final class JoinIndex extends DerivedDataCache.Index {
 
   public static Lookup use(StoredColumn probes, Segment shapes, Where where, TaskContext context) {
     JoinIndex index = of(probes.segment, shapes, where, context.memory().cache());
-    index.summaryRefused = false;
+    index.summaries.beginTask();
     index.asked = true;
     return new Lookup(index, probes, shapes, context);
   }
 
-  /** Null unless the block is on the heap, and there is room for its summary. */
-  public BlockSummary summary(int block) {
-    BlockSummary known = summaries[block];
-    JoinIndexBlock pairs = blocks[block];
-    if (known != null || pairs == null) {
-      return known;
-    } else if (pairs.isEmpty()) {
-      return BlockSummary.NONE;
-    } else if (summaryRefused) {
-      return null;
-    }
-    BlockSummary made = pairs.summarise();
-    summaryRefused = !cache.admit(this, made.bytes(), () -> summaries[block] = made);
-    return made;
+  /** Returns null unless the block is on the heap. */
+  JoinIndexBlock onHeap(int block) {
+    return blocks[block];
   }
 
   private JoinIndexBlock block(
@@ -243,7 +229,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
   @Override
   protected synchronized void clear() {
     Arrays.fill(blocks, null);
-    Arrays.fill(summaries, null);
+    summaries.clear();
     if (spilled != null) {
       spilled.close();
       spilled = null;

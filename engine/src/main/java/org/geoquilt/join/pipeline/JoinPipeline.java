@@ -1,10 +1,7 @@
 package org.geoquilt.join.pipeline;
 
 import com.google.common.collect.Iterators;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -14,12 +11,10 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.preaggregate.PreAggregation;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
@@ -82,7 +77,8 @@ final class JoinPipeline implements BatchSource {
   private BatchSource read(Scan scan) {
     List<SegmentScan> splits = task.segmentScans(scan);
     boolean present = joins.stream().anyMatch(join -> join.plan.atReferencePoint());
-    Iterator<Batch> batches = present ? presentRows(splits) : homeRows(scan, splits);
+    Iterator<Batch> batches =
+        present ? PresentShapes.read(splits, task.context) : homeRows(scan, splits);
     return () -> batches.hasNext() ? batches.next() : null;
   }
 
@@ -215,35 +211,6 @@ final class JoinPipeline implements BatchSource {
         && indexed.edges().isEmpty()
         && indexed.scan().filter().equals(Expr.TRUE)
         && indexed.geometry().cover() > DENSE;
-  }
-
-  /** Each ordinary shape that is present in the ranges, once, and the other rows at their home. */
-  private Iterator<Batch> presentRows(List<SegmentScan> splits) {
-    Map<Long, KeyRanges> readByPart = new HashMap<>();
-    Deque<Batch> batches = new ArrayDeque<>();
-    for (SegmentScan split : splits) {
-      KeyRanges mine = split.ranges.intersection(task.context.ranges());
-      // The strata of one segment share their ranges, but no rows.
-      KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE).minus(mine);
-      readByPart.put(split.segment.part(), read.union(mine));
-      FilteredSegmentIndex geometries = new FilteredSegmentIndex(split, Reach.INTERSECTION);
-      int[] rows =
-          Arrays.stream(geometries.near(mine))
-              .filter(
-                  row ->
-                      geometries.form(row) == SpatialForm.ORDINARY
-                          ? read.isEmpty() || !read.intersects(geometries.reach(row))
-                          : mine.contains(split.segment.homeKey(row)))
-              .toArray();
-      for (int from = 0; from < rows.length; from += Batch.TARGET_ROWS) {
-        batches.add(
-            split.batch(
-                Arrays.copyOfRange(rows, from, Math.min(rows.length, from + Batch.TARGET_ROWS))));
-      }
-    }
-    double all = Math.max(1, batches.size());
-    task.context.watchScan(() -> 1 - batches.size() / all);
-    return Iterators.consumingIterator(batches.iterator());
   }
 
   @Override

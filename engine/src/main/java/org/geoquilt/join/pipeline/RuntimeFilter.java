@@ -91,11 +91,7 @@ final class RuntimeFilter implements BlockFilter {
 
     int[] rows() {
       if (rows == null) {
-        rows =
-            side.resolve(
-                side.geometries() instanceof FilteredSegmentIndex segment
-                    ? segment.near(ranges.inAllSlices().intersection(segment.scan.ranges))
-                    : side.geometries().search(ranges::intersects));
+        rows = side.liveNear(ranges);
       }
       return rows;
     }
@@ -107,7 +103,7 @@ final class RuntimeFilter implements BlockFilter {
       for (int group = groups.nextSetBit(0); group >= 0; ) {
         int block = group / BlockSummary.GROUPS;
         int end = (block + 1) * BlockSummary.GROUPS;
-        BlockSummary known = index.summary(block);
+        BlockSummary known = index.summaries.of(block);
         if (known != null) {
           long live =
               Integer.toUnsignedLong(known.byLive(((FilteredSegmentIndex) side.geometries()).live));

@@ -1,6 +1,7 @@
 package org.geoquilt.join.probe;
 
 import java.util.Iterator;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.scan.SegmentScan;
 
@@ -16,6 +17,17 @@ public interface SideIndex extends AutoCloseable {
 
   /** Works out the output of these rows, and returns those that have any. */
   int[] resolve(int[] rows);
+
+  /**
+   * Returns the rows near the ranges that pass the side's filter and have output. From then on, no
+   * other row near the ranges counts as live.
+   */
+  default int[] liveNear(KeyRanges ranges) {
+    return resolve(
+        geometries() instanceof FilteredSegmentIndex segment
+            ? segment.near(ranges.inAllSlices().intersection(segment.scan.ranges))
+            : geometries().search(ranges::intersects));
+  }
 
   /** Pairs each {@code left[i]} with all the output of {@code rows[i]}. */
   Iterator<CandidatePairs> expand(int[] left, int[] rows);

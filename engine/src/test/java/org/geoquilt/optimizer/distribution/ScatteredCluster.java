@@ -62,6 +62,20 @@ public final class ScatteredCluster {
   /** The workers share it, as they share segments. */
   public DerivedDataCache cache = new DerivedDataCache(1L << 30, 0, Duration.ofMinutes(1));
 
+  /** How the tasks answer when they are asked whether to take a fast path. */
+  public enum FastPaths {
+    ALWAYS,
+    NEVER,
+    AT_RANDOM,
+    IF_WORTHWHILE
+  }
+
+  /** At first the seed decides. */
+  public FastPaths fastPaths;
+
+  /** Apart from the other choices, so that a new fast path changes no seed's tables or queries. */
+  private final Random pathChoices;
+
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private Runnable atCheckpoints = () -> {};
 
@@ -69,6 +83,8 @@ public final class ScatteredCluster {
     this.random = random;
     this.snapshot = snapshot;
     long[] keys = tables.stream().flatMapToLong(RandomTable::homeKeys).toArray();
+    pathChoices = new Random(Arrays.hashCode(keys) * 0x9E3779B97F4A7C15L);
+    fastPaths = FastPaths.values()[pathChoices.nextInt(FastPaths.values().length)];
     split(Cell.ROOT, keys, random.nextInt(2, 40), tiles);
     List<List<Cell>> shares =
         IntStream.range(0, random.nextInt(1, 9))
@@ -260,6 +276,16 @@ public final class ScatteredCluster {
     @Override
     public ExchangeLimits exchangeLimits() {
       return limits;
+    }
+
+    @Override
+    public boolean takesFastPath(boolean worthwhile) {
+      return switch (fastPaths) {
+        case ALWAYS -> true;
+        case NEVER -> false;
+        case AT_RANDOM -> pathChoices.nextInt(4) > 0;
+        case IF_WORTHWHILE -> worthwhile;
+      };
     }
 
     @Override
