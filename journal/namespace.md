@@ -28,6 +28,7 @@ Rights, policies and history all need a lasting id to hang on, so the model was 
 | a sequence | a stored object | It can outlive any table |
 | column ids | beside the columns, in `ColumnIds` | Inside `Column` they would spoil its equality, which results and `system.append` rely on |
 | a temporary schema | made by the transaction that first needs it, and names its gateway | A commit of its own would be missing from a `REPEATABLE READ` snapshot |
+| a temporary table and a lasting namesake | the temporary one hides it, as in PostgreSQL | That brought a danger which PostgreSQL lacks: after another gateway has swept a live session's schema, its `TRUNCATE t` would empty the lasting `t`. So such a session fails until `DISCARD ALL` |
 
 **Views** keep their text, and a `ViewSource` for each name in it: the oid, and the names and ids of the columns of that day. The planner shows the table
 to the view under those names. The other way was to rewrite the text at each rename. That needs to know which table each bare column belongs to, which only
@@ -39,7 +40,8 @@ The old test of whether a view can notice a column missed whole rows (`row_to_js
 
 **Names** are resolved by `NameResolver` alone. `UPDATE` and `DELETE` are still rewritten as queries. Their target used to be written `public.t`, so that no `WITH`
 query could hide it; now it has the reserved schema `pg_search_path`. The validator knows a table by its last name, so with two schemas
-`raw.t.id` inside a subquery on `clean.t` would silently have meant the inner table. That is refused.
+`raw.t.id` inside a subquery on `clean.t` would silently have meant the inner table. That is refused. So is `public.t.id` for a table that has an alias, which the validator used to accept:
+it let a rewritten view pass the test above, though an inner relation of that alias could capture the name.
 
 ## The format
 

@@ -6,16 +6,18 @@ import org.geoquilt.error.SqlState;
 
 /** The kinds of {@link Relation}, as SQL tells them apart. */
 public enum RelationKind {
-  TABLE("r"),
-  VIEW("v"),
-  MATERIALIZED_VIEW("m"),
-  SEQUENCE("S"),
-  INDEX("i");
+  TABLE("r", "TABLE"),
+  VIEW("v", "VIEW"),
+  MATERIALIZED_VIEW("m", "MATERIALIZED VIEW"),
+  SEQUENCE("S", "SEQUENCE"),
+  INDEX("i", "INDEX");
 
   private final String code;
+  private final String keywords;
 
-  RelationKind(String code) {
+  RelationKind(String code, String keywords) {
     this.code = code;
+    this.keywords = keywords;
   }
 
   /** The value of {@code pg_class.relkind}. */
@@ -25,7 +27,7 @@ public enum RelationKind {
 
   /** As it follows CREATE or DROP. */
   public String keywords() {
-    return name().replace('_', ' ');
+    return keywords;
   }
 
   /** As a message names it. */

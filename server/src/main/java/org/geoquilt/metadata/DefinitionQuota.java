@@ -76,7 +76,10 @@ final class DefinitionQuota {
         next.changesSince(base.namespace()).stream()
             .mapToLong(each -> size(each.after()) - size(each.before()))
             .sum();
-    if (growth > 0 && size(next) > (change.restores() ? BURST_CHARACTERS : MAX_CHARACTERS)) {
+    // The upgrade adds definitions, and must never be refused.
+    if (growth > 0
+        && !NamespaceUpgrade.isNeededFor(base)
+        && size(next) > (change.restores() ? BURST_CHARACTERS : MAX_CHARACTERS)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the definitions of all tables and views can have "
@@ -133,7 +136,12 @@ final class DefinitionQuota {
       case TableRule.Identity _ -> 0;
       case TableRule.EarlierSerial serial -> serial.sequence().length();
       case TableRule.Comment comment -> comment.text().length();
-      case TableRule.View view -> view.query().length();
+      case TableRule.View view ->
+          view.query().length()
+              + view.sources().stream()
+                  .flatMap(source -> source.columnNames().stream())
+                  .mapToInt(column -> PER_ELEMENT + column.length())
+                  .sum();
     };
   }
 }

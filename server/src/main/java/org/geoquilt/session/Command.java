@@ -14,27 +14,48 @@ import org.geoquilt.sql.statement.Statement;
  * @param statement null for the empty query
  * @param text what the client sent, which may hold other statements too; cut if it is very long. It
  *     never holds a password
+ * @param keptCharacters about how much of it its transaction keeps until it ends
  */
-public record Command(Statement statement, String text) {
+public record Command(Statement statement, String text, int keptCharacters) {
   private static final int MAX_TEXT = 16_384;
+
+  /** For a statement that defines nothing. */
+  public Command(Statement statement, String text) {
+    this(statement, text, 0);
+  }
 
   /** At least one command. */
   public static List<Command> parse(String sql) {
-    List<Statement> statements = StatementParser.parse(sql);
+    List<Command> commands =
+        StatementParser.parse(
+            sql,
+            (statement, tokens) ->
+                new Command(statement, "", isKept(statement) ? Token.written(tokens).length() : 0));
     // What it discards could not be brought back if a later statement failed.
-    if (statements.reversed().stream()
+    if (commands.reversed().stream()
         .skip(1)
-        .anyMatch(each -> each instanceof Statement.DiscardAll)) {
+        .anyMatch(each -> each.statement instanceof Statement.DiscardAll)) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     String text =
-        statements.stream().anyMatch(each -> each instanceof Statement.DefineUser)
+        commands.stream().anyMatch(each -> each.statement instanceof Statement.DefineUser)
             ? "-- withheld: it was sent with a statement that may hold a password"
             : sql.substring(0, Math.min(sql.length(), MAX_TEXT));
-    return statements.isEmpty()
+    return commands.isEmpty()
         ? List.of(new Command(null, text))
-        : statements.stream().map(each -> new Command(each, text)).toList();
+        : commands.stream()
+            .map(each -> new Command(each.statement, text, each.keptCharacters))
+            .toList();
+  }
+
+  /** A definition is kept, but not the query that fills a new table. */
+  private static boolean isKept(Statement statement) {
+    return switch (statement) {
+      case Statement.Temporary temporary -> isKept(temporary.creation());
+      case Statement.CreateTableAs _ -> false;
+      default -> statement instanceof Statement.Definition;
+    };
   }
 
   /** The number of each {@code $n}, as often as it occurs. */

@@ -298,6 +298,9 @@ public final class Session implements Backend.Target, AutoCloseable {
     expect(command);
     try (StatementContext context = context(command, parameters)) {
       context.transaction().run(statement, control.inBlock());
+      if (command.keptCharacters() > 0) {
+        context.transaction().keep(command.keptCharacters());
+      }
 
       return switch (statement) {
         case null -> new StatementResult.Done("");

@@ -1,8 +1,10 @@
 package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -103,6 +105,15 @@ class StoredNamespaceTest {
     long before = ensemble.bytes();
     commit(all -> all.with(tables.getLast().counting(1, 0)));
     assertThat(ensemble.bytes() - before).isLessThan(tables.size());
+  }
+
+  @Test
+  void testColumnsThatAViewBindsCountAgainstTheQuota() {
+    ViewSource wide = new ViewSource(null, "t", 1, List.of("c".repeat(1 << 20)), List.of(1));
+    Table view =
+        table(2, "v", new TableRule.View("TABLE t", Collections.nCopies(17, wide), false, true));
+    assertThatThrownBy(() -> commit(all -> all.with(view)))
+        .hasMessageContaining("characters together");
   }
 
   @Test

@@ -164,6 +164,24 @@ class TemporaryTablesTest {
   }
 
   @Test
+  void testSessionThatHasLostItsSchemaTouchesNoLastingNamesake() throws SQLException {
+    other.run("CREATE TABLE mine AS SELECT 1 AS n");
+    other.run("DROP SCHEMA " + TableName.ofListed(stored().getFirst()).schema() + " CASCADE");
+    assertThat(owner.failure("TRUNCATE mine")).isEqualTo("55000");
+    owner.run("DISCARD ALL");
+    assertThat(owner.run("TABLE mine")).containsExactly("1");
+    owner.run("BEGIN; DROP TABLE mine; SAVEPOINT p; CREATE TEMP TABLE t (); ROLLBACK TO p; COMMIT");
+    assertThat(owner.failure("TABLE mine")).isEqualTo("42P01");
+  }
+
+  @Test
+  void testRowsOfATemporaryTableCommitNoLabel() throws SQLException {
+    owner.run("SET geoquilt.load_label = 'staged'");
+    owner.run("CREATE TEMP TABLE more AS SELECT 1; TRUNCATE mine; INSERT INTO mine VALUES (1)");
+    assertThat(other.run("SELECT 1 FROM system.loads WHERE label = 'staged'")).isEmpty();
+  }
+
+  @Test
   void aProcessThatWasReplacedDropsNothing() throws SQLException {
     long incarnation = catalog.members().named(gateway.name()).orElseThrow().incarnation();
     new TemporaryTableSweeper(catalog, loader, gateway.name(), incarnation + 1).sweep();

@@ -52,6 +52,10 @@ ALTER INDEX no_such_index RENAME TO other
   -- error 42P01
 ALTER INDEX IF EXISTS no_such_index RENAME TO other
   -- changed 0
+REINDEX INDEX no_such_index
+  -- error 42P01
+REINDEX INDEX burns_by_place
+  -- changed 0
 COMMENT ON INDEX no_such_index IS 'x'
   -- error 42P01
 DROP INDEX burns

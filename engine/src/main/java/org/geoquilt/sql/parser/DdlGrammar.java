@@ -228,11 +228,15 @@ final class DdlGrammar {
 
   static Statement maintenance(Tokens tokens) {
     String tag = tokens.next().text().replace("analyse", "analyze").toUpperCase(Locale.ROOT);
-    if (tag.equals("REINDEX")) {
-      return withoutEffect(tag, List.of(), tokens);
-    }
+
     while (tokens.atAny("(", "full", "freeze", "verbose", "analyze", "analyse")) {
       tokens.skip();
+    }
+    if (tag.equals("REINDEX")) {
+      if (!tokens.acceptAny("table", "index")) {
+        return withoutEffect(tag, List.of(), tokens);
+      }
+      tokens.accept("concurrently");
     }
     List<TableName> tables = tokens.atEnd() ? List.of() : List.of(TableName.parse(tokens));
     return withoutEffect(tag, tables, tokens);

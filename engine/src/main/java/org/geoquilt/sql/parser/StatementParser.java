@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.lexer.Lexer;
@@ -39,13 +40,19 @@ public final class StatementParser {
 
   /** The statements between the semicolons, without the empty ones. */
   public static List<Statement> parse(String text) {
+    return parse(text, (statement, _) -> statement);
+  }
+
+  /** What a function makes of each of those statements and its tokens. */
+  public static <T> List<T> parse(String text, BiFunction<Statement, List<Token>, T> result) {
     List<Token> all = Lexer.tokens(text);
-    List<Statement> statements = new ArrayList<>();
+    List<T> statements = new ArrayList<>();
     int start = 0;
     for (int end = 0; end <= all.size(); end++) {
       if (end == all.size() || all.get(end).is(";")) {
         if (end > start) {
-          statements.add(withinHeapLimit(all.subList(start, end)));
+          List<Token> tokens = all.subList(start, end);
+          statements.add(result.apply(withinHeapLimit(tokens), tokens));
         }
         start = end + 1;
       }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
@@ -50,6 +51,7 @@ public final class Load implements AutoCloseable {
   private final Lease lease;
 
   private Sample expected = Sample.NONE;
+  private LongConsumer onCommit = _ -> {};
   private boolean closed;
 
   Load(
@@ -392,6 +394,11 @@ public final class Load implements AutoCloseable {
     return expected;
   }
 
+  /** Sets who is told the version once the load has committed. It must not throw. */
+  public void onCommit(LongConsumer listener) {
+    onCommit = listener;
+  }
+
   /** That of its lease. */
   public long id() {
     return lease.id();
@@ -405,7 +412,9 @@ public final class Load implements AutoCloseable {
    */
   public LoadRecord commit(LoadRequest request, LoadQueries queries) {
     try {
-      return committer.commit(request, queries);
+      LoadRecord committed = committer.commit(request, queries);
+      onCommit.accept(committed.version());
+      return committed;
     } catch (RuntimeException | OutOfMemoryError failure) {
       if (failure instanceof SqlException || !committer.mayBeVisible()) {
         throw failure;

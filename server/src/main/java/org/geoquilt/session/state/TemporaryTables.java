@@ -1,9 +1,12 @@
 package org.geoquilt.session.state;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +22,9 @@ public final class TemporaryTables {
   /** Null until the session needs it. It is stored only once a transaction has committed it. */
   private Schema schema;
 
+  /** The version since which the schema is known to be stored, if it is. */
+  private OptionalLong storedSince = OptionalLong.empty();
+
   public TemporaryTables(TemporaryTableSweeper sweeper) {
     this.sweeper = sweeper;
   }
@@ -32,13 +38,41 @@ public final class TemporaryTables {
     if (schema == null) {
       schema = sweeper.newSchema(user);
     }
-    if (load.definitions().namespace().schema(schema.oid()).isEmpty()) {
+    if (!isIn(load.definitions())) {
       load.put(schema);
+      load.onCommit(
+          version -> {
+            // A rollback to a savepoint may have taken the schema out of the load again.
+            if (isIn(load.definitions())) {
+              storedSince = OptionalLong.of(version);
+            }
+          });
     }
     return schema;
   }
 
+  private boolean isIn(Snapshot snapshot) {
+    return snapshot.namespace().schema(schema.oid()).isPresent();
+  }
+
+  /**
+   * Fails if another node has dropped the schema, as one does when this gateway has long been cut
+   * off. The names of the session's temporary tables would now mean any lasting ones that they hid.
+   */
+  public void requireNotLost(Snapshot snapshot) {
+    if (storedSince.isPresent()
+        && snapshot.version() >= storedSince.getAsLong()
+        && !isIn(snapshot)) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "this session's temporary tables have been dropped from outside",
+          "Connect again, or run DISCARD ALL.",
+          null);
+    }
+  }
+
   public void dropAll() {
+    storedSince = OptionalLong.empty();
     if (schema != null) {
       sweeper.drop(schema);
     }

@@ -149,7 +149,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public Snapshot snapshot() {
-    return transaction.definitions();
+    Snapshot definitions = transaction.definitions();
+    temporaryTables.requireNotLost(definitions);
+    return definitions;
   }
 
   @Override
