@@ -21,6 +21,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.Segment;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
@@ -250,21 +251,8 @@ final class SecondaryIndex implements Segment {
   }
 
   @Override
-  public int selectBetween(int other, long least, long greatest, int from, int to, int[] kept) {
-    System.arraycopy(RowNumbers.range(from, to), 0, kept, 0, to - from);
-    return keepBetween(other, least, greatest, kept, to - from);
-  }
-
-  @Override
-  public int keepBetween(int other, long least, long greatest, int[] rows, int count) {
-    LongVector read = (LongVector) read(other, Arrays.copyOf(rows, count));
-    long[] values = read.values();
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      rows[kept] = rows[i];
-      kept += least <= values[i] && values[i] <= greatest && !read.isNull(i) ? 1 : 0;
-    }
-    return kept;
+  public PackedColumn packed(int other) {
+    return null;
   }
 
   @Override

@@ -73,18 +73,18 @@ public final class SecondaryScan extends SegmentScan {
   }
 
   @Override
-  boolean passesAll(int from, int to) {
+  public boolean passesAll(int from, int to) {
     return false;
   }
 
   @Override
-  int keepLive(int[] selected, int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      selected[kept] = selected[i];
-      kept += wanted.get(index.origins[selected[i]]) ? 1 : 0;
+  void keepLive(int firstRow, long[] bitmap, int words) {
+    for (int word = 0; word < words; word++) {
+      for (long left = bitmap[word]; left != 0; left &= left - 1) {
+        int row = firstRow + word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        bitmap[word] ^= wanted.get(index.origins[row]) ? 0 : 1L << row;
+      }
     }
-    return kept;
   }
 
   @Override

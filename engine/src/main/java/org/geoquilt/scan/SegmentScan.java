@@ -10,14 +10,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
@@ -28,8 +24,8 @@ import org.geoquilt.storage.TableSegments.Split;
 
 /**
  * A vectorised scan of one split, with late materialisation: it selects the numbers of the rows
- * that pass, testing bounds on the packed columns first, and gives their columns unread. For one
- * thread.
+ * that pass, testing what it can on the packed columns first, and gives their columns unread. For
+ * one thread.
  */
 public sealed class SegmentScan permits SecondaryScan {
 
@@ -44,25 +40,16 @@ public sealed class SegmentScan permits SecondaryScan {
   public final boolean isAllOfItsPart;
 
   private final Scan scan;
-  private final TaskContext context;
-  private final Map<Integer, ScanFilter.Bounds> bounds;
-
-  /** Null if the bounds are the whole filter. */
-  private final Evaluator rest;
-
+  final TaskContext context;
+  private final ScanFilter terms;
   private final BitSet deleted;
+  private SegmentFilter filter;
+  private long[] bitmap;
   private int[] selected;
 
-  private SegmentScan(
-      Scan scan,
-      ScanFilter filter,
-      Evaluator rest,
-      StoredTable table,
-      Split split,
-      TaskContext context) {
-    this.scan = scan;
-    this.bounds = filter.bounds();
-    this.rest = rest;
+  private SegmentScan(ScanFilter terms, StoredTable table, Split split, TaskContext context) {
+    this.scan = terms.scan();
+    this.terms = terms;
     this.table = table;
     this.context = context;
     segment = split.segment();
@@ -74,8 +61,7 @@ public sealed class SegmentScan permits SecondaryScan {
   /** The same scan of another order of the rows. */
   SegmentScan(SegmentScan split, Segment reordered) {
     scan = split.scan;
-    bounds = split.bounds;
-    rest = split.rest;
+    terms = split.terms;
     table = split.table;
     context = split.context;
     segment = reordered;
@@ -87,11 +73,9 @@ public sealed class SegmentScan permits SecondaryScan {
   /** One for each split that is held here. */
   public static List<SegmentScan> all(Scan scan, StoredTable table, TaskContext context) {
     ScanFilter filter = ScanFilter.of(scan);
-    Evaluator rest =
-        filter.rest().equals(Expr.TRUE) ? null : ExpressionCompiler.compile(filter.rest());
     return table.view.rows().stream()
         .filter(split -> split.segment().rows() > 0)
-        .map(split -> new SegmentScan(scan, filter, rest, table, split, context))
+        .map(split -> new SegmentScan(filter, table, split, context))
         .toList();
   }
 
@@ -100,8 +84,13 @@ public sealed class SegmentScan permits SecondaryScan {
   }
 
   /** Whether the rows of [from, to) are known to pass without a test. */
-  boolean passesAll(int from, int to) {
-    return bounds.isEmpty() && rest == null && !hasDeleted(from, to);
+  public boolean passesAll(int from, int to) {
+    return filter().passesAll() && !hasDeleted(from, to);
+  }
+
+  SegmentFilter filter() {
+    filter = filter == null ? new SegmentFilter(terms, segment, context) : filter;
+    return filter;
   }
 
   private boolean hasDeleted(int from, int to) {
@@ -130,45 +119,40 @@ public sealed class SegmentScan permits SecondaryScan {
    * array from this place on. Returns their number.
    */
   public int select(int from, int to, int[] rows, int at) {
-    int count = selectInBounds(from, to);
-    int[] kept = rest == null ? selected : keepRest(Arrays.copyOf(selected, count));
-    count = rest == null ? count : kept.length;
+    filter().adapt();
+    int count = selectPacked(from, to);
+    int[] kept = filter().hasResidual() ? keepResidual(Arrays.copyOf(selected, count)) : selected;
+    count = filter().hasResidual() ? kept.length : count;
     System.arraycopy(kept, 0, rows, at, count);
     return count;
   }
 
-  private int selectInBounds(int from, int to) {
-    selected = selected == null ? new int[Math.min(Batch.TARGET_ROWS, segment.rows())] : selected;
-    int count = -1;
-    for (Map.Entry<Integer, ScanFilter.Bounds> entry : bounds.entrySet()) {
-      ScanFilter.Bounds bound = entry.getValue();
-      count =
-          count < 0
-              ? segment.selectBetween(
-                  entry.getKey(), bound.least(), bound.greatest(), from, to, selected)
-              : segment.keepBetween(
-                  entry.getKey(), bound.least(), bound.greatest(), selected, count);
+  /** Writes the live rows of [from, to) that pass the packed condition to {@link #selected}. */
+  private int selectPacked(int from, int to) {
+    if (selected == null) {
+      int mostRows = Math.min(Batch.TARGET_ROWS, segment.rows());
+      selected = new int[mostRows + Bitmaps.SLACK];
+      bitmap = new long[mostRows / Long.SIZE + 2];
     }
-    if (count < 0) {
-      count = to - from;
-      for (int i = 0; i < count; i++) {
-        selected[i] = from + i;
-      }
+    if (from == to) {
+      return 0;
     }
-    return keepLive(selected, count);
+    int first = from & -Long.SIZE;
+    int words = Bitmaps.fill(bitmap, from - first, to - first);
+    keepLive(first, bitmap, words);
+    filter().keepPacked(first, bitmap, words);
+    return Bitmaps.toOffsets(bitmap, words, first, selected);
   }
 
-  /** In place, for the first rows, which ascend. Returns how many are left. */
-  int keepLive(int[] rows, int count) {
-    if (count == 0 || !hasDeleted(rows[0], rows[count - 1] + 1)) {
-      return count;
+  /** Clears the deleted rows from a bitmap that begins at this row. */
+  void keepLive(int firstRow, long[] rows, int words) {
+    if (firstRow < deleted.length()) {
+      int end = (int) Math.min(deleted.length(), firstRow + (long) words * Long.SIZE);
+      long[] dead = deleted.get(firstRow, end).toLongArray();
+      for (int word = 0; word < dead.length; word++) {
+        rows[word] &= ~dead[word];
+      }
     }
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      rows[kept] = rows[i];
-      kept += deleted.get(rows[i]) ? 0 : 1;
-    }
-    return kept;
   }
 
   /** The rows whose home is in the ranges, less those that are deleted. */
@@ -183,10 +167,10 @@ public sealed class SegmentScan permits SecondaryScan {
     return scan.columns().get(column);
   }
 
-  private int[] keepRest(int[] rows) {
-    return rest == null || rows.length == 0
+  private int[] keepResidual(int[] rows) {
+    return !filter().hasResidual() || rows.length == 0
         ? rows
-        : RowNumbers.take(rows, rest.select(batch(rows)));
+        : RowNumbers.take(rows, filter().selectResidual(batch(rows)));
   }
 
   /** The rows whose home is in the ranges, less most of those that any of the filters rules out. */
@@ -262,6 +246,7 @@ public sealed class SegmentScan permits SecondaryScan {
       }
       context.checkpoint();
       rows.clear();
+      filter().adapt();
       long shapeBytes = 0;
       while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
         int from = unread.first();
@@ -272,11 +257,11 @@ public sealed class SegmentScan permits SecondaryScan {
             shapeBytes += segment.shapeBytes(to);
           }
         }
-        int count = selectInBounds(from, to);
+        int count = selectPacked(from, to);
         rows.addElements(rows.size(), selected, 0, count);
         unread.dropBefore(to);
       }
-      return keepRest(rows.toIntArray());
+      return keepResidual(rows.toIntArray());
     }
   }
 }

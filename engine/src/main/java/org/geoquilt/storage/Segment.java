@@ -106,13 +106,9 @@ public interface Segment {
   boolean[] readLongs(int column, int[] rows, int count, long[] values);
 
   /**
-   * Writes to {@code kept} the rows of [from, to) whose value in a column of longs lies in [least,
-   * greatest], and returns their number. NULL never does.
+   * How a column is stored; null for the tiled one, and if the rows are not in the stored order.
    */
-  int selectBetween(int column, long least, long greatest, int from, int to, int[] kept);
-
-  /** The same test for the first {@code count} of {@code rows}, which ascend; in place. */
-  int keepBetween(int column, long least, long greatest, int[] rows, int count);
+  PackedColumn packed(int column);
 
   /** The coordinates of rows, if {@link #onlyPoints}; NaN for a placeless row. */
   void readPoints(int[] rows, double[] x, double[] y);

@@ -28,7 +28,6 @@ public final class StorageBenchmark {
   private static final SegmentSchema SIGHTINGS =
       new SegmentSchema(
           List.of(Type.BIGINT, Type.INTEGER, Type.DATE, Type.INTEGER, Type.GEOMETRY), 4);
-  private static final int SPECIES = 1;
   private static final int SEEN_ON = 2;
   private static final int DAYS = 9000;
   private static final long RUN_BYTES = 1 << 25;
@@ -91,31 +90,13 @@ public final class StorageBenchmark {
   }
 
   private static void timeReading(SegmentStore store, List<PartRef> parts, Segment segment) {
-    int[] kept = new int[Batch.TARGET_ROWS];
-    double[] x = new double[kept.length];
-    double[] y = new double[kept.length];
+    double[] x = new double[Batch.TARGET_ROWS];
+    double[] y = new double[Batch.TARGET_ROWS];
     int rows = segment.rows();
-    time(
-        "select one value",
-        rows,
-        (from, to) -> segment.selectBetween(SPECIES, 7, 7, from, to, kept));
-    time(
-        "select a tenth",
-        rows,
-        (from, to) -> segment.selectBetween(SEEN_ON, 0, DAYS / 10, from, to, kept));
-    time(
-        "select half",
-        rows,
-        (from, to) -> segment.selectBetween(SEEN_ON, 0, DAYS / 2, from, to, kept));
     time(
         "list the rows (included below)",
         rows,
         (from, to) -> RowNumbers.range(from, to)[(to - from) / 2]);
-    time(
-        "keep half",
-        rows,
-        (from, to) ->
-            segment.keepBetween(SEEN_ON, 0, DAYS / 2, RowNumbers.range(from, to), to - from));
     time(
         "read a column",
         rows,
@@ -125,14 +106,6 @@ public final class StorageBenchmark {
         rows,
         (from, to) -> {
           segment.readPoints(RowNumbers.range(from, to), x, y);
-          return (long) x[0];
-        });
-    time(
-        "select half, then read their points",
-        rows,
-        (from, to) -> {
-          int count = segment.selectBetween(SEEN_ON, 0, DAYS / 2, from, to, kept);
-          segment.readPoints(Arrays.copyOf(kept, count), x, y);
           return (long) x[0];
         });
     time(

@@ -11,6 +11,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.storage.PackedColumn;
 
 /** Turns the fields of a stored column, other than the tiled one, into vectors. */
 final class ColumnReader {
@@ -19,12 +20,17 @@ final class ColumnReader {
   private final PackedNumbers values;
   private final PackedBlobs objects;
   private final Supplier<Vector> dictionary = Suppliers.memoize(this::readDictionary);
+  final PackedColumn packed;
 
   ColumnReader(Type type, PackedNumbers nulls, PackedNumbers values, PackedBlobs objects) {
     this.type = type;
     this.nulls = nulls;
     this.values = values;
     this.objects = objects;
+    packed =
+        type.storage() != Type.Storage.OBJECT
+            ? new PackedColumn(nulls, values, null)
+            : new PackedColumn(nulls, objects.ids(), objects.ids() == null ? null : dictionary);
   }
 
   /** See {@code Segment.read}. */

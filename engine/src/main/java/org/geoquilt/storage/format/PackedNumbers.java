@@ -7,14 +7,15 @@ import static org.geoquilt.storage.format.Blocks.LONG;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
+import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.buffer.Page;
 
 /**
- * Scans of bit-packed values, a word at a time: numbers in a segment file. These are the hot loops
- * of every query: each copies the lanes that it needs to an array, and then runs without a branch
- * on the data. {@link #get} is their plain twin.
+ * Bit-packed numbers in a segment file. Reading them is a hot loop of every query, so it copies the
+ * lanes that it needs to an array, and then runs without a branch on the data. {@link #get} is
+ * their plain twin.
  */
-final class PackedNumbers implements Numbers {
+final class PackedNumbers implements Numbers, PackedColumn.Lanes {
   /** Copying this much for each wanted row costs less than reading the rows one by one. */
   private static final int DENSE_BYTES_A_ROW = 16;
 
@@ -54,6 +55,24 @@ final class PackedNumbers implements Numbers {
   @Override
   public long greatest() {
     return greatest;
+  }
+
+  @Override
+  public int bits() {
+    return bits;
+  }
+
+  @Override
+  public long base() {
+    return base;
+  }
+
+  @Override
+  public void copyWords(int firstRow, int groups, long[] words) {
+    int rows = Math.min(groups * Long.SIZE, size - Objects.checkIndex(firstRow, size));
+    int stored = Math.ceilDiv(rows * bits, Long.SIZE);
+    blocks.copyWords(position(firstRow), words, 0, stored);
+    Arrays.fill(words, stored, groups * bits, 0);
   }
 
   @Override
@@ -97,31 +116,31 @@ final class PackedNumbers implements Numbers {
   long[] read(RowSelection selection) {
     long[] values = new long[selection.rows().length];
     if (selection.highest() >= 0) {
-      read(
-          selection.existing(), values.length, selection.lowest(), selection.highest() + 1, values);
+      int end = selection.highest() + 1;
+      read(0, selection.existing(), values.length, selection.lowest(), end, values);
     }
     return values;
   }
 
   /** The numbers of the first rows, of which there is at least one. */
   void readAscending(int[] rows, int count, long[] values) {
-    read(rows, count, rows[0], rows[count - 1] + 1, values);
+    read(0, rows, count, rows[0], rows[count - 1] + 1, values);
   }
 
-  /** For rows in [from, to). */
-  private void read(int[] rows, int count, int from, int to, long[] values) {
-    Objects.checkFromToIndex(from, to, size);
+  @Override
+  public void read(int firstRow, int[] offsets, int count, int from, int to, long[] values) {
+    Objects.checkFromToIndex(firstRow + from, firstRow + to, size);
     if (bits == 0) {
       Arrays.fill(values, 0, count, base);
     } else if (isSparse(count, from, to)) {
       for (int i = 0; i < count; ) {
-        i = pickFromOnePage(rows, i, count, values);
+        i = pickFromOnePage(firstRow, offsets, i, count, values);
       }
     } else if (bits == Character.SIZE) {
-      pickChars(from, to, rows, count, values);
+      pickChars(firstRow, from, to, offsets, count, values);
     } else {
-      int first = from & -(Long.SIZE / bits);
-      pick(words(first, to), first, rows, count, values);
+      int first = (firstRow + from) & -(Long.SIZE / bits);
+      pick(words(first, firstRow + to), first - firstRow, offsets, count, values);
     }
   }
 
@@ -129,23 +148,23 @@ final class PackedNumbers implements Numbers {
     return (long) (to - from) * bits > (long) Byte.SIZE * DENSE_BYTES_A_ROW * count;
   }
 
-  /** Reads from rows[first] on while they lie in one block, and returns where to go on. */
-  private int pickFromOnePage(int[] rows, int first, int count, long[] values) {
-    long start = position(rows[first]);
+  /** Reads from offsets[first] on while they lie in one block, and returns where to go on. */
+  private int pickFromOnePage(int firstRow, int[] offsets, int first, int count, long[] values) {
+    long start = position(firstRow + offsets[first]);
     Page page = blocks.page(start);
     int i = first;
-    for (; i < count && (position(rows[i]) ^ start) < Blocks.BLOCK_BYTES; i++) {
-      values[i] = lane(page, (long) rows[i] * bits);
+    for (; i < count && (position(firstRow + offsets[i]) ^ start) < Blocks.BLOCK_BYTES; i++) {
+      values[i] = lane(page, (long) (firstRow + offsets[i]) * bits);
     }
     return page.wasPresent() ? i : first;
   }
 
   /** The width of most dates and small numbers, which needs no shifting. */
-  private void pickChars(int from, int to, int[] rows, int count, long[] values) {
+  private void pickChars(int firstRow, int from, int to, int[] rows, int count, long[] values) {
     char[] own = Scratch.OWN.get().chars;
     char[] chars = to - from <= own.length ? own : new char[to - from];
     blocks.copy(
-        position(from),
+        position(firstRow + from),
         Character.BYTES,
         to - from,
         (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
@@ -203,72 +222,6 @@ final class PackedNumbers implements Numbers {
     for (int i = 0; i < read.length; i++) {
       values[first + i * stride] = Double.longBitsToDouble(read[i]);
     }
-  }
-
-  /** See {@code Segment.selectBetween}. */
-  int selectBetween(long low, long high, int from, int to, int[] kept) {
-    if (low > high || low > greatest || high < least || from >= to) {
-      return 0;
-    }
-    if (bits > 1 && bits < Long.SIZE) {
-      Objects.checkFromToIndex(from, to, size);
-      return selectLanes(
-          Math.max(low, least) - base, Math.min(high, greatest) - base, from, to, kept);
-    }
-    for (int row = from; row < to; row++) {
-      kept[row - from] = row;
-    }
-    return keepBetween(low, high, kept, to - from);
-  }
-
-  /** Compares a word of lanes at a time, and collects the outcomes of 64 rows as bits. */
-  private int selectLanes(long low, long high, int from, int to, int[] kept) {
-    int perWord = Long.SIZE / bits;
-    long ones = Long.divideUnsigned(-1, mask);
-    long guards = ones << (bits - 1);
-    long lows = low * ones;
-    long highs = (high * ones) | guards;
-    int count = 0;
-    long[] words = words(from & -perWord, to);
-    int at = 0;
-    for (int first = from & -perWord; first < to; first += Long.SIZE) {
-      int rows = Math.min(Long.SIZE, to - first);
-
-      long passed = 0;
-      for (int lane = 0; lane < rows; lane += perWord) {
-        long word = words[at++];
-        passed |= Long.compress(((word | guards) - lows) & (highs - word), guards) << lane;
-      }
-      passed &= (-1L >>> (Long.SIZE - rows)) & (-1L << Math.max(0, from - first));
-      for (; passed != 0; passed &= passed - 1) {
-        kept[count++] = first + Long.numberOfTrailingZeros(passed);
-      }
-    }
-    return count;
-  }
-
-  /** See {@code Segment.keepBetween}. */
-  int keepBetween(long low, long high, int[] rows, int count) {
-    if (low > high || low > greatest || high < least || count == 0) {
-      return 0;
-    }
-    if (low <= least && high >= greatest) {
-      return count;
-    }
-    long[] values = new long[count];
-    readAscending(rows, count, values);
-    long span = high - low;
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      long distance = values[i] - low;
-      // The borrow of the unsigned subtraction span - distance.
-      long outside =
-          ((~span & distance) | (~(span ^ distance) & (span - distance))) >>> (Long.SIZE - 1);
-      rows[kept] = row;
-      kept += 1 - (int) outside;
-    }
-    return kept;
   }
 
   /** In the file. */

@@ -33,6 +33,7 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
@@ -316,16 +317,8 @@ public final class SegmentFile implements Segment {
   }
 
   @Override
-  public int selectBetween(int column, long least, long greatest, int from, int to, int[] kept) {
-    int count =
-        numbers[SegmentFields.values(column)].selectBetween(least, greatest, from, to, kept);
-    return numbers[SegmentFields.nulls(column)].keepBetween(0, 0, kept, count);
-  }
-
-  @Override
-  public int keepBetween(int column, long least, long greatest, int[] rows, int count) {
-    int kept = numbers[SegmentFields.values(column)].keepBetween(least, greatest, rows, count);
-    return numbers[SegmentFields.nulls(column)].keepBetween(0, 0, rows, kept);
+  public PackedColumn packed(int column) {
+    return column == tiledColumn() ? null : columns[column].packed;
   }
 
   @Override

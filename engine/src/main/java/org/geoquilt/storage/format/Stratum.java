@@ -17,6 +17,7 @@ import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -261,13 +262,8 @@ final class Stratum implements Segment {
   }
 
   @Override
-  public int selectBetween(int column, long least, long greatest, int from, int to, int[] kept) {
-    return file.selectBetween(column, least, greatest, from, to, kept);
-  }
-
-  @Override
-  public int keepBetween(int column, long least, long greatest, int[] rows, int count) {
-    return file.keepBetween(column, least, greatest, rows, count);
+  public PackedColumn packed(int column) {
+    return file.packed(column);
   }
 
   @Override

@@ -87,7 +87,9 @@ public final class SegmentTarget implements Target {
     List<Type> types = segment.schema().types();
     for (int column = 0; column < types.size(); column++) {
       if (types.get(column).storage() == Type.Storage.LONG) {
-        segment.selectBetween(column, -5, 1000, 0, count, new int[count]);
+        if (count > 0 && segment.packed(column) != null) {
+          segment.packed(column).values().copyWords(0, 1, new long[Long.SIZE]);
+        }
       }
       Vector values = segment.read(column, rows);
       for (int row : rows) {
