@@ -1,6 +1,6 @@
 # Segments that cover keys and versions
 
-*This is a design. Its last section says how much is built.*
+*The format, the rule of reading and the merge are built and tested. No worker uses them yet; the last section has the steps that remain.*
 
 **Problem.** The catalog lists a table's parts, and every task names them all. So each small load makes every later query dearer until a merge, and a merge
 is a commit that all workers must prepare: there is one at a time for the whole cluster. An open snapshot keeps every part that it lists, and there is no history.
@@ -17,54 +17,74 @@ The first mends repairs and nothing else. The third is chosen, and the first rem
 
 ## The model
 
-**A change** is what one commit did to one table's storage: its version, the version of the change before it, a part of rows, a part of tombstones, and their footprints.
-The catalog keeps each storage's *change log*. A table in a snapshot is its storage's id, the version of its last change, and a digest, which is the wrapping sum of the nonces
-of all its parts so far. That is all that a task carries. `TRUNCATE` and a rewriting `ALTER` begin a new storage.
+**A change** is what one commit did to one table's storage: its version, the version of the change before it, its parts of rows and of tombstones, and their footprints.
+The catalog is to keep each storage's *change log*. A table in a snapshot is then its storage's id and the version of its last change, and that is all that a task carries.
+`TRUNCATE` and a rewriting `ALTER` begin a new storage.
 
-**A staged segment** is what a load writes, before its version is known. It is today's segment: every row of one part in some key ranges. The change that names its part
-gives it the interval (previous, version]. Until then nobody reads or merges it but its own transaction. So the commit's protocol stays as it is,
-and **the files of formats 1 and 2 need no rewrite**: an upgrade turns a table's parts into a log, rows before tombstones.
+**A layer** has every row and tombstone that the changes in an interval (from, through] put in some key ranges. The word is Neon's, whose layer files likewise cover keys and log positions.
+There are three kinds, and one rule reads them all:
 
-**A merged segment** covers key ranges and an interval (from, through] of one storage. It has every row that was added in the interval and is present in the ranges, each with the version
-that added it and the version, if it is in the interval, that deleted it. Deletions in the interval of *older* rows stay tombstones, each with its version, in a companion
-that is written, copied and dropped with it. It records the digests at both ends, and `oldest`: rows that were deleted at or before that version may be gone.
-Fields that are constant take no room, so a merged bulk load is no larger than it is today.
+| kind | its files | where its interval comes from |
+|---|---|---|
+| one change | the segments that its load wrote, as today | the change log, since the version is not known when they are written |
+| merged | one of rows and one of tombstones, each with a last column for the version that added the row or tombstone | a `LayerHeader` in both footers |
+| empty | none | a change whose footprint lies elsewhere, or a worker's manifest, which remembers that after the log is trimmed |
+
+So the commit's protocol stays as it is, and **the files of formats 1 and 2 need no rewrite**: an upgrade turns a table's parts into a log, rows before tombstones.
+A merged layer also records `oldest`. A row that was deleted at or before that version may be gone, together with its tombstone.
+A column that is constant takes no room, so a merged bulk load is no larger than it is today.
+
+**I first gave each row a second version, the one that deleted it,** as the proposal had. That needs tombstones as well, for rows in older layers, so a deletion had two forms.
+With tombstones alone, a deletion never changes a file of rows or its join indexes, and `DeleteVectors` works as it is. The price is matching tombstones once for each segment, as today.
 
 ## Reading
 
-To read a key at snapshot *v*, begin with *need* = the table's last change at or before *v*, and repeat until *need* is 0:
+`LayerMap` reads a key at a table's version *v*. It begins with *need* = *v*, and repeats until *need* is 0:
 
-1. Take a segment that covers the key, with from < *need* ≤ through and oldest ≤ *v*. Of several, take the one that reaches furthest back.
-2. Use its rows that were added at or before *need*, and all its deletions at or before *v*. Then *need* = from.
-3. If there is no such segment, and the log or the worker's manifest shows that the change at *need* did not touch the key, go on with the change before it. Otherwise the key is **missing**.
+1. Take a layer that covers the key, with from < *need* ≤ through and oldest ≤ *v*. Of several, take the one that reaches furthest back. If there is none, the key is **missing**.
+2. Use its rows and tombstones whose versions are at most *need*. Then *need* = from.
 
-Copied and local files overlap, so some segment must be cut. **Only the top of the older one may be cut, never the bottom of the newer.** My first rule cut either, and it is wrong.
-Take (0, 10] and (7, 15], and a row that was added at 9 and deleted at 12. The newer segment has that deletion in the row's own field, and no tombstone.
-If the row is taken from the older one, it comes back to life. Deletions themselves are facts, and applying one twice does no harm.
+The greedy choice finds a cover whenever there is one, because any layer can be cut at its top. For the latest snapshot the test of versions costs nothing, since through ≤ *need* is known from the header.
 
-For the latest snapshot the test of versions costs nothing: if through ≤ *need*, every row counts, and the dead ones are one bitmap for the segment's life.
+Copied and local files overlap, so some layer must be cut. **Only the top of the older one may be cut, never the bottom of the newer.** My first rule cut either, and it is wrong.
+Take (0, 10] and (7, 15], and a row that was added at 9 and deleted at 12. The newer layer may have dropped both the row and its tombstone.
+If versions 8 to 10 are taken from the older one, the row comes back to life.
 
 ## What keeps it safe
 
-| danger | rule |
-|---|---|
-| a merge hides a missed load | a merge is a read of its interval by the rule above, so it cannot cross a gap |
-| a worker vouches for keys that it did not hold | the manifest's "nothing happened here up to this version" is written for a shard only if the worker could read that shard at that version |
-| the log is trimmed under a worker that was down | it cannot show that there is no gap, so its keys are missing, and it copies files. The log is trimmed only below what all live replicas have in their manifests |
-| the catalog goes back to old disks, and versions are used again | a segment is used only if its digests join the chain that ends in the catalog's. Others are set aside, never deleted |
-| a merge takes in a load that is later aborted | only changes in the committed log have an interval |
-| dead rows go under an open snapshot | `oldest` makes that snapshot *missing*, not wrong. Workers drop only below the horizon that the controller publishes: the oldest pin, named snapshot or history |
-| an old snapshot is served while a file is replaced | the inputs are deleted only after the output is synced, and a task holds its files open |
-| two transactions delete one row | the commit compares row ids, which merges never change. Tombstones since its snapshot are found by their versions |
+| danger | rule | built |
+|---|---|---|
+| a merge hides a missed load | a merge is a read of its interval by the rule above, so it cannot cross a gap | yes |
+| dead rows go under an open snapshot | `oldest` makes that snapshot *missing*, not wrong. A merge inherits it from its sources | yes |
+| the catalog goes back to old disks, and versions are used again | whoever starts to commit draws a random *timeline*, and a layer counts only if the catalog has its last version in that timeline | the check, not the drawing |
+| one of a layer's two files is lost | both must have the same header | yes |
+| a worker vouches for keys that it did not hold | an empty layer enters the manifest only for keys at which the change log shows no footprint | no |
+| the log is trimmed under a worker that was down | its keys are missing, and it copies files. The log is trimmed only below what all live replicas have in their manifests | no |
+| a merge takes in a load that is later aborted | only changes in the committed log have an interval | no |
+| an old snapshot is served while a file is replaced | the inputs are deleted only after the output is synced, and a task holds its files open | no |
+| a snapshot that is still wanted is dropped | workers drop only below the horizon that the controller publishes: the oldest pin, named snapshot or history | no |
 
-## Files
+**A digest of the table's history was my first guard against a catalog that went back,** stored at both ends of a layer. It fails where a layer is cut: nothing stores the digest in its middle,
+so a layer of an abandoned history could be read below a sound one. Timelines judge each layer by itself. They need oldest ≤ through, or a layer could lack rows that only the abandoned history deleted.
 
-A file holds one shard of one storage. Columns are named by their ids, so that adding, dropping or renaming one need not copy the table. Each file has a random id that copying keeps.
-Derived data lies beside the files, under the ids of those that it was made from, so it survives restarts and travels with a move. Losing it loses nothing.
-An epoch of small loads is a change like any other, whose staged segment is a record in the worker's log.
+**A second reader found two more holes.** A merge wrote only the columns that it was given, so a snapshot from before a `DROP COLUMN` would have read NULLs; it now refuses to omit a column
+that a snapshot from the horizon on still has. And a worker's copy of the timelines could predate a fork; it now knows up to which version it speaks. One leak is left: a tombstone
+whose row a cut layer had already dropped is kept for good. It changes no answer, but rows less tombstones is not a count of a layer.
 
-Merges are by age: only neighbouring intervals merge, in tiers by size. Mirrors may merge differently, so damaged replicas are combined by key and version, and not by position in a file.
+## The test
 
-## What is built
+`LayersTest` keeps three replicas of real files, with points, shapes and giants in three shards. It loads, merges any interval and keys, copies files and moves the horizon, and with faults it also
+misses loads, loses files and takes the catalog back. After each step, three snapshots must equal plain lists or be missing; without faults none may be missing. It runs 40 seeds, and 1,000 passed once.
+Seven bugs were planted one at a time, and each was caught within the first four seeds:
+ignoring `oldest`, ignoring the timeline, cutting the bottom, not cutting the top, taking a gap for empty, forgetting the sources' `oldest`, and dropping recent tombstones.
+It has no threads, no network and no crash between two writes. Those belong in the cluster's simulation, once the store keeps layers.
 
-Nothing yet.
+## The steps that remain
+
+1. The catalog keeps a change log and timelines, and a task names a version in place of parts. `SegmentStore.view` asks `LayerMap`, and a scan applies a slice's newest version as a range filter on the last column.
+2. A worker merges by itself: only neighbouring intervals, in tiers by size. `Compactor`, `Compaction` and the leases that freeze tables go. Conflicts by row find the tombstones since a snapshot by their versions.
+3. Files are cut by [shard](replica-groups.md), and moves and repairs copy them whole. Derived data lies beside them, under the checksum of the footers that it was made from, so it survives restarts and travels with a move.
+   Mirrors may merge differently, so damaged replicas are combined by key and version, and the mending of sectors goes.
+4. An epoch of small loads is a change like any other, whose layer is a record in the worker's log.
+
+`LayerMerger` already matches columns by id. Once scans do too, adding, dropping or renaming a column need not copy the table.

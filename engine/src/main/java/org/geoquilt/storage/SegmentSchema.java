@@ -1,6 +1,7 @@
 package org.geoquilt.storage;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 
@@ -8,13 +9,20 @@ import org.geoquilt.data.type.Type;
  * What a segment needs to know of its table.
  *
  * @param tiled the column that decides where rows are, or -1
+ * @param layer present if the segment holds several versions. Its last column is then a bigint,
+ *     with the version that added each row or tombstone
  */
-public record SegmentSchema(List<Type> types, int tiled) {
+public record SegmentSchema(List<Type> types, int tiled, Optional<LayerHeader> layer) {
   /** Tombstones have a row id and a place, and no columns. */
   public static final SegmentSchema TOMBSTONES = new SegmentSchema(List.of(), -1);
 
   public SegmentSchema {
     types = List.copyOf(types);
+  }
+
+  /** The schema of one part's rows, whose version only the catalog knows. */
+  public SegmentSchema(List<Type> types, int tiled) {
+    this(types, tiled, Optional.empty());
   }
 
   public static SegmentSchema of(List<Column> columns) {

@@ -4,13 +4,16 @@ import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
+import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
@@ -19,10 +22,11 @@ import org.geoquilt.storage.SegmentSchema;
  * What a segment file holds, and where. Unlike the rest of the file it is big-endian.
  *
  * <pre>
- * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing
+ * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing Layer?
  * Identity    := Cluster:i128 Part:i64 Nonce:i64             {@link PartIdentity}
  * Coverage    := Count:i32 Bound:i64*
  * Schema      := Count:i32 TypeOid:i32* Tiled:i32
+ * Layer       := From:i64 Through:i64 Oldest:i64 Timeline:i64 Count:i32 ColumnId:i32*   {@link LayerHeader}
  * Packing     := Offset:i64 Least:i64 Greatest:i64           one for each number of {@link SegmentFields}
  * BlobPacking := Offset:i64 Entries:i32 Dictionary:i8 Packing Packing         one for each blob
  * </pre>
@@ -66,6 +70,7 @@ public record SegmentDescriptor(
     }
     out.writeLong(runBounds);
     write(out, runKeys);
+    schema.layer().ifPresent(layer -> write(out, layer));
     return out.toByteArray();
   }
 
@@ -96,25 +101,27 @@ public record SegmentDescriptor(
   }
 
   private static SegmentDescriptor decode(byte[] bytes) {
-    ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
+    ByteArrayInputStream unread = new ByteArrayInputStream(bytes);
+    ByteArrayDataInput in = ByteStreams.newDataInput(unread);
     PartIdentity part =
         new PartIdentity(new UUID(in.readLong(), in.readLong()), in.readLong(), in.readLong());
     long[] bounds = Longs.toArray(repeat(in.readInt(), in::readLong));
-    SegmentSchema schema =
-        new SegmentSchema(repeat(in.readInt(), () -> type(in.readInt())), in.readInt());
-    int columns = schema.types().size();
-    return new SegmentDescriptor(
-        part,
-        new KeyRanges(bounds),
-        schema,
-        in.readInt(),
-        repeat(SegmentFields.numberCount(columns), () -> read(in)),
+    List<Type> types = repeat(in.readInt(), () -> type(in.readInt()));
+    int tiled = in.readInt();
+    int rows = in.readInt();
+    List<NumberPacking> numbers = repeat(SegmentFields.numberCount(types.size()), () -> read(in));
+    List<BlobPacking> blobs =
         repeat(
-            SegmentFields.blobCount(columns),
+            SegmentFields.blobCount(types.size()),
             () ->
-                new BlobPacking(in.readLong(), in.readInt(), in.readBoolean(), read(in), read(in))),
-        in.readLong(),
-        read(in));
+                new BlobPacking(in.readLong(), in.readInt(), in.readBoolean(), read(in), read(in)));
+    long runBounds = in.readLong();
+    NumberPacking runKeys = read(in);
+    Optional<LayerHeader> layer =
+        unread.available() == 0 ? Optional.empty() : Optional.of(readLayer(in));
+    SegmentSchema schema = new SegmentSchema(types, tiled, layer);
+    return new SegmentDescriptor(
+        part, new KeyRanges(bounds), schema, rows, numbers, blobs, runBounds, runKeys);
   }
 
   private static Type type(int oid) {
@@ -125,6 +132,24 @@ public record SegmentDescriptor(
     out.writeLong(packing.offset());
     out.writeLong(packing.least());
     out.writeLong(packing.greatest());
+  }
+
+  private static void write(ByteArrayDataOutput out, LayerHeader layer) {
+    out.writeLong(layer.from());
+    out.writeLong(layer.through());
+    out.writeLong(layer.oldest());
+    out.writeLong(layer.timeline());
+    out.writeInt(layer.columnIds().size());
+    layer.columnIds().forEach(out::writeInt);
+  }
+
+  private static LayerHeader readLayer(ByteArrayDataInput in) {
+    return new LayerHeader(
+        in.readLong(),
+        in.readLong(),
+        in.readLong(),
+        in.readLong(),
+        repeat(in.readInt(), in::readInt));
   }
 
   private static NumberPacking read(ByteArrayDataInput in) {

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
@@ -28,21 +29,37 @@ import org.geoquilt.storage.format.SegmentFile;
  * unless a tombstone names it. The heap that this takes does not grow with the rows.
  */
 public final class SegmentMerger {
-  private final List<SegmentFile> sources;
+  /**
+   * The rows of a file that are present in some key ranges, and that {@code takes} accepts.
+   *
+   * @param fields the file's fields, laid out as the new segment's are
+   */
+  public record Source(
+      SegmentFile file, KeyRanges keys, SegmentFields fields, IntPredicate takes) {}
+
+  /** Says whether a tombstone may remove a row of one of the sources. */
+  public interface Removable {
+    boolean test(Source source, int row);
+  }
+
+  private final List<Source> sources;
   private final PresentRows[] cursors;
   private final int firstTombstones;
+  private final Removable removable;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
 
-  private SegmentMerger(List<SegmentFile> rows, List<SegmentFile> tombstones, KeyRanges coverage) {
-    sources = rows;
+  /** A merge that can be written once. The tombstones may be any segments that name rows by id. */
+  public SegmentMerger(List<Source> rows, List<Source> tombstones, Removable removable) {
+    sources = Stream.concat(rows.stream(), tombstones.stream()).toList();
     firstTombstones = rows.size();
+    this.removable = removable;
     cursors =
-        Stream.concat(rows.stream(), tombstones.stream())
-            .map(segment -> new PresentRows(segment, coverage))
+        sources.stream()
+            .map(source -> new PresentRows(source.file(), source.keys()))
             .toArray(PresentRows[]::new);
     for (int source = 0; source < cursors.length; source++) {
-      if (cursors[source].advance()) {
+      if (advance(source)) {
         queue.enqueue(source);
       }
     }
@@ -78,28 +95,52 @@ public final class SegmentMerger {
     List<SegmentFile> filled = rows.stream().filter(segment -> segment.rows() > 0).toList();
     // With no rows at all the schema does not matter: no view shows such a segment.
     SegmentSchema schema = filled.isEmpty() ? SegmentSchema.TOMBSTONES : filled.getFirst().schema();
+    new SegmentMerger(
+            whole(filled, coverage, change),
+            whole(tombstones, coverage, UnaryOperator.identity()),
+            (_, _) -> true)
+        .write(part, schema, coverage, scratch, out, pause);
+  }
+
+  private static List<Source> whole(
+      List<SegmentFile> files, KeyRanges keys, UnaryOperator<SegmentFields> change) {
+    return files.stream()
+        .map(file -> new Source(file, keys, change.apply(file.fields()), _ -> true))
+        .toList();
+  }
+
+  /** Writes the segment, whose coverage must contain the keys of all the sources. */
+  public void write(
+      PartIdentity part,
+      SegmentSchema schema,
+      KeyRanges coverage,
+      Volume scratch,
+      OutputStream out,
+      Runnable pause)
+      throws IOException {
     try (ScratchFile file = new ScratchFile(scratch);
         Arena arena = Arena.ofConfined()) {
-      RowReferences selection =
-          new SegmentMerger(filled, tombstones, coverage)
-              .select(new SpillStream(file), arena, change, pause);
+      RowReferences selection = select(new SpillStream(file), arena, pause);
       SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
     }
   }
 
-  private RowReferences select(
-      SpillStream order, Arena arena, UnaryOperator<SegmentFields> change, Runnable pause) {
+  private RowReferences select(SpillStream order, Arena arena, Runnable pause) {
     int selected = 0;
     while (!queue.isEmpty()) {
       int source = queue.firstInt();
       PresentRows cursor = cursors[source];
       long rowId = cursor.rowId();
-      long entry = RowReferences.entry(source, cursor.row());
+      int row = cursor.row();
+      long entry = RowReferences.entry(source, row);
       advanceFirst();
       boolean deleted = source >= firstTombstones;
       while (!queue.isEmpty() && cursors[queue.firstInt()].rowId() == rowId) {
-        deleted |= queue.firstInt() >= firstTombstones;
-        entry = deleted ? entry : joinCopy(entry, queue.firstInt(), selected);
+        if (queue.firstInt() < firstTombstones) {
+          entry = joinCopy(entry, queue.firstInt(), selected);
+        } else {
+          deleted = deleted || removable.test(sources.get(source), row);
+        }
         advanceFirst();
       }
       if (deleted) {
@@ -114,8 +155,9 @@ public final class SegmentMerger {
     }
     order.finish();
     MergeOrder ordering = new MergeOrder(selected, order.reader(arena, 1)::copyLongs);
-    return new RowReferences(
-        sources.stream().map(SegmentFile::fields).map(change).toList(), ordering, otherCopies);
+    List<SegmentFields> fields =
+        sources.stream().limit(firstTombstones).map(Source::fields).toList();
+    return new RowReferences(fields, ordering, otherCopies);
   }
 
   /** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */
@@ -130,8 +172,18 @@ public final class SegmentMerger {
     return whole ? another : entry;
   }
 
+  private boolean advance(int source) {
+    IntPredicate takes = sources.get(source).takes();
+    while (cursors[source].advance()) {
+      if (takes.test(cursors[source].row())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void advanceFirst() {
-    if (cursors[queue.firstInt()].advance()) {
+    if (advance(queue.firstInt())) {
       queue.changed();
     } else {
       queue.dequeueInt();
@@ -140,6 +192,11 @@ public final class SegmentMerger {
 
   private int compare(int left, int right) {
     int byKey = Long.compare(cursors[left].homeKey(), cursors[right].homeKey());
-    return byKey != 0 ? byKey : Long.compare(cursors[left].rowId(), cursors[right].rowId());
+    if (byKey != 0) {
+      return byKey;
+    }
+    // Of equal ids, the rows come before the tombstones.
+    int byId = Long.compare(cursors[left].rowId(), cursors[right].rowId());
+    return byId != 0 ? byId : Integer.compare(left, right);
   }
 }
