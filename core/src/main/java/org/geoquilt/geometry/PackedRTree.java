@@ -271,6 +271,38 @@ public final class PackedRTree {
     new Walk(from, to, grain, test, visitor).visit(rootLevel(), 0);
   }
 
+  /**
+   * Visits the leaves that pass a test which also holds of any larger box. The leaves under a node
+   * that {@code encloses} accepts are given as one run, untested; the others one at a time.
+   */
+  public void search(
+      Predicate<Box> test, Predicate<Box> encloses, LeafRuns enclosed, IntConsumer others) {
+    search(rootLevel(), 0, test, encloses, enclosed, others);
+  }
+
+  private void search(
+      int level,
+      int node,
+      Predicate<Box> test,
+      Predicate<Box> encloses,
+      LeafRuns enclosed,
+      IntConsumer others) {
+    Box box = box(level, node);
+    if (!test.test(box)) {
+      return;
+    }
+    if (encloses.test(box)) {
+      long end = Math.min(levels[0].length / 4, (node + 1L) << (2 * level));
+      enclosed.accept(node << (2 * level), (int) end);
+    } else if (level == 0) {
+      others.accept(node);
+    } else {
+      for (int child = node * FANOUT; child < childrenEnd(level, node); child++) {
+        search(level - 1, child, test, encloses, enclosed, others);
+      }
+    }
+  }
+
   private final class Walk {
     private final int from;
     private final int to;

@@ -16,6 +16,8 @@ final class JoinIndexes {
   private final TaskContext context;
   private final Map<Segment, List<JoinIndex.Lookup>> byProbes = new HashMap<>();
 
+  private final Map<Segment, long[]> shapesWithin = new HashMap<>();
+
   JoinIndexes(TaskContext context) {
     this.context = context;
   }
@@ -29,6 +31,12 @@ final class JoinIndexes {
         && (probes.onlyPoints()
             ? side.refinement().wherePointMustBeInArea(true) != null
             : side.refinement().isIntersects());
+  }
+
+  /** Returns a bit for each shape of the probes' segment whose matches are all held here. */
+  long[] shapesWithin(StoredColumn probes, LookupSource side) {
+    return shapesWithin.computeIfAbsent(
+        probes.segment, segment -> probes.table.derived(segment).shapesWithin(side.held()));
   }
 
   /** One for each of the side's indexes, in their order. */

@@ -3,7 +3,6 @@ package org.geoquilt.join;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -276,20 +275,24 @@ final class ProbeDispatcher {
   }
 
   private Iterator<CandidatePairs> lookUpShapes(StoredColumn shapes) {
-    int[] interior = JoinIndexLookup.interior(shapes, side.get().held());
-    JoinIndexLookup search = lookup(shapes.take(interior));
-    BitSet rest = new BitSet();
-    rest.set(0, shapes.size());
-    for (int probe : interior) {
-      rest.clear(probe);
+    long[] within = joinIndexes.shapesWithin(shapes, side.get());
+    IntArrayList inside = new IntArrayList(shapes.size());
+    IntArrayList rest = new IntArrayList();
+    for (int probe = 0; probe < shapes.size(); probe++) {
+      int row = shapes.rows[probe];
+      ((within[row / Long.SIZE] >>> row & 1) != 0 ? inside : rest).add(probe);
     }
-    Arrays.stream(search.unindexed()).forEach(position -> rest.set(interior[position]));
+    int[] interior = inside.toIntArray();
+    JoinIndexLookup search = lookup(rest.isEmpty() ? shapes : shapes.take(interior));
+    rest.addElements(rest.size(), RowNumbers.take(interior, search.unindexed()));
+    rest.unstableSort(null);
     // Remote probes go first, so that their responses come while the rest is looked up.
-    Iterator<CandidatePairs> others =
-        ofSome(shapes, rest.stream().toArray(), some -> search(some, null));
+    Iterator<CandidatePairs> others = ofSome(shapes, rest.toIntArray(), some -> search(some, null));
     Iterator<Matches> found =
         edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
-    return Iterators.concat(renumber(expand(found), interior), others);
+    return Iterators.concat(
+        interior.length == shapes.size() ? expand(found) : renumber(expand(found), interior),
+        others);
   }
 
   private static Iterator<CandidatePairs> ofSome(

@@ -12,6 +12,7 @@ import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.halo.Neighbourhood;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.probe.DistanceTest;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
 import org.geoquilt.join.remote.RemoteTasks;
@@ -99,6 +100,22 @@ public final class SpatialJoinOperator implements AutoCloseable {
             && JoinIndexes.decide(plan, side(), points.segment)
         ? joinIndexes.of(points, side())
         : null;
+  }
+
+  /**
+   * Removes, from the live rows of a segment, shapes that this join would drop.
+   *
+   * @param column where their tiled column is in the input
+   * @param candidates about how many of them would probe otherwise
+   */
+  public void reduce(FilteredSegmentIndex probes, int column, int candidates) {
+    Segment segment = probes.scan.segment;
+    if (candidates > 0
+        && !segment.onlyPoints()
+        && SemiJoinReduction.suits(plan)
+        && plan.probesWith(column)) {
+      SemiJoinReduction.reduce(probes, candidates, plan, side(), task.context);
+    }
   }
 
   /** The joined rows. Closing them closes the input, but not this operator. */

@@ -2,28 +2,24 @@ package org.geoquilt.join;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.FactorizedRows;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.operator.memory.MemoryReservation;
-import org.geoquilt.scan.DistinctRows;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 
@@ -37,38 +33,57 @@ final class SubjoinSide implements SideIndex {
   /** Many at once, since each round may wait for other workers. */
   private static final int ROWS_A_ROUND = 1 << 16;
 
-  /** The place of a row that has output, but for whose list there was no room. */
-  private static final long UNCACHED = -2;
+  // What is known of a row. Any greater number is its slot, which leads to its list.
+  private static final int UNKNOWN = 0;
+  private static final int NO_OUTPUT = -1;
 
-  /** The output of some rows, listed by their slots. */
-  private record Lists(FactorizedRows factorized, Batch outputs) {}
+  /** The row has output, but there was no room for its list. */
+  private static final int UNCACHED = -2;
+
+  private static final int PAGE_SHIFT = 8;
+  private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
+
+  /**
+   * The output of the rows of one round, which have consecutive slots.
+   *
+   * @param factorized null if each row has one output, so that they are in the order of the slots
+   */
+  private record Lists(int firstSlot, FactorizedRows factorized, Batch outputs) {}
 
   private final FilteredSegmentIndex geometries;
   private final SubjoinRows subjoin;
+  private final IntConsumer reduction;
   private final Projection outputs;
   private final List<Type> types;
   private final MemoryReservation memory;
 
   private final List<Lists> cached = new ArrayList<>();
 
-  /** For each row that has output: the position of its lists in the high half, its slot below. */
-  private final Int2LongMap places = new Int2LongOpenHashMap();
+  /** For each slot, the position of its lists. The first slot is not used. */
+  private final IntArrayList listsOfSlot = IntArrayList.of(-1);
 
-  /**
-   * The keys of the places again: each matching pair tests one, and a bit is quicker than a hash.
-   */
-  private final BitSet placed = new BitSet();
+  /** What is known of each row, in pages that are made when first written. */
+  private final int[][] places;
 
   private boolean anyUncached;
+  private boolean reduced;
 
+  /**
+   * Prepares a segment.
+   *
+   * @param reduction removes rows that have no output, given about how many rows are wanted
+   */
   SubjoinSide(
       FilteredSegmentIndex geometries,
       SubjoinRows subjoin,
+      IntConsumer reduction,
       Projection outputs,
       List<Type> types,
       MemoryReservation memory) {
     this.geometries = geometries;
     this.subjoin = subjoin;
+    this.reduction = reduction;
+    places = new int[Math.ceilDiv(geometries.scan.segment.rows(), 1 << PAGE_SHIFT)][];
     this.outputs = outputs;
     this.types = types;
     this.memory = memory;
@@ -85,13 +100,28 @@ final class SubjoinSide implements SideIndex {
   }
 
   @Override
+  public int[] liveNear(KeyRanges ranges) {
+    KeyRanges own = ranges.inAllSlices().intersection(scan().ranges);
+    reduce(geometries.runsIn(own).mostRows());
+    return resolve(geometries.near(own));
+  }
+
+  /** Removes many of the rows that have no output, without running the subjoin for them. */
+  void reduce(int candidates) {
+    if (!reduced && candidates > 0) {
+      reduced = true;
+      reduction.accept(candidates);
+    }
+  }
+
+  @Override
   public int[] resolve(int[] rows) {
     for (int from = 0; from < rows.length; from += ROWS_A_ROUND) {
       ensureKnown(Arrays.copyOfRange(rows, from, Math.min(rows.length, from + ROWS_A_ROUND)));
     }
     IntArrayList alive = new IntArrayList();
     for (int row : rows) {
-      if (geometries.live.contains(row)) {
+      if (place(row) != NO_OUTPUT) {
         alive.add(row);
       }
     }
@@ -99,23 +129,21 @@ final class SubjoinSide implements SideIndex {
   }
 
   private void ensureKnown(int[] rows) {
-    int[] unknown = unknownAmong(rows);
-    if (unknown.length > 0) {
-      Arrays.sort(unknown);
-      runSubjoin(DistinctRows.of(unknown).values());
-    }
-  }
-
-  private int[] unknownAmong(int[] rows) {
     IntArrayList unknown = new IntArrayList();
-    for (int i = 0; i < rows.length; i++) {
-      if ((i == 0 || rows[i] != rows[i - 1])
-          && geometries.live.contains(rows[i])
-          && !placed.get(rows[i])) {
-        unknown.add(rows[i]);
+    for (int row : rows) {
+      if (place(row) == UNKNOWN) {
+        // This stands unless the subjoin gives the row some output.
+        setPlace(row, NO_OUTPUT);
+        if (geometries.live.contains(row)) {
+          unknown.add(row);
+        }
       }
     }
-    return unknown.toIntArray();
+    if (!unknown.isEmpty()) {
+      int[] ascending = unknown.toIntArray();
+      Arrays.sort(ascending);
+      runSubjoin(ascending);
+    }
   }
 
   private void runSubjoin(int[] rows) {
@@ -127,7 +155,7 @@ final class SubjoinSide implements SideIndex {
       }
     }
     for (int row : rows) {
-      if (!placed.get(row)) {
+      if (place(row) == NO_OUTPUT) {
         geometries.live.remove(row);
       }
     }
@@ -153,63 +181,96 @@ final class SubjoinSide implements SideIndex {
       }
       batches.add(output);
     }
-    DistinctRows slots = DistinctRows.of(origins.toIntArray());
-    for (int slot = 0; slot < slots.values().length; slot++) {
-      place(slots.values()[slot], (long) cached.size() << Integer.SIZE | slot);
+    if (!origins.isEmpty()) {
+      addLists(
+          origins.toIntArray(),
+          batches.size() == 1 ? batches.getFirst() : Batch.concat(types, batches));
     }
-    FactorizedRows factorized = new FactorizedRows(slots.positions(), slots.values().length);
-    cached.add(new Lists(factorized, Batch.concat(types, batches)));
     return true;
+  }
+
+  private void addLists(int[] origins, Batch output) {
+    int firstSlot = listsOfSlot.size();
+    int[] slots = new int[origins.length];
+    for (int i = 0; i < origins.length; i++) {
+      if (place(origins[i]) == NO_OUTPUT) {
+        setPlace(origins[i], listsOfSlot.size());
+        listsOfSlot.add(cached.size());
+      }
+      slots[i] = place(origins[i]) - firstSlot;
+    }
+    int count = listsOfSlot.size() - firstSlot;
+    cached.add(
+        new Lists(
+            firstSlot, count == slots.length ? null : new FactorizedRows(slots, count), output));
   }
 
   private void markUncached(int[] rows) {
     for (int row : rows) {
-      place(row, UNCACHED);
+      setPlace(row, UNCACHED);
       anyUncached = true;
     }
   }
 
-  private void place(int row, long place) {
-    places.put(row, place);
-    placed.set(row);
+  private int place(int row) {
+    int[] page = places[row >>> PAGE_SHIFT];
+    return page == null ? UNKNOWN : page[row & PAGE_MASK];
+  }
+
+  private void setPlace(int row, int place) {
+    if (places[row >>> PAGE_SHIFT] == null) {
+      places[row >>> PAGE_SHIFT] = new int[1 << PAGE_SHIFT];
+    }
+    places[row >>> PAGE_SHIFT][row & PAGE_MASK] = place;
   }
 
   @Override
   public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
-    int[] singles = cached.size() == 1 ? singleOutputs(rows) : null;
-    if (singles != null) {
-      return Iterators.singletonIterator(
-          new CandidatePairs(left, cached.getFirst().outputs, singles));
-    }
     ensureKnown(rows);
-    Int2ObjectMap<int[]> slotsByLists = new Int2ObjectArrayMap<>();
-    for (int from = 0, to; from < rows.length; from = to) {
-      to = from + 1;
-      while (to < rows.length && rows[to] == rows[from]) {
-        to++;
-      }
-      long place = places.getOrDefault(rows[from], -1);
-      if (place >= 0) {
-        int[] slots =
-            slotsByLists.computeIfAbsent((int) (place >> Integer.SIZE), _ -> none(rows.length));
-        Arrays.fill(slots, from, to, (int) place);
+    List<Iterator<CandidatePairs>> expansions = new ArrayList<>();
+    int[] counts = new int[cached.size()];
+    int[] slots = new int[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      slots[i] = place(rows[i]);
+      if (slots[i] > 0) {
+        counts[listsOfSlot.getInt(slots[i])]++;
       }
     }
-    List<Iterator<CandidatePairs>> expansions = new ArrayList<>();
-    slotsByLists.forEach((which, slots) -> expansions.add(expand(cached.get(which), left, slots)));
+    for (int which = 0; which < counts.length; which++) {
+      if (counts[which] > 0) {
+        expansions.add(expand(which, counts[which], left, slots));
+      }
+    }
     if (anyUncached) {
       expansions.add(expandUncached(left, rows));
     }
     return Iterators.concat(expansions.iterator());
   }
 
+  /** Expands the {@code count} pairs whose slots belong to one round. */
+  private Iterator<CandidatePairs> expand(int which, int count, int[] left, int[] slots) {
+    Lists lists = cached.get(which);
+    int end = which + 1 < cached.size() ? cached.get(which + 1).firstSlot : listsOfSlot.size();
+    int[] probes = new int[count];
+    int[] keys = new int[count];
+    for (int i = 0, kept = 0; kept < count; i++) {
+      probes[kept] = left[i];
+      keys[kept] = slots[i] - lists.firstSlot;
+      kept += Integer.compareUnsigned(keys[kept], end - lists.firstSlot) < 0 ? 1 : 0;
+    }
+    if (lists.factorized == null) {
+      return Iterators.singletonIterator(new CandidatePairs(probes, lists.outputs, keys));
+    }
+    return Iterators.transform(
+        lists.factorized.expand(keys),
+        some ->
+            new CandidatePairs(
+                RowNumbers.take(probes, some.positions()), lists.outputs, some.members()));
+  }
+
   private Iterator<CandidatePairs> expandUncached(int[] left, int[] rows) {
     int[] uncached =
-        Arrays.stream(rows)
-            .filter(row -> places.get(row) == UNCACHED)
-            .sorted()
-            .distinct()
-            .toArray();
+        Arrays.stream(rows).filter(row -> place(row) == UNCACHED).sorted().distinct().toArray();
     FactorizedRows finders = new FactorizedRows(slotsAmong(uncached, rows), uncached.length);
     BatchSource joined = subjoin.join(uncached);
     return Iterators.concat(
@@ -237,45 +298,10 @@ final class SubjoinSide implements SideIndex {
         .toArray();
   }
 
-  /** The one output row of each of these, as after an EXISTS; null unless all are known and so. */
-  private int[] singleOutputs(int[] rows) {
-    int[] singles = new int[rows.length];
-    int last = -1;
-    int single = -1;
-    for (int i = 0; i < rows.length; i++) {
-      if (rows[i] != last) {
-        last = rows[i];
-        long place = places.getOrDefault(last, -1);
-        single = place < 0 ? -1 : cached.getFirst().factorized.onlyMember((int) place);
-        if (single < 0) {
-          return null;
-        }
-      }
-      singles[i] = single;
-    }
-    return singles;
-  }
-
-  private static int[] none(int size) {
-    int[] slots = new int[size];
-    Arrays.fill(slots, -1);
-    return slots;
-  }
-
-  private static Iterator<CandidatePairs> expand(Lists lists, int[] left, int[] slots) {
-
-    return Iterators.transform(
-        lists.factorized.expand(slots),
-        expansion ->
-            new CandidatePairs(
-                RowNumbers.take(left, expansion.positions()), lists.outputs, expansion.members()));
-  }
-
   @Override
   public void close() {
     cached.clear();
-    places.clear();
-    placed.clear();
+    Arrays.fill(places, null);
     memory.close();
   }
 }

@@ -120,6 +120,52 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     };
   }
 
+  /** Tasks have the same ranges again and again, so the walk along their border is kept. */
+  public RunsInRanges runsIn(KeyRanges ranges) {
+    return cache.value(
+        segment,
+        new InRanges(RunsInRanges.class, ranges),
+        () -> RunsInRanges.of(segment, ranges),
+        runs -> bytesOf(ranges) + (runs.meeting().size() + runs.inside().size()) / Byte.SIZE);
+  }
+
+  /**
+   * Returns a bit for each shape that is whole in the segment and present only in the region, so
+   * that all its matches are there. The array is shared, and must not be changed.
+   */
+  public long[] shapesWithin(KeyRanges region) {
+    return cache.value(
+        segment,
+        new InRanges(long[].class, region),
+        () -> findShapesWithin(region),
+        words -> bytesOf(region) + (long) Long.BYTES * words.length);
+  }
+
+  private record InRanges(Class<?> kind, KeyRanges ranges) {}
+
+  private static long bytesOf(KeyRanges ranges) {
+    return 2L * Long.BYTES * ranges.size();
+  }
+
+  private long[] findShapesWithin(KeyRanges region) {
+    BitSet inside = runsIn(region).inside();
+    KeyRanges covered = region.intersection(segment.coverage());
+    long[] words = new long[Math.ceilDiv(segment.rows(), Long.SIZE)];
+    for (int row = 0; row < segment.rows(); row++) {
+      Checkpoint.poll();
+      boolean within =
+          switch (segment.form(row)) {
+            case PLACELESS, POINT -> false;
+            case ORDINARY ->
+                inside.get(row / Segment.RUN_ROWS)
+                    || region.contains(SegmentIndex.box(segment, row));
+            case GIANT -> covered.contains(segment.footprint(row));
+          };
+      words[row / Long.SIZE] |= (within ? 1L : 0) << row;
+    }
+    return words;
+  }
+
   /** The rows that are present at none of these keys. */
   BitSet absentFrom(KeyRanges keys) {
     Supplier<BitSet> make =

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.geoquilt.storage.Segment;
 
@@ -8,18 +9,26 @@ import org.geoquilt.storage.Segment;
  * filter is tested a block at a time, and only where somebody looks. For one thread.
  */
 public final class LiveRows {
-  private static final int FILTERED_TOGETHER = 512;
+  private static final int BLOCK_SHIFT = 9;
+  private static final int BLOCK_WORDS = (1 << BLOCK_SHIFT) / Long.SIZE;
+  private static final int WORD_SHIFT = 6;
 
   private final SegmentScan scan;
+  private final int rows;
 
-  /** For each block that has been filtered, a word for each run and a bit for each live row. */
-  private final int[][] blocks;
+  /** Whether each block has been tested. Until then, its bits say only what has been removed. */
+  private final boolean[] filtered;
 
+  /** A bit for each row. It is made on first use, since a side of many points seldom needs it. */
+  private long[] words;
+
+  private int[] passing;
   private boolean allLive;
 
   public LiveRows(SegmentScan scan) {
     this.scan = scan;
-    blocks = new int[Math.ceilDiv(scan.segment.rows(), FILTERED_TOGETHER)][];
+    rows = scan.segment.rows();
+    filtered = new boolean[Math.ceilDiv(rows, 1 << BLOCK_SHIFT)];
     allLive = scan.passesAll();
   }
 
@@ -27,45 +36,90 @@ public final class LiveRows {
     return bit(row) == 1;
   }
 
-  /** 1 or 0, for loops that must not branch on it. */
+  /** Returns 1 or 0, for loops that must not branch on it. */
   public int bit(int row) {
-    return allLive ? 1 : block(row)[runInBlock(row)] >>> row & 1;
+    return allLive ? 1 : (int) (word(row >>> WORD_SHIFT) >>> row) & 1;
   }
 
-  /** A bit for each of the {@link Segment#RUN_ROWS} rows of a run. */
+  /** Returns a bit for each of the {@link Segment#RUN_ROWS} rows of a run. */
   public int ofRun(int run) {
     int first = run * Segment.RUN_ROWS;
-    return block(first)[runInBlock(first)];
+    return (int) (word(first >>> WORD_SHIFT) >>> first);
+  }
+
+  /** Returns the bits of the 64 rows from {@code 64 * index} on. Those past the end are 0. */
+  public long word(int index) {
+    if (!filtered[index / BLOCK_WORDS]) {
+      filter(index / BLOCK_WORDS);
+    }
+    return words[index];
+  }
+
+  /** Tests all the rows, and returns how many are live. */
+  public int count() {
+    int count = 0;
+    for (int index = 0; index < Math.ceilDiv(rows, Long.SIZE); index++) {
+      count += Long.bitCount(word(index));
+    }
+    return count;
+  }
+
+  /** Returns the live rows of [from, to), where both are multiples of 64. */
+  public int[] between(int from, int to) {
+    IntArrayList live = new IntArrayList();
+    for (int first = from; first < Math.min(to, rows); first += Long.SIZE) {
+      for (long bits = word(first >>> WORD_SHIFT); bits != 0; bits &= bits - 1) {
+        live.add(first + Long.numberOfTrailingZeros(bits));
+      }
+    }
+    return live.toIntArray();
   }
 
   public void remove(int row) {
     allLive = false;
-    block(row)[runInBlock(row)] &= ~(1 << row % Segment.RUN_ROWS);
+    words()[row >>> WORD_SHIFT] &= ~(1L << row);
   }
 
-  private static int runInBlock(int row) {
-    return (row & FILTERED_TOGETHER - 1) / Segment.RUN_ROWS;
+  /** Removes the rows whose bits are not set. A block with no row left is never filtered. */
+  public void retainOnly(long[] kept) {
+    allLive = false;
+    long[] own = words();
+    for (int index = 0; index < Math.ceilDiv(rows, Long.SIZE); index++) {
+      own[index] &= kept[index];
+    }
   }
 
-  private int[] block(int row) {
-    int[] bits = blocks[row / FILTERED_TOGETHER];
-    return bits != null ? bits : filter(row / FILTERED_TOGETHER);
-  }
-
-  private int[] filter(int block) {
-    int[] bits = new int[FILTERED_TOGETHER / Segment.RUN_ROWS];
-    int from = block * FILTERED_TOGETHER;
-    int count = Math.min(scan.segment.rows() - from, FILTERED_TOGETHER);
-    if (scan.passesAll(from, from + count)) {
-      Arrays.fill(bits, -1);
-    } else {
-      int[] rows = new int[count];
-      int passing = scan.select(from, from + count, rows, 0);
-      for (int i = 0; i < passing; i++) {
-        bits[runInBlock(rows[i])] |= 1 << rows[i] % Segment.RUN_ROWS;
+  private long[] words() {
+    if (words == null) {
+      words = new long[filtered.length * BLOCK_WORDS];
+      Arrays.fill(words, 0, rows / Long.SIZE, -1);
+      if (rows % Long.SIZE != 0) {
+        words[rows / Long.SIZE] = (1L << rows) - 1;
       }
     }
-    blocks[block] = bits;
-    return bits;
+    return words;
+  }
+
+  private void filter(int block) {
+    long[] own = words();
+    int first = block * BLOCK_WORDS;
+    int from = block << BLOCK_SHIFT;
+    int to = from + Math.min(rows - from, 1 << BLOCK_SHIFT);
+    long any = 0;
+    for (int index = first; index < first + BLOCK_WORDS; index++) {
+      any |= own[index];
+    }
+    if (any != 0 && !scan.passesAll(from, to)) {
+      passing = passing == null ? new int[Math.min(rows, 1 << BLOCK_SHIFT)] : passing;
+      int count = scan.select(from, to, passing, 0);
+      long[] bits = new long[BLOCK_WORDS];
+      for (int i = 0; i < count; i++) {
+        bits[(passing[i] >>> WORD_SHIFT) - first] |= 1L << passing[i];
+      }
+      for (int index = 0; index < BLOCK_WORDS; index++) {
+        own[first + index] &= bits[index];
+      }
+    }
+    filtered[block] = true;
   }
 }

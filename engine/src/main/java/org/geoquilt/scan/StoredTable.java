@@ -204,7 +204,7 @@ public final class StoredTable {
     return value;
   }
 
-  private DerivedData derived(Segment segment) {
+  public DerivedData derived(Segment segment) {
     return new DerivedData(segment, context.memory().cache());
   }
 

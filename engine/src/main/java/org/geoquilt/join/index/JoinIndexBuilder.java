@@ -1,12 +1,13 @@
 package org.geoquilt.join.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
@@ -15,11 +16,11 @@ import org.geoquilt.storage.Segment;
 
 /**
  * An index nested-loop join that works out one block of a {@link JoinIndex}, from the two segments
- * alone. Of probes that are not points, only the ordinary ones get their matches.
+ * alone. A giant, on either side, gets the matches of the fragments that its segment holds.
  */
 final class JoinIndexBuilder {
   /** A block with more is not worth its memory. */
-  private static final int MOST_PAIRS = 1 << 18;
+  private static final int MOST_PAIRS = 1 << 20;
 
   private static final int SHAPES_A_STEP = 64;
 
@@ -78,35 +79,46 @@ final class JoinIndexBuilder {
   }
 
   private void findForShapes() {
-    Box[] boxes = new Box[rows.length];
+    Box[] boxes =
+        Arrays.stream(rows).mapToObj(row -> SegmentIndex.box(segment, row)).toArray(Box[]::new);
     PreparedShape[] prepared = new PreparedShape[rows.length];
-    for (int probe = 0; probe < boxes.length; probe++) {
-      int row = rows[probe];
-      boxes[probe] =
-          segment.form(row) == SpatialForm.ORDINARY ? SegmentIndex.box(segment, row) : Box.EMPTY;
-      if (!boxes[probe].isEmpty()) {
-        prepared[probe] = new DerivedData(segment, cache).shape(row, boxes[probe]);
-        hopeless |= prepared[probe] == null;
-      }
-    }
     PackedRTree tree = PackedRTree.over(boxes);
+    // A probe is prepared only once a shape comes near it, which few of a late load's do.
+    IntFunction<PreparedShape> probeShape =
+        probe -> {
+          if (prepared[probe] == null && !hopeless) {
+            prepared[probe] = new DerivedData(segment, cache).shape(rows[probe], boxes[probe]);
+            hopeless = prepared[probe] == null;
+          }
+          return prepared[probe];
+        };
+    IntArrayList near = new IntArrayList();
     SegmentIndex.of(shapes)
         .search(
             shapes,
             tree::touches,
             (row, box) -> {
-              PreparedShape shape = start(row, box);
+              near.clear();
+              tree.search(
+                  box,
+                  probe -> {
+                    PreparedShape own = boxes[probe].isEmpty() ? null : probeShape.apply(probe);
+                    if (own != null && own.mayTouch(box)) {
+                      near.add(probe);
+                    }
+                  });
+              PreparedShape shape = near.isEmpty() ? null : start(row, box);
               if (shape != null) {
-                tree.search(
-                    box,
-                    probe -> {
-                      if (prepared[probe] != null && prepared[probe].meets(shape)) {
-                        found.add(probe);
-                      }
-                    });
+                near.forEach(probe -> addIfMeets(prepared[probe], shape, probe));
                 finish(row);
               }
             });
+  }
+
+  private void addIfMeets(PreparedShape own, PreparedShape shape, int probe) {
+    if (own.meets(shape)) {
+      found.add(probe);
+    }
   }
 
   /** The shape of a row, unless the block has been given up. */

@@ -78,7 +78,7 @@ final class JoinPipeline implements BatchSource {
     List<SegmentScan> splits = task.segmentScans(scan);
     boolean present = joins.stream().anyMatch(join -> join.plan.atReferencePoint());
     Iterator<Batch> batches =
-        present ? PresentShapes.read(splits, task.context) : homeRows(scan, splits);
+        present ? PresentShapes.read(scan, splits, joins, task.context) : homeRows(scan, splits);
     return () -> batches.hasNext() ? batches.next() : null;
   }
 

@@ -11,17 +11,22 @@ import java.util.Map;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.RunsInRanges;
 import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.storage.Segment;
 
 /** The scan below a join whose pairs belong to their reference points. */
 final class PresentShapes {
   private PresentShapes() {}
 
   /** Each ordinary shape that is present in the ranges, once, and the other rows at their home. */
-  static Iterator<Batch> read(List<SegmentScan> splits, TaskContext context) {
+  static Iterator<Batch> read(
+      Scan scan, List<SegmentScan> splits, List<SpatialJoinOperator> joins, TaskContext context) {
     Map<Long, KeyRanges> readByPart = new HashMap<>();
     Deque<Batch> batches = new ArrayDeque<>();
     for (SegmentScan split : splits) {
@@ -30,13 +35,17 @@ final class PresentShapes {
       KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE).minus(mine);
       readByPart.put(split.segment.part(), read.union(mine));
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(split, Reach.INTERSECTION);
+      int tiled = scan.columns().indexOf(split.segment.tiledColumn());
+      RunsInRanges runs = geometries.runsIn(mine);
+      joins.forEach(join -> join.reduce(geometries, tiled, runs.mostRows()));
       int[] rows =
           Arrays.stream(geometries.near(mine))
               .filter(
                   row ->
-                      geometries.form(row) == SpatialForm.ORDINARY
-                          ? read.isEmpty() || !read.intersects(geometries.reach(row))
-                          : mine.contains(split.segment.homeKey(row)))
+                      (read.isEmpty() && runs.inside().get(row / Segment.RUN_ROWS))
+                          || (geometries.form(row) == SpatialForm.ORDINARY
+                              ? read.isEmpty() || !read.intersects(geometries.reach(row))
+                              : mine.contains(split.segment.homeKey(row))))
               .toArray();
       for (int from = 0; from < rows.length; from += Batch.TARGET_ROWS) {
         batches.add(

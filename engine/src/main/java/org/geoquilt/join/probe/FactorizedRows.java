@@ -34,11 +34,6 @@ public final class FactorizedRows {
     }
   }
 
-  /** The one member of a key; -1 unless it has exactly one. */
-  public int onlyMember(int key) {
-    return starts[key + 1] - starts[key] == 1 ? members[starts[key]] : -1;
-  }
-
   /** Every member of each of these keys, in chunks of bounded size. A key of -1 has none. */
   public Iterator<Expansion> expand(int[] keys) {
     long total = 0;

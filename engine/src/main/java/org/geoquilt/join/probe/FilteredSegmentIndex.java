@@ -1,14 +1,17 @@
 package org.geoquilt.join.probe;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.function.Predicate;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.LiveRows;
+import org.geoquilt.scan.RunsInRanges;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
@@ -45,27 +48,27 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   /** The rows whose box meets the ranges. */
   public int[] near(KeyRanges ranges) {
     IntArrayList rows = new IntArrayList();
+    RunsInRanges runs = runsIn(ranges);
+    boolean placed = false;
     Predicate<Box> meets = ranges::intersects;
-    index.searchRuns(
-        segment,
-        meets,
-        run -> {
-          if (ranges.contains(index.runs.leaf(run))) {
-            addPlaced(run, rows);
-          } else {
-            addPassing(run, meets, rows);
-          }
-        });
+    BitSet meeting = runs.meeting();
+    for (int run = meeting.nextSetBit(0); run >= 0; run = meeting.nextSetBit(run + 1)) {
+      int first = run * Segment.RUN_ROWS;
+      // The rows that have no place come first.
+      placed = placed || !Grid.mayBePlaceless(segment.homeKey(first));
+      if (placed && runs.inside().get(run)) {
+        for (int bits = live.ofRun(run); bits != 0; bits &= bits - 1) {
+          rows.add(first + Integer.numberOfTrailingZeros(bits));
+        }
+      } else {
+        addPassing(run, meets, rows);
+      }
+    }
     return rows.toIntArray();
   }
 
-  private void addPlaced(int run, IntArrayList rows) {
-    int end = Math.min(segment.rows(), (run + 1) * Segment.RUN_ROWS);
-    for (int row = run * Segment.RUN_ROWS; row < end; row++) {
-      if (live.contains(row) && segment.form(row) != SpatialForm.PLACELESS) {
-        rows.add(row);
-      }
-    }
+  public RunsInRanges runsIn(KeyRanges ranges) {
+    return scan.table.derived(segment).runsIn(ranges);
   }
 
   private void addPassing(int run, Predicate<Box> test, IntArrayList rows) {

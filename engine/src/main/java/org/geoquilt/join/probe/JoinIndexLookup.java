@@ -3,6 +3,7 @@ package org.geoquilt.join.probe;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -17,17 +18,22 @@ import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
+import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
  * A join by {@link JoinIndex}: looks up the matches of stored probes that reach nothing but what is
- * held here, namely points and the {@linkplain #interior interior} shapes. No geometry is read.
+ * held here, namely points and the {@linkplain DerivedData#shapesWithin shapes within} it. No
+ * geometry is read.
  */
 public final class JoinIndexLookup {
   /** Probes [from, to) are in the block that starts at this row. */
   private record Run(int from, int to, int firstRow, JoinIndexBlock[] bySide) {}
+
+  /** A side's subjoin runs once for each chunk, and the chunks of shapes have few distinct rows. */
+  private static final int PAIRS_OF_SHAPES = 1 << 16;
 
   private final PairList scratch;
   private final StoredColumn probes;
@@ -89,22 +95,23 @@ public final class JoinIndexLookup {
   }
 
   /**
-   * For probes that are ordinary shapes: the pairs that belong to some keys, by their reference
-   * point, or by the probe's home if they have none. So a border that runs through shapes which are
-   * held here costs no test of geometry.
+   * For probes that are shapes: the pairs that belong to some keys, by their reference point, or by
+   * the probe's home if they have none. So a border that runs through shapes which are held here
+   * costs no test of geometry.
    */
   public Iterator<Matches> findOwnedBy(KeyRanges keys) {
-    int[] inside = interior(probes, keys);
-    if (inside.length == probes.size()) {
-      return find();
-    }
+    BitSet inside = probes.table.derived(probes.segment).runsIn(keys).inside();
     Box[] crossing = new Box[probes.size()];
-    for (int probe = 0, next = 0; probe < crossing.length; probe++) {
-      if (next < inside.length && inside[next] == probe) {
-        next++;
-      } else {
-        crossing[probe] = SegmentIndex.box(probes.segment, probes.rows[probe]);
+    boolean anyCrossing = false;
+    for (int probe = 0; probe < crossing.length; probe++) {
+      if (!inside.get(probes.rows[probe] / Segment.RUN_ROWS)) {
+        Box box = SegmentIndex.box(probes.segment, probes.rows[probe]);
+        crossing[probe] = keys.contains(box) ? null : box;
+        anyCrossing |= crossing[probe] != null;
       }
+    }
+    if (!anyCrossing) {
+      return find();
     }
     return Iterators.transform(
         find(),
@@ -118,15 +125,22 @@ public final class JoinIndexLookup {
 
   private long owner(Matches found, int pair, Box probeBox) {
     GeometryIndex side = found.side().geometries();
+    int probe = found.probes()[pair];
     int row = found.rows()[pair];
-    return side.form(row) == SpatialForm.ORDINARY
+    return hasReferencePoint(side, probe, row)
         ? ShapeSearch.referenceKey(probeBox, side.reach(row))
-        : probes.segment.homeKey(probes.rows[found.probes()[pair]]);
+        : probes.segment.homeKey(probes.rows[probe]);
+  }
+
+  private boolean hasReferencePoint(GeometryIndex side, int probe, int row) {
+    return side.form(row) == SpatialForm.ORDINARY
+        && probes.segment.form(probes.rows[probe]) == SpatialForm.ORDINARY;
   }
 
   private Iterator<Matches> find(int ordinal) {
     Iterator<Run> remaining =
         runs.stream().filter(run -> !run.bySide[ordinal].isEmpty()).toList().iterator();
+    int chunk = probes.segment.onlyPoints() ? 2 * Batch.TARGET_ROWS : PAIRS_OF_SHAPES;
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
@@ -136,7 +150,7 @@ public final class JoinIndexLookup {
       @Override
       public Matches next() {
         PairList pairs = scratch;
-        while (remaining.hasNext() && pairs.size() < 2 * Batch.TARGET_ROWS) {
+        while (remaining.hasNext() && pairs.size() < chunk) {
           Run run = remaining.next();
           run.bySide[ordinal].addPairs(
               probes.rows,
@@ -167,31 +181,10 @@ public final class JoinIndexLookup {
 
   /** A shape may be in several segments here, and only one of them reports each pair. */
   private boolean isOwn(FilteredSegmentIndex geometries, int probe, int row) {
-    if (geometries.form(row) == SpatialForm.GIANT) {
+    if (!hasReferencePoint(geometries, probe, row)) {
       return witnessed.add(new Witnessed(probe, geometries.scan.segment.rowId(row)));
     }
     Box box = SegmentIndex.box(probes.segment, probes.rows[probe]);
     return geometries.scan.ranges.contains(ShapeSearch.referenceKey(box, geometries.reach(row)));
-  }
-
-  /** The positions of the ordinary shapes whose boxes lie wholly in the region. */
-  public static int[] interior(StoredColumn probes, KeyRanges region) {
-    Segment segment = probes.segment;
-    SegmentIndex index = SegmentIndex.of(segment);
-    IntArrayList inside = new IntArrayList(probes.size());
-    int run = -1;
-    boolean runInside = false;
-    for (int probe = 0; probe < probes.size(); probe++) {
-      int row = probes.rows[probe];
-      if (row / Segment.RUN_ROWS != run) {
-        run = row / Segment.RUN_ROWS;
-        runInside = region.contains(index.runs.leaf(run));
-      }
-      if (segment.form(row) == SpatialForm.ORDINARY
-          && (runInside || region.contains(SegmentIndex.box(segment, row)))) {
-        inside.add(probe);
-      }
-    }
-    return inside.toIntArray();
   }
 }

@@ -1,0 +1,135 @@
+package org.geoquilt.join;
+
+import java.util.Arrays;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.index.JoinIndexBlock;
+import org.geoquilt.join.index.PairList;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.storage.Segment;
+
+/**
+ * A semi-join reduction (Yannakakis) of stored shapes, before they probe an edge that drops the
+ * rows with no match. The live rows of the edge's side lead to the shapes that they intersect,
+ * through the join index in the opposite direction, and all other shapes are removed unread.
+ *
+ * <p>It may keep too many shapes, but never too few: one that reaches beyond what is held here is
+ * always kept. It asks no other worker. See journal/sides-and-late-loads.md.
+ */
+final class SemiJoinReduction {
+  /** Filtering this many rows of the side costs less than one probe does. */
+  private static final int FILTERED_ROWS_A_PROBE = 16;
+
+  /** Live rows that cover more of their extent than this leave too few shapes to remove. */
+  private static final double DENSE = 0.5;
+
+  private final FilteredSegmentIndex probes;
+  private final Segment segment;
+  private final TaskContext context;
+  private final PairList pairs = new PairList();
+
+  /** A bit for each shape that may have a match. */
+  private final long[] kept;
+
+  private SemiJoinReduction(FilteredSegmentIndex probes, LookupSource side, TaskContext context) {
+    this.probes = probes;
+    this.context = context;
+    segment = probes.scan.segment;
+    kept = probes.scan.table.derived(segment).shapesWithin(side.held()).clone();
+    for (int word = 0; word < kept.length; word++) {
+      kept[word] = ~kept[word];
+    }
+  }
+
+  /** Whether a probe's match along the edge is needed, and is a stored row that it intersects. */
+  static boolean suits(JoinEdge edge) {
+    return edge.needsMatch()
+        && edge.side() instanceof JoinSide.IndexedSide
+        && edge.predicate().reach() == Reach.INTERSECTION;
+  }
+
+  /**
+   * Reduces the live rows of a segment of shapes, if that is likely to pay.
+   *
+   * @param candidates about how many of them would probe otherwise
+   */
+  static void reduce(
+      FilteredSegmentIndex probes,
+      int candidates,
+      JoinEdge edge,
+      LookupSource side,
+      TaskContext context) {
+    long rows = side.indexes().stream().mapToLong(each -> each.scan().segment.ownRows()).sum();
+    if (!side.srids().accepts(probes.scan.segment.srids())
+        || !context.takesFastPath(rows <= (long) FILTERED_ROWS_A_PROBE * candidates)) {
+      return;
+    }
+    long live = 0;
+    for (SideIndex each : side.indexes()) {
+      if (each instanceof SubjoinSide nested) {
+        nested.reduce(Math.min(candidates, each.scan().segment.ownRows()));
+      }
+      live += stored(each).live.count();
+    }
+    double cover = ((JoinSide.IndexedSide) edge.side()).geometry().cover();
+    if (context.takesFastPath(live <= candidates && cover * live <= DENSE * rows)) {
+      SemiJoinReduction reduction = new SemiJoinReduction(probes, side, context);
+      side.indexes().forEach(each -> reduction.keepMatchesOf(stored(each)));
+      probes.live.retainOnly(reduction.kept);
+    }
+  }
+
+  private static FilteredSegmentIndex stored(SideIndex side) {
+    return (FilteredSegmentIndex) side.geometries();
+  }
+
+  private void keepMatchesOf(FilteredSegmentIndex side) {
+    Box bounds = SegmentIndex.of(side.scan.segment).runs.bounds();
+    if (!SegmentIndex.of(segment).runs.touches(bounds)) {
+      return;
+    }
+    JoinIndex.Lookup index =
+        JoinIndex.use(side.scan.geometry(new int[0]), segment, Where.ANYWHERE, context);
+    int shift = index.index().blockShift;
+    for (int block = 0; block < Math.ceilDiv(side.scan.segment.rows(), 1 << shift); block++) {
+      int[] rows = side.live.between(block << shift, (block + 1) << shift);
+      JoinIndexBlock known = rows.length == 0 ? null : index.block(block, rows.length);
+      if (known != null) {
+        keepPairs(known, rows, block << shift);
+      } else if (rows.length > 0) {
+        keepRunsNear(Arrays.stream(rows).mapToObj(side::reach).toArray(Box[]::new));
+      }
+    }
+  }
+
+  private void keepPairs(JoinIndexBlock block, int[] rows, int firstRow) {
+    context.checkpoint();
+    pairs.size = 0;
+    block.addPairs(rows, 0, rows.length, firstRow, probes.live, pairs);
+    for (int pair = 0; pair < pairs.size; pair++) {
+      kept[pairs.rows[pair] / Long.SIZE] |= 1L << pairs.rows[pair];
+    }
+  }
+
+  /** Where the index has no block, the boxes decide. */
+  private void keepRunsNear(Box[] boxes) {
+    context.checkpoint();
+    SegmentIndex.of(segment)
+        .searchRuns(
+            segment,
+            PackedRTree.over(boxes)::touches,
+            run -> {
+              int first = run * Segment.RUN_ROWS;
+              kept[first / Long.SIZE] |= ((1L << Segment.RUN_ROWS) - 1) << first;
+            });
+  }
+}
