@@ -15,6 +15,8 @@ It also missed a case: after a `COMMIT` that had failed by a conflict, QGIS keep
 The loss is remembered until the client shows that it knows: by `BEGIN`, or by a write for which it has set no savepoint. QGIS answers a failed read with `ROLLBACK` and goes on,
 with a `SAVEPOINT` before each write. Those writes would each commit alone, so they are refused too.
 
+A `READ ONLY` block is exempt unless it changed something first, since it has no writes to lose. The first version failed its `COMMIT` too, and a comparison with PostgreSQL found that.
+
 **Cost.** A program that ignores an error and then commits gets an exception where PostgreSQL is quiet. It had lost its writes without knowing.
 
 **What was kept.** `CopiedTables` and `RefusedSystem` look like more guesses about failed blocks, and are not. The first stands in for the table locks of `ALTER`, `DROP` and `TRUNCATE`:

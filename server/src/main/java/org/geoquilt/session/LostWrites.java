@@ -23,6 +23,9 @@ final class LostWrites {
   /** The first error of that transaction. Only its message, since a cause may quote any amount. */
   private String error;
 
+  /** Whether that transaction could write when it met its first error. */
+  private boolean couldWrite;
+
   /** The error that cost an earlier block its writes, or null. */
   private String loss;
 
@@ -43,8 +46,15 @@ final class LostWrites {
         || RequiredRoles.neededFor(statement, "").filter(role -> role != Role.READER).isPresent();
   }
 
-  void noteError(SqlException failure) {
-    error = error == null ? failure.getMessage() : error;
+  /**
+   * @param mayWrite false in a READ ONLY transaction that has changed nothing, which has no writes
+   *     to lose
+   */
+  void noteError(SqlException failure, boolean mayWrite) {
+    if (error == null) {
+      error = failure.getMessage();
+      couldWrite = mayWrite;
+    }
   }
 
   /** The block has gone back to before its errors. */
@@ -54,7 +64,7 @@ final class LostWrites {
 
   /** Says that the transaction at hand has ended, and whether it was a block that failed. */
   void endTransaction(boolean failedBlock) {
-    if (failedBlock && sentWrite) {
+    if (failedBlock && sentWrite && couldWrite) {
       loss = error;
     }
     sentWrite = false;

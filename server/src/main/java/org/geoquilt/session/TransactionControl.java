@@ -202,7 +202,8 @@ final class TransactionControl {
   /** Returns the error to report. */
   SqlException fail(SqlException cause) {
     SqlException error = transaction == null ? cause : transaction.explain(cause);
-    lostWrites.noteError(error);
+    lostWrites.noteError(
+        error, !settings.isReadOnly() || (transaction != null && transaction.hasChanges()));
     refusedSystem.noteError(error);
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
     if (savepoints.isEmpty()) {

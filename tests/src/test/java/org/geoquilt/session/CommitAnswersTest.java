@@ -86,6 +86,18 @@ class CommitAnswersTest {
   }
 
   @Test
+  void testReadOnlyBlockHasNoWritesToLose() throws SQLException {
+    ann.run("BEGIN READ ONLY");
+    assertThat(ann.failure("DELETE FROM incoming")).isEqualTo("25006");
+    assertThat(ann.failure("DELETE FROM incoming")).isEqualTo("25P02");
+    ann.run("COMMIT");
+
+    ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL); SET TRANSACTION READ ONLY");
+    assertThat(ann.failure("DELETE FROM incoming")).isEqualTo("25006");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+  }
+
+  @Test
   void aMessageThatFailsHasDiscardedNothing() throws SQLException {
     try (SqlClient bob =
         new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"))) {

@@ -252,6 +252,10 @@ public final class Settings {
     return () -> local.put(Setting.READ_ONLY, readOnly);
   }
 
+  public boolean isReadOnly() {
+    return Setting.isOn(get(Setting.READ_ONLY));
+  }
+
   public void commit() {
     endTransaction(true);
     committed = current;

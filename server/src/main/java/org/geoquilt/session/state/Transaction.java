@@ -274,7 +274,7 @@ public final class Transaction implements AutoCloseable {
 
   public void requireWritable(String command) {
     label.checkCanWrite();
-    if (Setting.isOn(settings.get(Setting.READ_ONLY))) {
+    if (settings.isReadOnly()) {
       throw new SqlException(
           SqlState.READ_ONLY_TRANSACTION,
           "cannot execute " + command + " in a read-only transaction");
