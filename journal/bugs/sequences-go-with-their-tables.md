@@ -26,3 +26,5 @@ These two, and the numbers that no backup has, are open as `sequences-without-a-
 Only other sequences' names were checked. That rename now gets 42P07, also for a view or a list of PostGIS: `aSequenceCannotTakeTheNameOfARelation`. Cost: not measured.
 
 **Attacked** by a tester who did not write the fix, at 8d1830c9. A swap of tables that renames the sequence still works, and a rename to a table's name, even a temporary one's, gets 42P07. A table can still be created under a sequence's name, which `regclass` then takes for the sequence (`table-takes-a-renamed-sequences-name`).
+
+**Since replaced** by [sequences as relations](../sequences.md), which ends `sequences-without-a-table` and the limits above.
