@@ -85,6 +85,34 @@ class SequencesTest {
   }
 
   @Test
+  void testLateralLimitDrawsOnlyForItsRows() throws SQLException {
+    ann.run("INSERT INTO t (n) SELECT generate_series(1, 100)");
+    String nearest = "SELECT nextval('s') AS drawn FROM t ORDER BY abs(n - x) LIMIT 2";
+    assertThat(
+            ann.run("SELECT max(drawn) FROM generate_series(1, 3) x, LATERAL (" + nearest + ") q"))
+        .containsExactly("6");
+    assertThat(ann.run("SELECT nextval('s')")).containsExactly("7");
+  }
+
+  @Test
+  void testDefinitionsRestoreSequencesWithTheirOwnersAndPositions() throws SQLException {
+    ann.run(
+        """
+        ALTER SEQUENCE s INCREMENT -2 MINVALUE -9 CYCLE RESTART 5;
+        CREATE TABLE u (a int GENERATED ALWAYS AS IDENTITY (START 70), b text DEFAULT 'x' || nextval('s'));
+        ALTER TABLE t ALTER n SET DEFAULT nextval('u_a_seq'); INSERT INTO u DEFAULT VALUES""");
+    String dump =
+        "SELECT format('CALL system.define(%L, %L, %L)', kind, name, sql) FROM system.definitions"
+            + " WHERE kind IN ('sequence', 'table') ORDER BY position";
+    List<String> definitions = ann.run(dump);
+    ann.run("DROP TABLE t, u; DROP SEQUENCE s");
+    ann.run(String.join("; ", definitions));
+    assertThat(ann.run(dump)).containsExactlyInAnyOrderElementsOf(definitions);
+    assertThat(ann.run("INSERT INTO u DEFAULT VALUES RETURNING a, b")).containsExactly("71|x3");
+    assertThat(ann.run("INSERT INTO t DEFAULT VALUES RETURNING id, n")).containsExactly("1|72");
+  }
+
+  @Test
   void testExplainAndDescribeDrawNothing() throws SQLException {
     ann.run("EXPLAIN SELECT nextval('s') FROM t");
     try (PreparedStatement next = ann.connection().prepareStatement("SELECT nextval(?)")) {

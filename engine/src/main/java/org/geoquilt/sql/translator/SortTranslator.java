@@ -17,6 +17,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Limit;
@@ -45,7 +46,10 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     Plan plan =
         sorts ? sorted(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
-    if (limited) {
+    if (limited && offset == 0 && plan instanceof Project && Determinism.callsSequences(plan)) {
+      // In a correlated subquery a limit becomes a filter, whose dropped rows must draw nothing.
+      plan = plan.mapInputs(rows -> new Limit(rows, 0, count));
+    } else if (limited) {
       plan = new Limit(plan, offset, count);
     } else if (node.offset != null && relations.captured().isEmpty()) {
       plan = new Fence(plan);
