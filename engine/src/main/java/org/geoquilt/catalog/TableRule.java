@@ -172,6 +172,10 @@ public sealed interface TableRule {
       sources = List.copyOf(sources);
     }
 
+    public View withSources(List<ViewSource> others) {
+      return new View(query, others, materialised, readable);
+    }
+
     public View filled() {
       return new View(query, sources, materialised, true);
     }

@@ -116,7 +116,7 @@ public final class Coordinator {
       node.directory()
           .report(
               NodeStatus.WAITING
-                  + "all nodes of release 0.1 to stop, such as "
+                  + "all nodes of the earlier release to stop, such as "
                   + Collections.min(old));
     }
   }

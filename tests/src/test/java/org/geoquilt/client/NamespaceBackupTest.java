@@ -56,13 +56,12 @@ class NamespaceBackupTest extends RestoreFixture {
         CREATE VIEW named AS SELECT t.a - b FROM t;
         CREATE VIEW stars AS TABLE t;
         CREATE VIEW twice AS SELECT x.a, y.q FROM ONLY public.t x LEFT JOIN t AS y (p, q) ON p = a;
-        CREATE VIEW whole AS SELECT row_to_json(t)::text FROM t;
         CREATE VIEW outside AS SELECT (SELECT c + a FROM t) FROM (SELECT 100 AS c) o;
         CREATE VIEW joined AS SELECT count(*) FROM t NATURAL JOIN (SELECT 1 AS a, 0 AS c) j;
         CREATE VIEW nested AS WITH w AS (SELECT 5 AS n) SELECT n + t.b + s.a FROM w, t, stars s
         """);
-    String all = "SELECT * FROM named, stars, twice, whole, outside, joined, nested";
-    String expected = "-1|1|2|1|2|{\"a\":1,\"b\":2}|101|1|8";
+    String all = "SELECT * FROM named, stars, twice, outside, joined, nested";
+    String expected = "-1|1|2|1|2|101|1|8";
     assertThat(sql.run(all)).containsExactly(expected);
     sql.run(change);
     assertThat(sql.run(all)).containsExactly(expected);

@@ -48,6 +48,8 @@ class DefinitionsTest {
         "ALTER TABLE t ALTER id TYPE text",
         "CREATE VIEW v AS SELECT DISTINCT * FROM u; ALTER TABLE u DROP c",
         "CREATE VIEW v AS SELECT row_to_json(u)::text FROM u; ALTER TABLE u DROP c",
+        "CREATE VIEW v AS SELECT c, row_to_json(u)::text FROM u; ALTER TABLE u RENAME c TO d",
+        "CREATE VIEW v AS SELECT row_to_json(u.*)::text FROM u; ALTER TABLE u ADD d int",
         "CREATE VIEW v AS SELECT x FROM t AS n (w, x); ALTER TABLE t DROP a",
         "CREATE VIEW v AS SELECT c FROM u; ALTER TABLE u RENAME c TO d; ALTER TABLE u ALTER d TYPE text",
         "CREATE VIEW v AS SELECT public.u.c FROM u; ALTER TABLE u RENAME TO w",

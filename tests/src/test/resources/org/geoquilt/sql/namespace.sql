@@ -280,3 +280,19 @@ DROP VIEW titles, everything CASCADE
   -- changed 0
 DROP TABLE places
   -- changed 0
+CREATE TABLE pairs AS SELECT 1 AS x, 2 AS y, 3 AS pairs
+  -- changed 1
+CREATE VIEW whole AS SELECT row_to_json(p)::text AS row FROM pairs p
+  -- changed 0
+CREATE VIEW partial AS SELECT pairs, (SELECT count(*) FROM (SELECT pairs.* FROM pairs) s) AS n FROM pairs
+  -- changed 0
+ALTER TABLE pairs RENAME x TO z
+  -- changed 0
+ALTER TABLE pairs RENAME y TO x
+  -- changed 0
+ALTER TABLE pairs ADD w int DEFAULT 4
+  -- changed 0
+SELECT * FROM whole, partial
+  -- (row text, pairs int4, n int8) [{"z":1,"x":2,"pairs":3,"w":4}|3|1]
+DROP TABLE pairs CASCADE
+  -- changed 0

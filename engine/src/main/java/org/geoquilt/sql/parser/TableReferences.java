@@ -1,8 +1,12 @@
 package org.geoquilt.sql.parser;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -38,19 +42,49 @@ public final class TableReferences {
 
   /** False only if the query is sure to mean the same whether or not a table has these columns. */
   public boolean mayUse(Collection<String> columns) {
+    return mayUseAsColumns(columns)
+        || (!columns.isEmpty()
+            && nodes.references().stream().anyMatch(table -> mayTakeWholeRows(table, List.of())));
+  }
+
+  /** Whether it may use one of them by its name, by a star, or by a list of new names. */
+  public boolean mayUseAsColumns(Collection<String> columns) {
     return !columns.isEmpty()
-        && (usesUnnamedColumns()
+        && (nodes.takesAllColumns()
+            || nodes.references().stream().anyMatch(TableReference::renamesColumns)
             || query.stream().anyMatch(token -> columns.stream().anyMatch(token::names)));
   }
 
-  /** It does so by a star, by a list of new names for the first columns, or as a whole row. */
-  private boolean usesUnnamedColumns() {
-    return nodes.takesAllColumns()
-        || nodes.references().stream()
-            .anyMatch(
-                table ->
-                    table.renamesColumns()
-                        || nodes.columnPositions().stream()
-                            .anyMatch(at -> query.get(at).names(table.label())));
+  /**
+   * Whether it may take a row of that table as one value, as {@code row_to_json(t)} does.
+   *
+   * @param columns any that the table is known to have, since a name means a column first
+   */
+  public boolean mayTakeWholeRows(TableReference table, List<String> columns) {
+    boolean meansColumn = columns.contains(table.label()) && !table.renamesColumns();
+    return (!meansColumn
+            && nodes.columnPositions().stream().anyMatch(at -> query.get(at).names(table.label())))
+        || starsAsValues().contains(table.label());
+  }
+
+  /** The qualifiers of the stars that stand within an expression, as in {@code to_json(t.*)}. */
+  private Set<String> starsAsValues() {
+    Set<String> qualifiers = new HashSet<>();
+    Deque<Boolean> inExpression = new ArrayDeque<>(List.of(false));
+    for (Tokens tokens = new Tokens(query); !tokens.atEnd(); tokens.next()) {
+      if (tokens.at("(")) {
+        inExpression.push(true);
+      } else if (tokens.at(")")) {
+        inExpression.pop();
+      } else if (tokens.at("select")) {
+        inExpression.pop();
+        inExpression.push(false);
+      } else if (tokens.peek(1).is(".")
+          && tokens.peek(2).is("*")
+          && (inExpression.peek() || tokens.peek(3).is("::"))) {
+        qualifiers.add(tokens.peek().text());
+      }
+    }
+    return qualifiers;
   }
 }

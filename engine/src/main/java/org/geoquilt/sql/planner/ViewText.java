@@ -121,7 +121,7 @@ public final class ViewText {
       return Optional.of(name.sql() + alias);
     }
     BoundTable bound = BoundTable.of(source, table);
-    if (query.mayUse(changedNames(bound))) {
+    if (query.mayUse(changedNames(source, table))) {
       return Optional.of("(SELECT %s FROM %s)%s".formatted(items(bound), name.sql(), alias));
     } else if (!table.name().equals(source.name())) {
       return Optional.of(name.sql() + alias);
@@ -135,8 +135,9 @@ public final class ViewText {
   }
 
   /** The names that mean another column than when the view was made, or meant none then. */
-  private static Set<String> changedNames(BoundTable bound) {
-    List<String> now = bound.table().columns().stream().map(Column::name).toList();
+  public static Set<String> changedNames(ViewSource source, Table table) {
+    BoundTable bound = BoundTable.of(source, table);
+    List<String> now = table.columns().stream().map(Column::name).toList();
     Set<String> changed = new HashSet<>(now);
     changed.addAll(bound.names());
     for (int at = 0; at < bound.names().size(); at++) {

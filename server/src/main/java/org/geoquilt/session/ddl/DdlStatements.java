@@ -356,7 +356,12 @@ public final class DdlStatements {
       if (builder.retypes()) {
         context.noteRowsOf(table);
       }
-      dependents.keepRestorable(List.of(table), () -> redefine(load, table, builder));
+      dependents.keepRestorable(
+          List.of(table),
+          () -> {
+            redefine(load, table, builder);
+            dependents.rebindWholeRows(load, table.oid());
+          });
     }
     return answer(alter);
   }

@@ -10,6 +10,7 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
@@ -22,6 +23,7 @@ import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /** Which changes of a table or view the views that read it allow. */
 record DependentViews(StatementContext context) {
@@ -39,6 +41,44 @@ record DependentViews(StatementContext context) {
           return new TableReferences(query).mayUse(lostColumns(view, table, altered))
               || (losesKey && query.stream().anyMatch(token -> token.is("group")));
         });
+  }
+
+  /**
+   * As in PostgreSQL, a whole row has the columns that its table has now. So a view that takes
+   * whole rows is bound to those, and the change is refused if the rest of the view could notice
+   * that.
+   */
+  void rebindWholeRows(Load load, long oid) {
+    Table table = context.snapshot().namespace().table(oid).orElseThrow();
+    for (Table view : context.snapshot().namespace().viewsOn(oid)) {
+      TableRule.View rule = view.view().orElseThrow();
+      List<ViewSource> sources = new ArrayList<>(rule.sources());
+      sources.replaceAll(source -> source.oid() == oid ? rebound(source, table, view) : source);
+      if (!sources.equals(rule.sources())) {
+        List<TableRule> rules = new ArrayList<>(view.rules());
+        rules.set(rules.indexOf(rule), rule.withSources(sources));
+        load.redefine(view.withRules(rules));
+      }
+    }
+  }
+
+  private ViewSource rebound(ViewSource source, Table table, Table view) {
+    ViewSource now = ViewSource.of(source.schema(), source.name(), table);
+    if (now.equals(source)) {
+      return source;
+    }
+    TableReferences query = new TableReferences(Lexer.tokens(view.view().orElseThrow().query()));
+    TableName written = new TableName(source.schema(), source.name());
+    if (query.all().stream()
+        .filter(each -> each.name().equals(written))
+        .noneMatch(each -> query.mayTakeWholeRows(each, source.columnNames()))) {
+      return source;
+    } else if (query.mayUseAsColumns(ViewText.changedNames(source, table))) {
+      throw SqlException.unsupported(
+          "this change of \"" + table.name() + "\" while a view takes its whole rows",
+          dropFirst(List.of(view)));
+    }
+    return now;
   }
 
   /** The names by which the view knows the columns that are dropped or retyped. */
