@@ -27,6 +27,13 @@ public final class PointTree {
   /** Under a node this low, testing each point against few edges is quicker than any walk. */
   private static final int PLAIN_LEVEL = 1;
 
+  /**
+   * A walk costs about as much as testing one point alone for each so many of the shape's edges.
+   */
+  private static final int EDGES_A_LONE_POINT = 8;
+
+  private static final int MOST_LONE_POINTS = 64;
+
   private final double[] x;
   private final double[] y;
   final PackedRTree tree;
@@ -91,6 +98,22 @@ public final class PointTree {
     return tree.any(box, leaf -> anyIn(box, first(0, leaf), end(0, leaf)));
   }
 
+  /** Returns a quicker {@link #mayTouch} for many boxes that all lie within this one. */
+  public Predicate<Box> mayTouchWithin(Box bounds) {
+    if (!gatherFew(bounds, 2 * LEAF_POINTS)) {
+      return this::mayTouch;
+    }
+    int[] few = candidates.toIntArray();
+    return box -> {
+      for (int point : few) {
+        if (box.contains(x[point], y[point])) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+
   private boolean anyIn(Box box, int from, int to) {
     for (int point = from; point < to; point++) {
       if (box.contains(x[point], y[point])) {
@@ -138,6 +161,10 @@ public final class PointTree {
         next -> {
           fragment = next;
           int edges = fragment.edges.length;
+          if (gatherFew(fragment.box, Math.min(MOST_LONE_POINTS, 2 + edges / EDGES_A_LONE_POINT))) {
+            candidates.forEach(this::testAlone);
+            return false;
+          }
           int depth = edges * (tree.rootLevel() + 2);
           stack = stack.length < depth ? new int[depth] : stack;
           System.arraycopy(fragment.edges, 0, stack, 0, edges);
@@ -152,6 +179,32 @@ public final class PointTree {
               fragment.cornerInside);
           return false;
         });
+  }
+
+  /** Makes the points in a box the candidates, and returns false if they are more than so many. */
+  private boolean gatherFew(Box box, int most) {
+    candidates.clear();
+    return !tree.any(
+        box,
+        leaf -> {
+          addIn(box, first(0, leaf), end(0, leaf), candidates);
+          return candidates.size() > most;
+        });
+  }
+
+  /** Where points are sparse, a leaf is larger than the shape, and a walk would narrow nothing. */
+  private void testAlone(int point) {
+    double pointX = x[point];
+    double pointY = y[point];
+    boolean onEdge =
+        fragment.anyEdge(
+            new Box(pointX, pointY, pointX, pointY),
+            edge -> EdgePredicates.holds(fragment.xy, edge, pointX, pointY));
+    if (onEdge
+        ? where != Where.INTERIOR
+        : fragment.isArea && where != Where.BOUNDARY && fragment.isInside(pointX, pointY)) {
+      found.add(point);
+    }
   }
 
   /**

@@ -50,12 +50,22 @@ class PreparedShapeTest {
 
   @Test
   void runsOfPointsAreLocatedAsEachPointIs() {
-    for (int seed = 0; seed < 150; seed++) {
+    checkPointsAreLocated(150, 1000);
+  }
+
+  @Test
+  void testSparsePointsAreLocatedAsEachPointIs() {
+    checkPointsAreLocated(3000, 3);
+    checkPointsAreLocated(1000, 20);
+  }
+
+  private static void checkPointsAreLocated(int seeds, int count) {
+    for (int seed = 0; seed < seeds; seed++) {
       Random random = new Random(seed);
       AwkwardShapes awkward = new AwkwardShapes(random);
       List<Point> points =
           Stream.generate(awkward::point)
-              .limit(1000)
+              .limit(count)
               .sorted(Comparator.comparingLong(point -> Grid.key(point.getX(), point.getY())))
               .toList();
       PointTree tree =

@@ -65,17 +65,20 @@ final class JoinIndexBuilder {
 
   private void findForPoints() {
     PointTree points = StoredColumn.points(segment, rows);
-    SegmentIndex.of(shapes)
-        .search(
-            shapes,
-            points::mayTouch,
-            (row, box) -> {
-              PreparedShape shape = start(row, box);
-              if (shape != null) {
-                points.findIn(shape, where, found);
-                finish(row);
-              }
-            });
+    SegmentIndex index = SegmentIndex.of(shapes);
+    SegmentIndex.RowVisitor test =
+        (row, box) -> {
+          PreparedShape shape = start(row, box);
+          if (shape != null) {
+            points.findIn(shape, where, found);
+            finish(row);
+          }
+        };
+    index.searchRuns(
+        shapes,
+        points::mayTouch,
+        run ->
+            SegmentIndex.searchRun(shapes, run, points.mayTouchWithin(index.runs.leaf(run)), test));
   }
 
   private void findForShapes() {
