@@ -267,7 +267,10 @@ public final class BatchIndex implements GeometryIndex {
       if (!metric.isGeodesic()) {
         indexed[row] = IndexedShape.onPlane(shape(row));
       } else if (Geometries.canBeGeography(decoded(row).getSRID())) {
-        indexed[row] = IndexedShape.of(decoded(row), metric);
+        indexed[row] =
+            storedForm(row) == SpatialForm.ORDINARY
+                ? stored.table.indexed(stored.segment, stored.rows[row], metric)
+                : IndexedShape.of(decoded(row), metric);
       }
     }
     return indexed[row];
