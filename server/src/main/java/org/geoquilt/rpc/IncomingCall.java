@@ -21,6 +21,9 @@ public final class IncomingCall<Q, A> {
   private static final Logger LOG = LoggerFactory.getLogger(IncomingCall.class);
   private static final String CALLER = "the caller";
 
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and cannot be changed.
+  private static final RpcException ENDED = new RpcException(CALLER, "it has ended");
+
   private final RpcMethod<Q, A> method;
   private final ServerCall<byte[], byte[]> call;
   private final Mailbox mailbox = new Mailbox(CALLER);
@@ -46,7 +49,7 @@ public final class IncomingCall<Q, A> {
       @Override
       public void onComplete() {
         // A thread that the handler gave up waiting for may still want to send.
-        mailbox.fail(new RpcException(CALLER, "it has ended", null));
+        mailbox.fail(ENDED);
       }
 
       @Override

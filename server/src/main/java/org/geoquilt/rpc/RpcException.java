@@ -14,6 +14,12 @@ public final class RpcException extends RuntimeException {
     this.peer = peer;
   }
 
+  /** For the end of every call that went well, so it has no stack trace and may be shared. */
+  RpcException(String peer, String reason) {
+    super("the call with " + peer + " failed: " + reason, null, false, false);
+    this.peer = peer;
+  }
+
   public String peer() {
     return peer;
   }

@@ -73,6 +73,12 @@ public final class DerivedDataCache {
   private final Map<Segment, Map<Segment, Map<Object, Index>>> indexesByPair = weakMap();
   private final Set<Index> indexes = Collections.newSetFromMap(weakMap());
 
+  /**
+   * At least what the indexes take of the heap, so that they need be added up only near a limit.
+   * Until then it counts those that have gone too. Guarded by this.
+   */
+  private long indexBytesBound;
+
   public DerivedDataCache(long heapLimit, long diskLimit, Duration idle) {
     this.heapLimit = heapLimit;
     this.diskLimit = diskLimit;
@@ -153,6 +159,7 @@ public final class DerivedDataCache {
         indexes.remove(index);
       }
     }
+    recount();
   }
 
   /** Where a block of this size belongs now. Idle indexes are evicted to make room for it. */
@@ -168,23 +175,35 @@ public final class DerivedDataCache {
 
   /** Whether a block may be built that no query has asked for. */
   public boolean hasRoomToSpare() {
-    return indexBytes() < PREBUILT_SHARE * heapLimit;
+    return indexesTakeAtMost((long) (PREBUILT_SHARE * heapLimit) - 1);
   }
 
   /** Has an index store so many bytes on the heap, and counts them, unless they do not fit. */
   public synchronized boolean admit(Index index, int bytes, Runnable store) {
-    long total = indexBytes() + bytes;
-    if (total > INDEX_SHARE * heapLimit) {
+    if (!indexesTakeAtMost((long) (INDEX_SHARE * heapLimit) - bytes)) {
       return false;
     }
-    values.policy().eviction().orElseThrow().setMaximum(heapLimit - total);
+    indexBytesBound += bytes;
+    values.policy().eviction().orElseThrow().setMaximum(heapLimit - indexBytesBound);
     index.heapBytes += bytes;
     store.run();
     return true;
   }
 
   private boolean makeRoomOnHeap(int bytes, double share) {
-    return makeRoom(index -> index.heapBytes, (long) (share * heapLimit) - bytes);
+    long limit = (long) (share * heapLimit) - bytes;
+    return indexesTakeAtMost(limit) || makeRoom(index -> index.heapBytes, limit);
+  }
+
+  private synchronized boolean indexesTakeAtMost(long limit) {
+    if (indexBytesBound > limit) {
+      recount();
+    }
+    return indexBytesBound <= limit;
+  }
+
+  private synchronized void recount() {
+    indexBytesBound = indexBytes();
   }
 
   private boolean makeRoom(ToLongFunction<Index> taken, long limit) {

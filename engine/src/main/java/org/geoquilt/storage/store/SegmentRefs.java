@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.write.Spools;
 
 /**
@@ -25,7 +27,9 @@ public final class SegmentRefs implements AutoCloseable {
 
   /** What the store holds of a table that has these parts. */
   public TableSegments view(List<PartRef> parts) {
-    return retainIntact(() -> store.retainView(parts), SegmentSet.Held::segments).view();
+    return retainIntact(
+            () -> store.retainView(parts), SegmentSet.Held::segments, StoredSegment::seemsIntact)
+        .view();
   }
 
   public Spools spools() {
@@ -42,21 +46,28 @@ public final class SegmentRefs implements AutoCloseable {
     }
   }
 
+  /** Returns the files of a part, which no snapshot need name yet. */
+  public List<SegmentFile> files(long part) {
+    return segments(part).stream().map(StoredSegment::segment).toList();
+  }
+
   /** The segments of a part. */
   List<StoredSegment> segments(long part) {
-    return retainIntact(() -> store.retainPart(part), Function.identity());
+    return retainIntact(() -> store.retainPart(part), Function.identity(), StoredSegment::isIntact);
   }
 
   /** Each round that does not return takes a segment out of the store, so this ends. */
   private synchronized <T> T retainIntact(
-      Supplier<T> retain, Function<T, List<StoredSegment>> retained) {
+      Supplier<T> retain,
+      Function<T, List<StoredSegment>> retained,
+      Predicate<StoredSegment> intact) {
     if (closed) {
       throw new IllegalStateException("the references are closed");
     }
     while (true) {
       T result = retain.get();
       List<StoredSegment> added = retained.apply(result);
-      if (store.quarantineUnless(StoredSegment::isIntact, added) == 0) {
+      if (store.quarantineUnless(intact, added) == 0) {
         segments.addAll(added);
         return result;
       }

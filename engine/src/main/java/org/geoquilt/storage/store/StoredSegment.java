@@ -20,11 +20,17 @@ import org.slf4j.LoggerFactory;
  * it.
  *
  * <p>No answer depends on noticing that the file has changed, since {@link PooledFile} serves only
- * checked copies. Its status is looked at before every task all the same, so that a file that was
- * overwritten or deleted stops counting as a replica at once, and not when the scrub gets to it.
+ * checked copies. Tasks look at its status all the same, so that a file that was overwritten or
+ * deleted stops counting as a replica within a tenth of a second of its use, and not when the scrub
+ * gets to it.
  */
 final class StoredSegment {
   private static final Logger LOG = LoggerFactory.getLogger(StoredSegment.class);
+
+  /** Tasks look at a file's status at most this often in each burst of this length. */
+  private static final int LOOKS_A_BURST = 8;
+
+  private static final long BURST_NANOS = 100_000_000;
 
   private record Stamp(Object file, long size, Object changed) {
     static Stamp of(Path path) throws IOException {
@@ -40,6 +46,10 @@ final class StoredSegment {
   private final Path path;
   private volatile Stamp stamp;
   private volatile boolean unwanted;
+
+  // Threads race on these, which at worst costs or saves a few stats.
+  private volatile long burstStart = System.nanoTime();
+  private int burstLooks;
 
   /** Opens the file, and checks its footer. The caller holds the one reference. */
   StoredSegment(WatchedDisk disk, Path path, BufferPool pool) throws IOException {
@@ -87,6 +97,20 @@ final class StoredSegment {
       LOG.warn("segment {} is damaged or gone: {}", path, e.toString());
       return false;
     }
+  }
+
+  /** The same for a task. While tasks follow each other closely, only some of them pay the stat. */
+  boolean seemsIntact() {
+    long now = System.nanoTime();
+    if (now - burstStart > BURST_NANOS) {
+      burstStart = now;
+      burstLooks = 0;
+    }
+    if (burstLooks >= LOOKS_A_BURST) {
+      return !segment.blocks().isCorrupt();
+    }
+    burstLooks++;
+    return isIntact();
   }
 
   private void verifyChanged(Stamp now) {

@@ -203,6 +203,17 @@ class SegmentStoreTest {
   }
 
   @Test
+  void testFileThatIsDeletedUnderManyTasksIsSoonMissing() throws Exception {
+    add(rows, 1, KeyRanges.ALL);
+    for (int task = 0; task < 100; task++) {
+      assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
+    }
+    Files.delete(files().getFirst());
+    Thread.sleep(150);
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
+  }
+
+  @Test
   void aWriteThatHidesItsTimeNeverReachesATaskAndIsFoundByTheNext() throws IOException {
     add(rows, 1, KeyRanges.ALL);
     Path file = files().getFirst();

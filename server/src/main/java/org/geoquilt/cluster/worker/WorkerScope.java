@@ -18,7 +18,6 @@ import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
-import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.runtime.Checkpoint;
@@ -47,6 +46,9 @@ final class WorkerScope extends QueryScope {
 
   /** Rows are sent once there are this many bytes of them, and otherwise with the next message. */
   private static final int MESSAGE_BYTES = 256 << 10;
+
+  /** Equal bytes give equal tables, so the workers of one process can share it. */
+  private static final DecodedTables TABLES = new DecodedTables();
 
   private final Task task;
   private final Consumer<TaskReply> caller;
@@ -118,7 +120,7 @@ final class WorkerScope extends QueryScope {
   }
 
   private Table decodedTable(long id) {
-    return tables.computeIfAbsent(id, _ -> RecordCodec.of(Table.class).decode(encodedTable(id)));
+    return tables.computeIfAbsent(id, _ -> TABLES.decode(id, encodedTable(id)));
   }
 
   @Override
