@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
@@ -78,6 +79,7 @@ public final class SegmentService implements AutoCloseable {
   }
 
   private final SegmentStore store;
+  private final LongConsumer afterReceiving;
   private final AfterMerging afterMerging;
   private final PeerRoutes peers;
   private final BooleanSupplier coresAreBusy;
@@ -90,13 +92,20 @@ public final class SegmentService implements AutoCloseable {
   private final ExecutorService scrubbers = threads("scrub-", 1);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
-  /** Starts to serve the store, and to scrub it in the background. */
+  /**
+   * Starts to serve the store, and to scrub it in the background.
+   *
+   * @param afterReceiving is given a load's part before the load hears that it is stored; it must
+   *     be brief, and must not fail
+   */
   public SegmentService(
       SegmentStore store,
       RpcServer server,
       PeerRoutes peers,
       BooleanSupplier coresAreBusy,
+      LongConsumer afterReceiving,
       AfterMerging afterMerging) {
+    this.afterReceiving = afterReceiving;
     this.afterMerging = afterMerging;
     this.store = store;
     this.coresAreBusy = coresAreBusy;
@@ -171,6 +180,7 @@ public final class SegmentService implements AutoCloseable {
   private Inventory store(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
     long part = call.next().part();
     store.add(part, SegmentProtocol.receiving(call::next));
+    afterReceiving.accept(part);
     return store.inventoryOf(part);
   }
 

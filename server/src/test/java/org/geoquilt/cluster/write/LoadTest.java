@@ -109,7 +109,12 @@ class LoadTest {
             store,
             server,
             new SegmentService(
-                store, server, new PeerRoutes(client, List::of), () -> false, (_, _, _) -> {})));
+                store,
+                server,
+                new PeerRoutes(client, List::of),
+                () -> false,
+                _ -> {},
+                (_, _, _) -> {})));
     String address = "localhost:" + server.port();
     catalog
         .members()
