@@ -94,6 +94,22 @@ public final class PackedRTree {
     return box(0, leaf);
   }
 
+  /** Returns the box around the leaves [from, to), from the fewest nodes that have just those. */
+  public Box boundsOfLeaves(int from, int to) {
+    Box bounds = Box.EMPTY;
+    for (int leaf = from; leaf < to; ) {
+      int level = 0;
+      while (level < rootLevel()
+          && leaf % (FANOUT << (2 * level)) == 0
+          && (FANOUT << (2 * level)) <= to - leaf) {
+        level++;
+      }
+      bounds = bounds.union(box(level, leaf >> (2 * level)));
+      leaf += 1 << (2 * level);
+    }
+    return bounds;
+  }
+
   /** The square of the distance from a place to a node's box. */
   double squaredGap(int level, int node, double x, double y) {
     float[] boxes = levels[level];

@@ -224,6 +224,15 @@ public sealed class SegmentScan permits SecondaryScan {
     return new Batches(wanted);
   }
 
+  /** Returns how many rows make a batch, which is fewer if they have large values. */
+  public int rowsInBatch() {
+    long rowBytes = 1;
+    for (int column : scan.columns()) {
+      rowBytes += column == Scan.ROW_ID ? 0 : segment.meanBytes(column);
+    }
+    return Math.clamp(MOST_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
+  }
+
   /** Gathers rows until a batch is worth handing on, however few of them pass. */
   private final class Batches extends AbstractIterator<int[]> {
     private final RowRanges unread;
@@ -232,11 +241,7 @@ public sealed class SegmentScan permits SecondaryScan {
 
     Batches(RowRanges unread) {
       this.unread = unread;
-      long rowBytes = 1;
-      for (int column : scan.columns()) {
-        rowBytes += column == Scan.ROW_ID ? 0 : segment.meanBytes(column);
-      }
-      mostRows = Math.clamp(MOST_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
+      mostRows = rowsInBatch();
     }
 
     @Override

@@ -36,6 +36,7 @@ public final class RandomTable {
   /** Those that are not deleted. The segments have them in disguise. */
   final List<Object[]> rows = new ArrayList<>();
 
+  private boolean hasNulls = true;
   private final List<Part> records = new ArrayList<>();
   private final List<Presence> presences = new ArrayList<>();
 
@@ -60,7 +61,13 @@ public final class RandomTable {
 
   /** A table of one kind of geometry, in two parts that each have fewer rows than the limit. */
   public RandomTable(long id, Random random, Supplier<Geometry> kind, int rowLimit) {
+    this(id, random, kind, rowLimit, true);
+  }
+
+  /** The same, with or without NULLs in n. */
+  RandomTable(long id, Random random, Supplier<Geometry> kind, int rowLimit, boolean hasNulls) {
     this.id = id;
+    this.hasNulls = hasNulls;
     addPart(random, kind, rowLimit);
     addPart(random, kind, rowLimit);
   }
@@ -80,7 +87,9 @@ public final class RandomTable {
     for (long rowId : rowIds) {
       geometry = random.nextInt(20) == 0 ? null : random.nextInt(6) == 0 ? geometry : kind.get();
       added.add(
-          new Object[] {rowId, random.nextInt(10) == 0 ? null : random.nextLong(5), geometry});
+          new Object[] {
+            rowId, hasNulls && random.nextInt(10) == 0 ? null : random.nextLong(5), geometry
+          });
       Geometry disguised = Disguise.of(geometry);
       stored.add(new Object[] {rowId, added.getLast()[N], disguised});
       where.add(Presence.of(disguised, rowId, ordinaryVertices, 3));

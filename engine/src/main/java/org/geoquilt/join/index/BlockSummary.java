@@ -1,39 +1,142 @@
 package org.geoquilt.join.index;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.LiveRows;
-import org.geoquilt.storage.Segment;
+import org.geoquilt.scan.RowBitmaps;
 
 /**
- * An inverted index of a {@link JoinIndexBlock}, for runtime filters: for each shape, a bitmap of
- * the groups of probes that it matches.
+ * An inverted index of a {@link JoinIndexBlock} of points: for each shape, the exact bitmap of the
+ * points that it matches. Points are in curve order, so nearly all words of a bitmap are empty or
+ * full, and only the others are stored.
+ *
+ * <pre>
+ * bitmap = full:i64 partial:i64 word:i64*     a bit for each word of either kind, then the partial words
+ * </pre>
  */
 public final class BlockSummary {
-  /** The groups of rows in a block of points. */
-  public static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / Segment.GROUP_ROWS;
+  static final BlockSummary NONE = new BlockSummary(new int[0], new long[2]);
 
-  static final BlockSummary NONE = JoinIndexBlock.NONE.summarise();
-
+  /** For each shape, its row and then where its bitmap starts. */
   private final int[] shapes;
-  private final int[] groups;
 
-  /** From a bit for each group, by the row of the shape. */
-  BlockSummary(Int2IntMap groupsOfShape) {
-    shapes = groupsOfShape.keySet().intStream().sorted().toArray();
-    groups = Arrays.stream(shapes).map(groupsOfShape::get).toArray();
+  /** The first is the union of the others. */
+  private final long[] bitmaps;
+
+  private BlockSummary(int[] shapes, long[] bitmaps) {
+    this.shapes = shapes;
+    this.bitmaps = bitmaps;
   }
 
-  /** A bit for each group in which some row matches a live shape. */
-  public int byLive(LiveRows liveShapes) {
-    int live = 0;
-    for (int i = 0; i < shapes.length; i++) {
-      live |= groups[i] & -liveShapes.bit(shapes[i]);
+  static BlockSummary of(JoinIndexBlock block) {
+    Runs runs = new Runs(block);
+    long[] rows = new long[BlockRows.WORDS];
+    LongArrayList shapesAndLists = new LongArrayList();
+    for (int list = 0; list < block.lists(); list++) {
+      for (int entry = block.start(list); entry < block.start(list + 1); entry++) {
+        shapesAndLists.add((long) block.shape(entry) << Integer.SIZE | list);
+      }
+      if (block.start(list) < block.start(list + 1)) {
+        runs.addRowsOf(list, rows);
+      }
     }
-    return live;
+    LongArrayList bitmaps = new LongArrayList();
+    drain(rows, bitmaps);
+    long[] sorted = shapesAndLists.toLongArray();
+    Arrays.sort(sorted);
+    IntArrayList shapes = new IntArrayList();
+    for (int i = 0; i < sorted.length; i++) {
+      runs.addRowsOf((int) sorted[i], rows);
+      int shape = (int) (sorted[i] >> Integer.SIZE);
+      if (i + 1 == sorted.length || sorted[i + 1] >> Integer.SIZE != shape) {
+        shapes.add(shape);
+        shapes.add(bitmaps.size());
+        drain(rows, bitmaps);
+      }
+    }
+    return new BlockSummary(shapes.toIntArray(), bitmaps.toLongArray());
+  }
+
+  /** The runs of points that share a list, chained by list. A run is known by its end. */
+  private static final class Runs {
+    private final int[] lastOfList;
+    private final int[] start = new int[BlockRows.SIZE + 1];
+    private final int[] previous = new int[BlockRows.SIZE + 1];
+
+    Runs(JoinIndexBlock block) {
+      lastOfList = new int[block.lists()];
+      int points = block.lists() == 1 ? BlockRows.SIZE : block.probes();
+      for (int from = 0, to = 1; from < points; to++) {
+        int list = block.listOf(from);
+        if (to == points || block.listOf(to) != list) {
+          start[to] = from;
+          previous[to] = lastOfList[list];
+          lastOfList[list] = to;
+          from = to;
+        }
+      }
+    }
+
+    void addRowsOf(int list, long[] rows) {
+      for (int end = lastOfList[list]; end > 0; end = previous[end]) {
+        RowBitmaps.set(rows, start[end], end);
+      }
+    }
+  }
+
+  /** Appends the bitmap in its stored form, and clears it. */
+  private static void drain(long[] rows, LongArrayList bitmaps) {
+    int header = bitmaps.size();
+    bitmaps.size(header + 2);
+    long full = 0;
+    long partial = 0;
+    for (int word = 0; word < rows.length; word++) {
+      if (rows[word] == -1) {
+        full |= 1L << word;
+      } else if (rows[word] != 0) {
+        partial |= 1L << word;
+        bitmaps.add(rows[word]);
+      }
+    }
+    bitmaps.set(header, full);
+    bitmaps.set(header + 1, partial);
+    Arrays.fill(rows, 0);
+  }
+
+  /** Sets the bits of the points that match any shape. */
+  public void addAll(long[] rows) {
+    fill(addPartialWords(0, rows), rows);
+  }
+
+  /** Sets the bits of the points that match a live shape. */
+  public void addLive(LiveRows live, long[] rows) {
+    long full = 0;
+    for (int i = 0; i < shapes.length; i += 2) {
+      if (live.contains(shapes[i])) {
+        full |= addPartialWords(shapes[i + 1], rows);
+      }
+    }
+    fill(full, rows);
+  }
+
+  /** Returns which words are full. */
+  private long addPartialWords(int bitmap, long[] rows) {
+    int next = bitmap + 2;
+    for (long partial = bitmaps[bitmap + 1]; partial != 0; partial &= partial - 1) {
+      rows[Long.numberOfTrailingZeros(partial)] |= bitmaps[next++];
+    }
+    return bitmaps[bitmap];
+  }
+
+  private static void fill(long full, long[] rows) {
+    for (int word = 0; word < BlockRows.WORDS; word++) {
+      rows[word] |= -(full >>> word & 1);
+    }
   }
 
   int bytes() {
-    return 64 + 2 * Integer.BYTES * shapes.length;
+    return 64 + Integer.BYTES * shapes.length + Long.BYTES * bitmaps.length;
   }
 }

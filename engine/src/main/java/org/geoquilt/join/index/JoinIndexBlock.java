@@ -1,14 +1,12 @@
 package org.geoquilt.join.index;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import org.geoquilt.scan.LiveRows;
-import org.geoquilt.storage.Segment;
 
 /**
  * Dictionary-encoded adjacency lists: for each probe of one block, the rows of the shapes that it
@@ -81,33 +79,49 @@ public final class JoinIndexBlock {
     return starts.length - 1;
   }
 
-  BlockSummary summarise() {
-    int probes =
-        narrowLists != null ? narrowLists.length : wideLists != null ? wideLists.length : 0;
-    int[] groupsOfList = new int[lists()];
-    Arrays.fill(groupsOfList, probes == 0 ? -1 : 0);
-    for (int probe = 0; probe < probes; probe++) {
-      groupsOfList[listOf(probe)] |= 1 << (probe / Segment.GROUP_ROWS);
-    }
-    Int2IntMap groupsOfShape = new Int2IntOpenHashMap();
-    for (int list = 0; list < groupsOfList.length; list++) {
-      for (int i = starts[list]; i < starts[list + 1]; i++) {
-        groupsOfShape.put(shapes[i], groupsOfShape.get(shapes[i]) | groupsOfList[list]);
-      }
-    }
-    return new BlockSummary(groupsOfShape);
+  /** Returns the number of probes, unless there is only one list. */
+  int probes() {
+    return narrowLists != null ? narrowLists.length : wideLists.length;
   }
 
-  /** Divides the classes of the first rows by their lists, which multiplies their number. */
-  public void refine(int[] rows, int count, int firstRow, int[] classes) {
-    int lists = lists();
+  /** Returns a list's first entry. Its last is the one before the next list's first. */
+  public int start(int list) {
+    return starts[list];
+  }
+
+  public int shape(int entry) {
+    return shapes[entry];
+  }
+
+  /** Returns the rows of the shapes that have any match, ascending. */
+  int[] distinctShapes() {
+    int[] distinct = new IntOpenHashSet(shapes).toIntArray();
+    Arrays.sort(distinct);
+    return distinct;
+  }
+
+  /** Writes the lists of the first probes. There must be more than one list. */
+  public void readLists(int[] probes, int count, int[] lists) {
     if (narrowLists != null) {
       for (int i = 0; i < count; i++) {
-        classes[i] = classes[i] * lists + Byte.toUnsignedInt(narrowLists[rows[i] - firstRow]);
+        lists[i] = Byte.toUnsignedInt(narrowLists[probes[i]]);
       }
-    } else if (wideLists != null) {
+    } else {
       for (int i = 0; i < count; i++) {
-        classes[i] = classes[i] * lists + wideLists[rows[i] - firstRow];
+        lists[i] = wideLists[probes[i]];
+      }
+    }
+  }
+
+  /** The same, but it adds a multiple of each list's number. */
+  public void addLists(int[] probes, int count, int factor, int[] sums) {
+    if (narrowLists != null) {
+      for (int i = 0; i < count; i++) {
+        sums[i] += factor * Byte.toUnsignedInt(narrowLists[probes[i]]);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        sums[i] += factor * wideLists[probes[i]];
       }
     }
   }
@@ -125,94 +139,48 @@ public final class JoinIndexBlock {
    */
   public void addPairs(
       int[] rows, int from, int to, int firstRow, LiveRows liveShapes, PairList pairs) {
-    // Looking through the lists first pays when there are fewer of them than probes.
-    if (lists() > to - from) {
-      addEach(rows, from, to, firstRow, liveShapes, pairs);
-      return;
-    }
-    int[] liveStarts = new int[starts.length];
-    int[] live = new int[shapes.length + 1];
-    int longest = keepLive(liveShapes, liveStarts, live);
-    if (longest == 1) {
-      addSingles(rows, from, to, firstRow, singles(liveStarts, live), pairs);
-    } else if (longest > 1) {
-      addLists(rows, from, to, firstRow, liveStarts, live, pairs);
-    }
-  }
-
-  private void addEach(
-      int[] rows, int from, int to, int firstRow, LiveRows liveShapes, PairList pairs) {
+    int lastList = -1;
+    int lastStart = 0;
+    int lastCount = 0;
     for (int probe = from; probe < to; probe++) {
       int list = listOf(rows[probe] - firstRow);
-      pairs.reserve(starts[list + 1] - starts[list]);
       int size = pairs.size;
-      for (int i = starts[list]; i < starts[list + 1]; i++) {
+      // Neighbours mostly share a list, and then its live shapes are copied from the last probe.
+      if (list != lastList) {
+        lastList = list;
+        lastStart = size;
+        lastCount = addLive(list, probe, liveShapes, pairs);
+        pairs.reserve(to - probe);
+      } else if (lastCount == 1) {
         pairs.probes[size] = probe;
-        pairs.rows[size] = shapes[i];
-        size += liveShapes.bit(shapes[i]);
+        pairs.rows[size] = pairs.rows[lastStart];
+      } else if (lastCount > 1) {
+        pairs.reserve(lastCount);
+        for (int i = 0; i < lastCount; i++) {
+          pairs.probes[size + i] = probe;
+          pairs.rows[size + i] = pairs.rows[lastStart + i];
+        }
       }
-      pairs.size = size;
+      pairs.size = size + lastCount;
     }
   }
 
-  private int listOf(int probe) {
+  /** Writes a probe's pairs after the list's end, and returns their number. */
+  private int addLive(int list, int probe, LiveRows liveShapes, PairList pairs) {
+    pairs.reserve(starts[list + 1] - starts[list]);
+    int end = pairs.size;
+    for (int entry = starts[list]; entry < starts[list + 1]; entry++) {
+      pairs.probes[end] = probe;
+      pairs.rows[end] = shapes[entry];
+      end += liveShapes.bit(shapes[entry]);
+    }
+    return end - pairs.size;
+  }
+
+  public int listOf(int probe) {
     return narrowLists != null
         ? Byte.toUnsignedInt(narrowLists[probe])
         : wideLists != null ? wideLists[probe] : 0;
-  }
-
-  /** Copies the lists without their dead shapes, and returns the length of the longest. */
-  private int keepLive(LiveRows liveShapes, int[] liveStarts, int[] live) {
-    int count = 0;
-    int longest = 0;
-    for (int list = 0; list < lists(); list++) {
-      for (int i = starts[list]; i < starts[list + 1]; i++) {
-        live[count] = shapes[i];
-        count += liveShapes.bit(shapes[i]);
-      }
-      liveStarts[list + 1] = count;
-      longest = Math.max(longest, count - liveStarts[list]);
-    }
-    return longest;
-  }
-
-  /** The one shape of each list, or -1. */
-  private static int[] singles(int[] starts, int[] shapes) {
-    int[] only = new int[starts.length - 1];
-    for (int list = 0; list < only.length; list++) {
-      only[list] = starts[list] == starts[list + 1] ? -1 : shapes[starts[list]];
-    }
-    return only;
-  }
-
-  private void addLists(
-      int[] rows, int from, int to, int firstRow, int[] liveStarts, int[] live, PairList pairs) {
-    for (int probe = from; probe < to; probe++) {
-      int list = listOf(rows[probe] - firstRow);
-      int first = liveStarts[list];
-      int count = liveStarts[list + 1] - first;
-      pairs.reserve(count);
-      for (int i = 0; i < count; i++) {
-        pairs.probes[pairs.size + i] = probe;
-        pairs.rows[pairs.size + i] = live[first + i];
-      }
-      pairs.size += count;
-    }
-  }
-
-  /** The hot loop of most joins, with no branch on the data. */
-  private void addSingles(int[] rows, int from, int to, int firstRow, int[] only, PairList pairs) {
-    pairs.reserve(to - from);
-    int[] probes = pairs.probes;
-    int[] sideRows = pairs.rows;
-    int size = pairs.size;
-    for (int probe = from; probe < to; probe++) {
-      int shape = only[listOf(rows[probe] - firstRow)];
-      probes[size] = probe;
-      sideRows[size] = shape;
-      size += ~shape >>> (Integer.SIZE - 1);
-    }
-    pairs.size = size;
   }
 
   /** Takes one shape at a time. Meanwhile each list is a path in a tree whose root is no shape. */

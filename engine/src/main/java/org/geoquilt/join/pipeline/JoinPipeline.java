@@ -7,15 +7,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
-import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.preaggregate.PreAggregation;
-import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
@@ -46,6 +45,7 @@ final class JoinPipeline implements BatchSource {
   /** By what each is made from, since the chunks of a secondary index all ask for the same. */
   private final Map<List<Object>, BlockFilter> filters = new HashMap<>();
 
+  private final SplitReader reader;
   private BatchSource rows;
 
   JoinPipeline(Plan plan, JoinContext task) {
@@ -56,6 +56,7 @@ final class JoinPipeline implements BatchSource {
       below = input;
     }
     source = below;
+    reader = new SplitReader(joins, task.context);
   }
 
   @Override
@@ -83,7 +84,6 @@ final class JoinPipeline implements BatchSource {
   }
 
   private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
-    KeyRanges ranges = task.context.ranges();
     boolean points = areMostlyPoints(splits);
     List<SegmentScan> usual =
         splits.stream().filter(split -> split.segment.onlyPoints() == points).toList();
@@ -94,7 +94,8 @@ final class JoinPipeline implements BatchSource {
         usualRows(scan, usual),
         Iterators.concat(
             Iterators.transform(
-                odd.iterator(), split -> batches(split, split.atHome(ranges, List.of())))));
+                odd.iterator(),
+                split -> batches(scan, split, List.of(), UnaryOperator.identity()))));
   }
 
   private static boolean areMostlyPoints(List<SegmentScan> splits) {
@@ -114,52 +115,25 @@ final class JoinPipeline implements BatchSource {
       return Iterators.concat(
           Iterators.transform(
               order.get().scans(splits, task.context),
-              chunk -> batches(chunk, chunk.atHome(ranges, runtimeFilters(order.get(), chunk)))));
+              chunk ->
+                  batches(
+                      scan, chunk, runtimeFilters(order.get(), chunk), UnaryOperator.identity())));
     }
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
     return Iterators.concat(
         Iterators.transform(
             splits.iterator(),
-            split ->
-                batches(
-                    split,
-                    progress.begin(split.atHome(ranges, runtimeFilters(scan, split.segment))))));
+            split -> batches(scan, split, runtimeFilters(scan, split.segment), progress::begin)));
   }
 
-  private Iterator<Batch> batches(SegmentScan split, RowRanges rowRanges) {
-    TaskContext context = task.context;
-    if (!(source instanceof PreAggregate preAggregate)) {
-      return Iterators.transform(
-          split.passing(rowRanges), rows -> split.batch(rows, context.ranges()));
-    }
-    List<JoinIndex.Lookup> indexes = pointIndexes(split, preAggregate.geometry());
-    KeyRanges inDoubt = KeyRanges.NONE;
-    for (SpatialJoinOperator join : joins) {
-      if (indexes != null && join.plan.probesWith(preAggregate.geometry())) {
-        inDoubt = inDoubt.union(join.keysInDoubt());
-      }
-    }
-    return new PreAggregation(preAggregate, split, rowRanges, indexes, inDoubt, context);
-  }
-
-  /** Of every edge that probes with this column; null if some edge has none for these points. */
-  private List<JoinIndex.Lookup> pointIndexes(SegmentScan split, int geometry) {
-    if (split.tableColumn(geometry) != split.segment.tiledColumn()
-        || (split instanceof SecondaryScan chunk && chunk.rows == SecondaryScan.Rows.STRAYS)) {
-      return null;
-    }
-    List<JoinIndex.Lookup> all = new ArrayList<>();
-    for (SpatialJoinOperator join : joins) {
-      if (join.plan.probesWith(geometry)) {
-        List<JoinIndex.Lookup> own = join.pointIndexes(split.geometry(new int[0]));
-        if (own == null) {
-          return null;
-        }
-        all.addAll(own);
-      }
-    }
-    return all;
+  /** The watcher is shown the rows that the filters leave. */
+  private Iterator<Batch> batches(
+      Scan scan, SegmentScan split, List<BlockFilter> filters, UnaryOperator<RowRanges> watcher) {
+    RowRanges wanted = watcher.apply(split.atHome(task.context.ranges(), filters));
+    return source instanceof PreAggregate preAggregate
+        ? reader.classes(split, preAggregate, wanted, filters)
+        : reader.rows(split, scan.columns().indexOf(split.segment.tiledColumn()), wanted, filters);
   }
 
   /** One for each join that drops rows and can tell beforehand which. */
@@ -203,7 +177,8 @@ final class JoinPipeline implements BatchSource {
   }
 
   private BlockFilter filter(SpatialJoinOperator join, KeyRanges ranges) {
-    return filters.computeIfAbsent(List.of(join, ranges), _ -> new RuntimeFilter(join, ranges));
+    return filters.computeIfAbsent(
+        List.of(join, ranges), _ -> new RuntimeFilter(join, ranges, task.context));
   }
 
   private static boolean isDense(JoinSide side) {
@@ -215,6 +190,7 @@ final class JoinPipeline implements BatchSource {
 
   @Override
   public void close() {
+    reader.close();
     joins.forEach(SpatialJoinOperator::close);
     if (rows != null) {
       rows.close();

@@ -2,13 +2,13 @@ package org.geoquilt.join.preaggregate;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.DeferredErrors;
@@ -16,109 +16,161 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.operator.aggregate.GroupRuns;
 import org.geoquilt.operator.aggregate.GroupStates;
 import org.geoquilt.operator.aggregate.GroupingSpec;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.scan.BlockRows;
 import org.geoquilt.storage.Segment;
 
-/** The columns that a {@link PreAggregate} adds, for classes of one segment's points. */
+/**
+ * The columns that a {@link PreAggregate} adds, for classes of one segment's points. The count of
+ * rows, and sums of stored integers that are never NULL, are <em>plain</em>: they are kept in
+ * arrays, and can be added a slot at a time. Every other call has its ordinary accumulator.
+ */
 final class ClassTotals {
   private final PreAggregate plan;
-  private final GroupingSpec grouping;
-  private final List<Evaluator> arguments;
-  private final SegmentScan scan;
+  private final Segment segment;
+  private final List<AggregateCall> calls;
 
-  /** The stored columns that the calls read, by argument; null unless all are longs, never NULL. */
-  private final Map<Integer, Integer> plainColumns;
+  /** The table's columns that have plain sums. */
+  final List<Integer> summedColumns = new ArrayList<>();
 
-  /** What those are read into. New arrays would not be in the processor's cache. */
-  private final Batch buffers;
+  /** For each call, its accumulator; null if it is plain. */
+  private final GroupStates[] states;
 
-  private GroupStates states;
+  /** The arguments that the accumulators read. The others have no evaluator. */
+  private final Evaluator[] arguments;
+
+  private long[] counts = {};
+  private final long[][] sums;
 
   /** By class; null while there is none. */
   private Object[] errors;
 
-  ClassTotals(PreAggregate plan, SegmentScan scan, int mostRows) {
+  ClassTotals(PreAggregate plan, Segment segment) {
     this.plan = plan;
-    this.scan = scan;
-    grouping =
-        new GroupingSpec(
-            plan.arguments().stream().map(Expr::type).toList(),
-            List.of(),
-            plan.calls().stream().map(call -> withoutNeedlessRead(call, scan.segment)).toList());
-    arguments = plan.arguments().stream().map(ExpressionCompiler::compile).toList();
-    states = new GroupStates(grouping, false, () -> {});
-    plainColumns = plainColumns();
-    buffers =
-        new Batch(
-            mostRows,
-            arguments.stream().<Vector>map(_ -> new LongVector(new long[mostRows])).toList());
-  }
-
-  private Map<Integer, Integer> plainColumns() {
-    Map<Integer, Integer> columns = new HashMap<>();
-    for (AggregateCall call : grouping.calls()) {
-      for (int argument : call.arguments()) {
-        if (!(plan.arguments().get(argument) instanceof Expr.Input(int input, Type type))
-            || type.storage() != Type.Storage.LONG) {
-          return null;
-        }
-        columns.put(argument, plan.scan().columns().get(input));
+    this.segment = segment;
+    calls = plan.calls().stream().map(this::withoutNeedlessRead).toList();
+    states = new GroupStates[calls.size()];
+    BitSet read = new BitSet();
+    for (int i = 0; i < states.length; i++) {
+      AggregateCall call = calls.get(i);
+      if (isPlainSum(call)) {
+        summedColumns.add(storedColumn(call));
+      } else if (!isPlainCount(call)) {
+        states[i] = accumulatorOf(call);
+        call.columns().forEach(read::set);
       }
     }
-    return grouping.calls().stream().allMatch(call -> call.filter() < 0)
-            && columns.values().stream()
-                .noneMatch(column -> column == Scan.ROW_ID || scan.segment.mayHaveNulls(column))
-        ? columns
-        : null;
+    arguments = new Evaluator[plan.arguments().size()];
+    read.stream().forEach(i -> arguments[i] = ExpressionCompiler.compile(plan.arguments().get(i)));
+    sums = new long[summedColumns.size()][0];
   }
 
-  private AggregateCall withoutNeedlessRead(AggregateCall call, Segment segment) {
-    return call.function().equals("count")
-            && call.arguments().size() == 1
-            && plan.arguments().get(call.arguments().getFirst()) instanceof Expr.Input(int input, _)
-            && isNeverNull(plan.scan().columns().get(input), segment)
+  private GroupStates accumulatorOf(AggregateCall call) {
+    List<Type> types = plan.arguments().stream().map(Expr::type).toList();
+    return new GroupStates(new GroupingSpec(types, List.of(), List.of(call)), false, () -> {});
+  }
+
+  private AggregateCall withoutNeedlessRead(AggregateCall call) {
+    return call.function().equals("count") && !call.distinct() && readsColumnWithoutNulls(call)
         ? new AggregateCall("count", List.of(), false, call.filter(), List.of(), call.type())
         : call;
   }
 
-  private static boolean isNeverNull(int column, Segment segment) {
-    return column == Scan.ROW_ID || !segment.mayHaveNulls(column);
+  private boolean readsColumnWithoutNulls(AggregateCall call) {
+    return call.arguments().size() == 1
+        && plan.arguments().get(call.arguments().getFirst()) instanceof Expr.Input
+        && (storedColumn(call) == Scan.ROW_ID || !segment.mayHaveNulls(storedColumn(call)));
   }
 
-  /** Adds the first rows to their classes, all of which are below a bound. */
-  void add(int[] rows, int count, GroupRuns classes, int bound) {
-    states.makeRoom(bound);
-    if (plainColumns != null) {
-      plainColumns.forEach(
-          (argument, column) ->
-              scan.segment.readLongs(
-                  column, rows, count, ((LongVector) buffers.column(argument)).values()));
-      states.add(buffers, classes);
-      return;
-    }
-    Batch points = scan.batch(Arrays.copyOf(rows, count));
-    List<Vector> values = new ArrayList<>(arguments.size());
-    for (int argument = 0; argument < arguments.size(); argument++) {
-      values.add(computed(argument, points, classes, bound));
-    }
-    states.add(new Batch(count, values), classes);
+  private int storedColumn(AggregateCall call) {
+    Expr.Input input = (Expr.Input) plan.arguments().get(call.arguments().getFirst());
+    return plan.scan().columns().get(input.index());
   }
 
-  private Vector computed(int argument, Batch points, GroupRuns classes, int bound) {
+  private static boolean isPlainCount(AggregateCall call) {
+    return call.function().equals("count") && call.arguments().isEmpty() && call.filter() < 0;
+  }
+
+  /** Only a sum of numbers with at most 32 bits is a bigint. */
+  private boolean isPlainSum(AggregateCall call) {
+    return call.function().equals("sum")
+        && call.type() == Type.BIGINT
+        && call.filter() < 0
+        && readsColumnWithoutNulls(call);
+  }
+
+  boolean areAllPlain() {
+    return Arrays.stream(states).allMatch(state -> state == null);
+  }
+
+  /** Makes room for the classes below a bound. */
+  void makeRoom(int bound) {
+    if (bound > counts.length) {
+      counts = Arrays.copyOf(counts, 2 * bound + 64);
+      for (int sum = 0; sum < sums.length; sum++) {
+        sums[sum] = Arrays.copyOf(sums[sum], counts.length);
+      }
+    }
+  }
+
+  /**
+   * Adds a slot's plain totals to a class.
+   *
+   * @param totals {@link SlotTotals} for each summed column, or only counts if there is none
+   */
+  void addSlot(long[][] totals, int slot, int pointClass) {
+    counts[pointClass] += SlotTotals.countOf(totals[0][slot]);
+    for (int sum = 0; sum < sums.length; sum++) {
+      sums[sum][pointClass] += SlotTotals.sumOf(totals[sum][slot]);
+    }
+  }
+
+  /** Adds each row to its class, for the plain calls. */
+  void addPlain(BlockRows rows, int[] classes, long[] scratch) {
+    long[] counted = counts;
+    for (int each : classes) {
+      counted[each]++;
+    }
+    for (int sum = 0; sum < sums.length; sum++) {
+      rows.readLongs(summedColumns.get(sum), scratch);
+      long[] summed = sums[sum];
+      for (int i = 0; i < classes.length; i++) {
+        summed[classes[i]] += scratch[i];
+      }
+    }
+  }
+
+  /** Adds each row to its class, which is below a bound, for the other calls. */
+  void addOthers(Batch points, int[] classes, int bound) {
+    Vector[] values = new Vector[arguments.length];
+    for (int argument = 0; argument < values.length; argument++) {
+      values[argument] =
+          arguments[argument] == null
+              ? points.column(plan.geometry())
+              : computed(argument, points, classes, bound);
+    }
+    Batch batch = new Batch(classes.length, List.of(values));
+    for (GroupStates state : states) {
+      if (state != null) {
+        state.makeRoom(bound);
+        state.add(batch, classes);
+      }
+    }
+  }
+
+  private Vector computed(int argument, Batch points, int[] classes, int bound) {
     try {
-      return arguments.get(argument).evaluate(points);
+      return arguments[argument].evaluate(points);
     } catch (SqlException failure) {
       if (!Try.catches(failure.state())) {
         throw failure;
       }
       Expr failing = plan.arguments().get(argument);
-      keep(evaluate(DeferredErrors.errorOf(failing), points), classes.groupOfRow(), bound);
+      keep(evaluate(DeferredErrors.errorOf(failing), points), classes, bound);
       return evaluate(DeferredErrors.valueOf(failing), points);
     }
   }
@@ -136,18 +188,43 @@ final class ClassTotals {
     }
   }
 
-  /** Gives the first classes' columns, and starts again from class 0. */
-  Batch drain(int count) {
-    Batch totals = states.states(0, count);
-    states = new GroupStates(grouping, false, () -> {});
-    if (!plan.mayFail()) {
-      return totals;
+  long bytes() {
+    long bytes = (1L + sums.length) * Long.BYTES * counts.length;
+    for (GroupStates state : states) {
+      bytes += state == null ? 0 : state.bytes();
     }
-    Vector met =
-        errors == null
-            ? Vector.constant(Type.TEXT, null, count)
-            : new ObjectVector(Arrays.copyOf(errors, count));
-    errors = null;
-    return totals.beside(new Batch(count, List.of(met)));
+    return bytes;
+  }
+
+  /** Returns the columns of some classes. */
+  Batch columns(int from, int to) {
+    List<Vector> columns = new ArrayList<>();
+    int sum = 0;
+    for (int call = 0; call < states.length; call++) {
+      if (states[call] != null) {
+        columns.addAll(states[call].states(from, to).columns());
+      } else if (isPlainCount(calls.get(call))) {
+        columns.add(new LongVector(Arrays.copyOfRange(counts, from, to)));
+      } else {
+        columns.addAll(statesOfSums(calls.get(call), Arrays.copyOfRange(sums[sum++], from, to)));
+      }
+    }
+    if (plan.mayFail()) {
+      columns.add(
+          errors == null || errors.length <= from
+              ? Vector.constant(Type.TEXT, null, to - from)
+              : new ObjectVector(Arrays.copyOfRange(errors, from, to)));
+    }
+    return new Batch(to - from, columns);
+  }
+
+  /** A sum of one term has the state that is wanted, whatever form the accumulator gives that. */
+  private List<Vector> statesOfSums(AggregateCall call, long[] totals) {
+    GroupStates state = accumulatorOf(call);
+    state.makeRoom(totals.length);
+    Vector[] terms = new Vector[arguments.length];
+    Arrays.fill(terms, new LongVector(totals));
+    state.add(new Batch(totals.length, List.of(terms)), RowNumbers.range(0, totals.length));
+    return state.states(0, totals.length).columns();
   }
 }

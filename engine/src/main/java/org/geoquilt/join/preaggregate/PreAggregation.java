@@ -5,179 +5,312 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.index.IndexSummaries;
 import org.geoquilt.join.index.JoinIndex;
-import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.operator.aggregate.GroupRuns;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PreAggregate;
-import org.geoquilt.scan.RowRanges;
+import org.geoquilt.scan.BlockCursor;
+import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * Pre-aggregation below a join: runs a {@link PreAggregate} over one segment, a block of the join
- * indexes at a time. Points that have the same matches in every index are one equivalence
- * <em>class</em>, and one of them is joined for all. Where an index is lacking, each point is a
- * class of its own.
+ * Pre-aggregation below a join: runs a {@link PreAggregate} over one segment. Points that the joins
+ * and the grouping cannot tell apart are one equivalence <em>class</em>, and one of them is joined
+ * for all. Where a join index is lacking, each point is a class of its own.
+ *
+ * <p>Each block takes the cheapest of three ways: totals that its index has kept, totals by {@link
+ * BlockSlots slot}, or a class for each row.
  */
 public final class PreAggregation extends AbstractIterator<Batch> {
-  private static final int BLOCK_ROWS = 1 << JoinIndex.POINT_BLOCK_SHIFT;
+  /** The classes are handed on at this number, since their tables would miss the cache. */
+  private static final int MOST_CLASSES = 1 << 16;
 
-  /** Fewer points of a block than this are quicker to join than to aggregate. */
-  private static final int LEAST_ROWS = 16;
+  /** So much needs no reservation, as a batch needs none. */
+  private static final long FREE_BYTES = 256 << 10;
 
-  /** With runs this long, searching for the end of each beats looking at every row. */
-  private static final int LONG_RUN = 20;
+  private static final long MOST_BYTES = 16 << 20;
 
-  private final SegmentScan scan;
-  private final TaskContext context;
-  private final RowRanges rowRanges;
-
-  /** Null if some edge cannot use its indexes for this segment. */
-  private final List<JoinIndex.Lookup> indexes;
-
-  private final BitSet blocksInDoubt;
-  private final ClassTotals totals;
-  private final int[] representatives;
-  private int represented;
-  private int classified;
-
-  /** Of the last block, which the next one is likely to resemble. */
-  private boolean hadLongRuns;
-
-  // The block in hand.
-  private final int[] rows;
-  private final int[] classOfRow;
-  private final int[] runStarts;
-  private final int[] placeOfRun;
-
-  /** Each class's place among the representatives; -1 if it has none yet. */
-  private final int[] placeOfClass;
+  /** In place of a column, for totals that only count. */
+  private static final int NO_COLUMN = Integer.MIN_VALUE;
 
   /**
-   * For some rows of a segment.
+   * What the joins tell of a segment's points.
    *
-   * @param indexes those of every edge that probes with the points; null if some edge has none
-   * @param inDoubt the keys at which a point may have matches that those do not know
+   * @param edges those that probe with the points, but windows; null if some edge has no indexes
+   * @param hasWindows whether a row filter of the cursor stands for an edge, and so must be applied
+   * @param inDoubt the keys at which a point may have matches that the indexes do not know
    */
+  public record Joins(List<IndexedEdge> edges, boolean hasWindows, KeyRanges inDoubt) {}
+
+  private final PreAggregate plan;
+  private final SegmentScan scan;
+  private final BlockCursor cursor;
+  private final Joins joins;
+  private final MemoryReservation memory;
+  private final TaskContext context;
+  private final BitSet blocksInDoubt;
+  private final List<IndexedEdge> edges;
+  private final BlockSlots slots;
+  private final boolean allPlain;
+  private final long[] values;
+
+  /** The columns that totals are made of: those with plain sums, or else only NO_COLUMN. */
+  private final int[] totalledColumns;
+
+  private final long[][] slotTotals;
+
+  /** By slot, for the block in hand: a class or a signature plus two, or 0 if it is not known. */
+  private int[] memo = {};
+
+  private PointClasses classes;
+  private ClassTotals totals;
+  private int handedOn;
+
   public PreAggregation(
       PreAggregate plan,
       SegmentScan scan,
-      RowRanges rowRanges,
-      List<JoinIndex.Lookup> indexes,
-      KeyRanges inDoubt,
+      BlockCursor cursor,
+      Joins joins,
+      MemoryReservation memory,
       TaskContext context) {
+    this.plan = plan;
     this.scan = scan;
-    this.rowRanges = rowRanges;
+    this.cursor = cursor;
+    this.joins = joins;
+    this.memory = memory;
     this.context = context;
-    int most = Math.min(BLOCK_ROWS, scan.segment.rows());
-    representatives = new int[Math.min(Batch.TARGET_ROWS, scan.segment.rows()) + most + 1];
-    rows = new int[most];
-    classOfRow = new int[most];
-    runStarts = new int[most + 1];
-    placeOfRun = new int[most];
-    placeOfClass = new int[most];
-    totals = new ClassTotals(plan, scan, most);
-    this.indexes = indexes;
-    blocksInDoubt = scan.groupsAtHome(inDoubt, BLOCK_ROWS);
+    edges = joins.edges() == null ? List.of() : joins.edges();
+    values = new long[Math.min(BlockRows.SIZE, scan.segment.rows())];
+    slots =
+        new BlockSlots(
+            edges.stream().flatMap(edge -> edge.indexes().stream()).toList(), values.length);
+    blocksInDoubt = scan.groupsAtHome(joins.inDoubt(), BlockRows.SIZE);
+    startClasses();
+    allPlain = plan.keys().isEmpty() && totals.areAllPlain();
+    totalledColumns =
+        totals.summedColumns.isEmpty()
+            ? new int[] {NO_COLUMN}
+            : totals.summedColumns.stream().mapToInt(Integer::intValue).toArray();
+    slotTotals = new long[totalledColumns.length][0];
+  }
+
+  private void startClasses() {
+    classes = new PointClasses(plan, edges);
+    totals = new ClassTotals(plan, scan.segment);
+    handedOn = PointClasses.DROPPED + 1;
   }
 
   @Override
   protected Batch computeNext() {
-    if (rowRanges.isEmpty()) {
-      return endOfData();
+    while (handedOn == classes.size()) {
+      memory.close();
+      if (!cursor.hasNext()) {
+        return endOfData();
+      } else if (classes.size() > 1) {
+        startClasses();
+      }
+      aggregateBlocks();
     }
-    while (!rowRanges.isEmpty() && represented < Batch.TARGET_ROWS) {
-      context.checkpoint();
-      aggregateBlock(rowRanges.first() / BLOCK_ROWS);
+    int from = handedOn;
+    handedOn = Math.min(classes.size(), from + Batch.TARGET_ROWS);
+    return scan.batch(classes.representatives(from, handedOn), context.ranges())
+        .beside(totals.columns(from, handedOn));
+  }
+
+  private void aggregateBlocks() {
+    long classified = 0;
+    boolean hasRoom = true;
+    for (int blocks = 1; cursor.hasNext() && hasRoom; blocks++) {
+      int before = classes.size();
+      if (blocks % 8 == 1 || !allPlain) {
+        context.checkpoint();
+      }
+      classified += aggregateBlock(cursor.next());
+      hasRoom = (allPlain && classes.size() == before) || hasRoom();
     }
-    int[] representativeRows = Arrays.copyOf(representatives, represented);
-    represented = 0;
     context.count("pre-aggregation", classified);
-    classified = 0;
-    return scan.batch(representativeRows, context.ranges())
-        .beside(totals.drain(representativeRows.length));
   }
 
-  private void aggregateBlock(int block) {
-    int count = 0;
-    int blockEnd = (int) Math.min(scan.segment.rows(), (block + 1L) * BLOCK_ROWS);
-    while (!rowRanges.isEmpty() && rowRanges.first() < blockEnd) {
-      int to = Math.min(rowRanges.firstEnd(), blockEnd);
-      count += scan.select(rowRanges.first(), to, rows, count);
-      rowRanges.dropBefore(to);
+  private boolean hasRoom() {
+    long bytes = classes.bytes() + totals.bytes();
+    return context.takesFastPath(true)
+        && classes.size() < MOST_CLASSES
+        && bytes < MOST_BYTES
+        && (bytes <= FREE_BYTES + memory.bytes() || memory.tryResize(bytes));
+  }
+
+  /** Returns the number of points that were classified. */
+  private int aggregateBlock(int block) {
+    int first = block * BlockRows.SIZE;
+    boolean isIndexed = joins.edges() != null && !blocksInDoubt.get(block);
+    if (isIndexed && addKeptTotals(block)) {
+      return Math.min(BlockRows.SIZE, scan.segment.rows() - first);
     }
+    int count = cursor.select(true);
     if (count == 0) {
-      return;
+      return 0;
+    } else if (!isIndexed || !slots.open(block, count) || !context.takesFastPath(true)) {
+      int[] alone = new int[count];
+      Arrays.setAll(alone, i -> classes.addAlone(first + cursor.rows.offsets()[i]));
+      addRows(alone, allPlain ? null : cursor.rows.batch());
+      return 0;
     }
-    int classCount =
-        count < LEAST_ROWS || indexes == null || blocksInDoubt.get(block)
-            ? 0
-            : classify(block, count);
-    GroupRuns classes = classCount == 0 ? eachAlone(count) : runsOfClasses(count, classCount);
-    totals.add(rows, count, classes, represented);
-    classified += classCount == 0 ? 0 : count;
+    int[] slotOfRow = slots.of(cursor.rows.offsets(), count);
+    if (memo.length < slots.bound()) {
+      memo = new int[Math.min(BlockSlots.MOST_SLOTS, 2 * slots.bound())];
+    }
+    if (allPlain && context.takesFastPath(slots.bound() <= 2 * count)) {
+      totalBySlot(slotOfRow, count);
+      addSlots(first, slotOfRow, count);
+    } else {
+      addByRow(first, slotOfRow, count);
+    }
+    return count;
   }
 
-  private GroupRuns eachAlone(int count) {
-    int first = represented;
-    System.arraycopy(rows, 0, representatives, first, count);
-    represented += count;
-    return new GroupRuns(
-        RowNumbers.range(0, count + 1), RowNumbers.range(first, first + count), count);
-  }
-
-  /** Gives each row its class, and returns a bound on their number; 0 if they cannot be known. */
-  private int classify(int block, int count) {
-    int classCount = 1;
-    Arrays.fill(classOfRow, 0, count, 0);
-    for (JoinIndex.Lookup index : indexes) {
-      JoinIndexBlock indexBlock = index.block(block, count);
-      if (indexBlock == null || (long) classCount * indexBlock.lists() > rows.length) {
-        return 0;
+  /** Returns false, and has done nothing, unless the whole block is wanted and can have totals. */
+  private boolean addKeptTotals(int block) {
+    if (!allPlain
+        || joins.hasWindows()
+        || !cursor.passesWhole()
+        || !slots.isOnHeap(block)
+        || !slots.open(block, 0)) {
+      return false;
+    }
+    JoinIndex index = slots.soleIndex();
+    if (index == null || !context.takesFastPath(true)) {
+      return false;
+    }
+    long[][] kept = new long[totalledColumns.length][];
+    for (int column = 0; column < kept.length; column++) {
+      kept[column] = index.summaries.totals(totalledColumns[column], block);
+    }
+    if (Arrays.asList(kept).contains(null)) {
+      if (!index.summaries.takesTotals(block)) {
+        return false;
       }
-      indexBlock.refine(rows, count, block * BLOCK_ROWS, classOfRow);
-      classCount *= indexBlock.lists();
+      makeTotals(index.summaries, block, kept);
     }
-    return classCount;
-  }
-
-  /** The first point of each class becomes its representative. */
-  private GroupRuns runsOfClasses(int count, int classCount) {
-    int runs = findRuns(count, classCount);
-    hadLongRuns = runs * LONG_RUN <= count;
-    runStarts[runs] = count;
-    Arrays.fill(placeOfClass, 0, classCount, -1);
-    int places = represented;
-    // Without a branch, since whether a run's class is new cannot be predicted.
-    for (int run = 0; run < runs; run++) {
-      int each = classOfRow[runStarts[run]];
-      int isNew = placeOfClass[each] >> (Integer.SIZE - 1);
-      int place = placeOfClass[each] + (isNew & (places + 1));
-      placeOfClass[each] = place;
-      placeOfRun[run] = place;
-      representatives[places] = rows[runStarts[run]];
-      places -= isNew;
-    }
-    represented = places;
-    return new GroupRuns(runStarts, placeOfRun, runs);
-  }
-
-  /** Lists where each run of rows with one class starts, and returns their number. */
-  private int findRuns(int count, int classCount) {
-    int runs = 1;
-    if (classCount == 1 || hadLongRuns) {
-      while ((runStarts[runs] = RowNumbers.runEnd(classOfRow, runStarts[runs - 1], count))
-          < count) {
-        runs++;
+    int lists = slots.bound();
+    for (int slot = 0; slot < lists; slot++) {
+      int signature = classes.signature(slots, slot);
+      int pointClass = classes.find(signature);
+      if (pointClass == PointClasses.UNKNOWN) {
+        pointClass = classes.add(signature, block * BlockRows.SIZE + (int) kept[0][lists + slot]);
       }
-      return runs;
+      totals.makeRoom(classes.size());
+      totals.addSlot(kept, slot, pointClass);
     }
-    for (int i = 1; i < count; i++) {
-      runStarts[runs] = i;
-      runs += -(classOfRow[i - 1] ^ classOfRow[i]) >>> (Integer.SIZE - 1);
+    return true;
+  }
+
+  /** Fills in what is missing. Each has a total for each list, and then a row of each list. */
+  private void makeTotals(IndexSummaries summaries, int block, long[][] kept) {
+    int count = cursor.selectUnnarrowed();
+    int[] offsets = cursor.rows.offsets();
+    int[] slotOfRow = slots.of(offsets, count);
+    totalBySlot(slotOfRow, count);
+    for (int column = 0; column < kept.length; column++) {
+      if (kept[column] == null) {
+        kept[column] = Arrays.copyOf(slotTotals[column], 2 * slots.bound());
+        for (int i = 0; i < count; i++) {
+          kept[column][slots.bound() + slotOfRow[i]] = offsets[i];
+        }
+        summaries.keepTotals(totalledColumns[column], block, kept[column]);
+      }
     }
-    return runs;
+  }
+
+  private void totalBySlot(int[] slotOfRow, int count) {
+    for (int column = 0; column < totalledColumns.length; column++) {
+      if (slotTotals[column].length < slots.bound()) {
+        slotTotals[column] = new long[2 * slots.bound()];
+      }
+      if (totalledColumns[column] == NO_COLUMN) {
+        SlotTotals.count(slotOfRow, count, slotTotals[column], slots.bound());
+      } else {
+        cursor.rows.readLongs(totalledColumns[column], values);
+        SlotTotals.countAndSum(slotOfRow, values, count, slotTotals[column], slots.bound());
+      }
+    }
+  }
+
+  /** Adds the totals of each slot that has rows to its class. */
+  private void addSlots(int first, int[] slotOfRow, int count) {
+    long[] counted = slotTotals[0];
+    boolean hasRowOfSlot = false;
+    totals.makeRoom(classes.size() + count);
+    for (int slot = 0, bound = slots.bound(); slot < bound; slot++) {
+      if (counted[slot] != 0) {
+        int signature = classes.signature(slots, slot);
+        int pointClass = classes.find(signature);
+        if (pointClass == PointClasses.UNKNOWN) {
+          // Few blocks bring a new class, so only those look for their slots' rows.
+          for (int i = 0; !hasRowOfSlot && i < count; i++) {
+            memo[slotOfRow[i]] = cursor.rows.offsets()[i];
+          }
+          hasRowOfSlot = true;
+          pointClass = classes.add(signature, first + memo[slot]);
+        }
+        totals.addSlot(slotTotals, slot, pointClass);
+      }
+    }
+    if (hasRowOfSlot) {
+      forget(slotOfRow, count);
+    }
+  }
+
+  private void addByRow(int first, int[] slotOfRow, int count) {
+    boolean hasKeys = !plan.keys().isEmpty();
+    int[] offsets = cursor.rows.offsets();
+    int[] found = new int[count];
+    for (int i = recall(slotOfRow, found, 0); i < count; i = recall(slotOfRow, found, i)) {
+      int signature = classes.signature(slots, slotOfRow[i]);
+      int known = hasKeys ? signature : classes.find(signature);
+      if (!hasKeys && known == PointClasses.UNKNOWN) {
+        known = classes.add(signature, first + offsets[i]);
+      }
+      memo[slotOfRow[i]] = known + 2;
+    }
+    forget(slotOfRow, count);
+    Batch points = allPlain ? null : cursor.rows.batch();
+    addRows(
+        hasKeys ? classes.of(found, points.select(plan.keys()), first, offsets) : found, points);
+  }
+
+  /**
+   * Fills in what the memo knows, up to the first row whose slot it lacks, and returns that row.
+   */
+  private int recall(int[] slotOfRow, int[] found, int from) {
+    int[] known = memo;
+    for (int i = from; i < found.length; i++) {
+      int biased = known[slotOfRow[i]];
+      if (biased == 0) {
+        return i;
+      }
+      found[i] = biased - 2;
+    }
+    return found.length;
+  }
+
+  private void forget(int[] slotOfRow, int count) {
+    if (slots.bound() <= 8 * count) {
+      Arrays.fill(memo, 0, slots.bound(), 0);
+    } else {
+      for (int i = 0; i < count; i++) {
+        memo[slotOfRow[i]] = 0;
+      }
+    }
+  }
+
+  /** The points may be null if all calls are plain. */
+  private void addRows(int[] classOfRow, Batch points) {
+    totals.makeRoom(classes.size());
+    totals.addPlain(cursor.rows, classOfRow, values);
+    if (points != null) {
+      totals.addOthers(points, classOfRow, classes.size());
+    }
   }
 }

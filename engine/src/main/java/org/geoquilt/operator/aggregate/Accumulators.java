@@ -32,7 +32,11 @@ public final class Accumulators {
     List<Type> types = AccumulatorInput.columns(call).stream().map(rowTypes::get).toList();
     if (call.function().startsWith(PreAggregate.MERGING)) {
       String function = call.function().substring(PreAggregate.MERGING.length());
-      return new PreAggregatedInput(plain(function, types.getFirst(), call.type()), true);
+      return new PreAggregatedInput(
+          call.distinct()
+              ? distinctCount(types.getFirst(), unordered)
+              : plain(function, types.getFirst(), call.type()),
+          true);
     } else if (call.function().startsWith(PreAggregate.REPEATING)) {
       String function = call.function().substring(PreAggregate.REPEATING.length());
       return new PreAggregatedInput(plain(function, types.get(1), call.type()), false);
@@ -53,8 +57,8 @@ public final class Accumulators {
     if (call.distinct() && call.arguments().size() > 1) {
       throw SqlException.unsupported("DISTINCT in " + call.function());
     }
-    if (unordered && countsDistinctIntegers(call, types.getFirst())) {
-      return new MergedDistinctCount(types.getFirst());
+    if (countsDistinctIntegers(call, types.getFirst())) {
+      return distinctCount(types.getFirst(), unordered);
     }
     Accumulator plain = plain(call.function(), types.getFirst(), call.type());
     return call.distinct() ? new DistinctAccumulator(types.getFirst(), plain) : plain;
@@ -69,7 +73,16 @@ public final class Accumulators {
         && CollectedResults.of(call) == null;
   }
 
-  private static boolean countsDistinctIntegers(AggregateCall call, Type argument) {
+  private static Accumulator distinctCount(Type integers, boolean mergesStates) {
+    return new BitmapDistinctCount(
+        integers,
+        () ->
+            mergesStates
+                ? new MergedDistinctCount(integers)
+                : new DistinctAccumulator(integers, new CountAccumulator(false)));
+  }
+
+  public static boolean countsDistinctIntegers(AggregateCall call, Type argument) {
     return call.distinct()
         && call.function().equals("count")
         && argument.storage() == Type.Storage.LONG;

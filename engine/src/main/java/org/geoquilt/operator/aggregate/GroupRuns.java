@@ -13,7 +13,7 @@ import org.geoquilt.data.vector.Vector;
  * order, so neighbours mostly have the same matches: then a key is looked up once for each run, and
  * a count is one addition.
  */
-public final class GroupRuns {
+final class GroupRuns {
   /** Finding a run costs about as much as grouping this many rows one by one. */
   private static final int LEAST_MEAN_LENGTH = 8;
 
@@ -30,7 +30,7 @@ public final class GroupRuns {
    *
    * @param bounds each run's first row, and then the number of rows
    */
-  public GroupRuns(int[] bounds, int[] groups, int count) {
+  GroupRuns(int[] bounds, int[] groups, int count) {
     this.bounds = bounds;
     this.groups = groups;
     this.count = count;
@@ -87,7 +87,7 @@ public final class GroupRuns {
     return groups[run];
   }
 
-  public int[] groupOfRow() {
+  int[] groupOfRow() {
     if (groupOfRow == null) {
       groupOfRow = new int[rows()];
       for (int run = 0; run < count; run++) {

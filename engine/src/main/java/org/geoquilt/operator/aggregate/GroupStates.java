@@ -31,8 +31,7 @@ public final class GroupStates {
     }
   }
 
-  /** If no call has a filter and no value is NULL, the batch may go on beyond the runs. */
-  public void add(Batch rows, GroupRuns runs) {
+  void add(Batch rows, GroupRuns runs) {
     for (int i = 0; i < feeds.size(); i++) {
       feeds.get(i).add(rows, runs, accumulators.get(i));
     }
@@ -55,7 +54,7 @@ public final class GroupStates {
     return new Batch(to - from, columns);
   }
 
-  long bytes() {
+  public long bytes() {
     long bytes = 0;
     for (Accumulator accumulator : accumulators) {
       bytes += accumulator.bytes();

@@ -2,6 +2,7 @@ package org.geoquilt.operator.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,8 @@ import org.geoquilt.data.vector.Vector;
  * Many values of one type as one bytea, for a state that is a collection.
  *
  * <pre>
- * packed  = varint(count) (integer* | double* | value*)
+ * packed  = varint(count) (integer* | double* | value*) | varint(1) bitmap
+ * bitmap  = first:i64 word:i64+                  integers that lie close together; see {@link Bitmap}
  * integer = varint(zigzag)                      the whole of a vector of longs without NULL
  * double  = 8 bytes                             likewise
  * value   = varint(0) | varint(length + 1) binary-form
@@ -43,6 +45,50 @@ final class PackedValues {
     byte[] packed = new byte[out.position()];
     out.get(0, packed);
     return packed;
+  }
+
+  /** A set of integers, of which the first word has those from 64 times {@code firstWord}. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Bitmap(long firstWord, long[] words) {
+    int count() {
+      int count = 0;
+      for (long word : words) {
+        count += Long.bitCount(word);
+      }
+      return count;
+    }
+
+    long[] values() {
+      long[] values = new long[count()];
+      for (int word = 0, next = 0; word < words.length; word++) {
+        for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+          values[next++] = (firstWord + word) * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        }
+      }
+      return values;
+    }
+  }
+
+  /** Packs it as a list if that is smaller, at about two bytes a value. */
+  static byte[] pack(Bitmap set) {
+    int bytes = 1 + Long.BYTES * (1 + set.words.length);
+    if (2 * set.count() < bytes) {
+      return pack(Type.BIGINT, new LongVector(set.values()));
+    }
+    ByteBuffer out = ByteBuffer.allocate(bytes).put((byte) 1).putLong(set.firstWord);
+    out.asLongBuffer().put(set.words);
+    return out.array();
+  }
+
+  /** Returns null unless the values are packed as a bitmap. */
+  static Bitmap unpackBitmap(byte[] packed) {
+    if (packed[0] != 1 || packed.length == 1) {
+      return null;
+    }
+    LongBuffer in = ByteBuffer.wrap(packed).position(1).asLongBuffer();
+    Bitmap set = new Bitmap(in.get(), new long[in.remaining()]);
+    in.get(set.words);
+    return set;
   }
 
   private static ByteBuffer packIntegers(long[] values) {
@@ -94,6 +140,10 @@ final class PackedValues {
   }
 
   static Vector unpack(Type type, byte[] packed) {
+    Bitmap set = unpackBitmap(packed);
+    if (set != null) {
+      return new LongVector(set.values());
+    }
     ByteBuffer in = ByteBuffer.wrap(packed);
     long header = readVarint(in);
     int count = (int) (header / 2);

@@ -1,6 +1,7 @@
 package org.geoquilt.optimizer.rule;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -15,21 +16,31 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinOperand;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Values;
 
 /**
  * Eager aggregation: adds points up before they are joined, where a grouping cannot tell apart
- * those that have the same matches (after Yan and Larson, "Eager Aggregation and Lazy Aggregation",
- * 1995). The joins then see one row for each place in which there are points, instead of one for
- * each point.
+ * those that are joined to the same values (after Yan and Larson, "Eager Aggregation and Lazy
+ * Aggregation", 1995). The joins then see one row for each place in which there are points, instead
+ * of one for each point.
  */
 public final class EagerAggregation {
+  /** The keys of the points may have so many combinations. With more, few points share a class. */
+  private static final int MOST_KEYS = 1 << 14;
+
+  /** A set of so many values is a bitmap of 8 KiB if they are dense. */
+  private static final int MOST_DISTINCT_VALUES = 1 << 16;
+
+  private final CardinalityEstimator estimates;
   private final Scan scan;
   private final int geometry;
   private final List<JoinEdge> edges;
@@ -38,8 +49,17 @@ public final class EagerAggregation {
   /** What the grouping reads, in terms of the joins' columns. */
   private final List<Expr> columns;
 
+  /** The scan's columns that are read above the joins, and so divide the points' classes. */
+  private final BitSet keys = new BitSet();
+
   private EagerAggregation(
-      Scan scan, int geometry, List<JoinEdge> edges, Expr condition, List<Expr> columns) {
+      CardinalityEstimator estimates,
+      Scan scan,
+      int geometry,
+      List<JoinEdge> edges,
+      Expr condition,
+      List<Expr> columns) {
+    this.estimates = estimates;
     this.scan = scan;
     this.geometry = geometry;
     this.edges = edges;
@@ -90,24 +110,28 @@ public final class EagerAggregation {
     int geometry =
         edges.getFirst().probe().geometry() instanceof Expr.Input(int column, _) ? column : tiled;
     return geometry >= 0 && (geometry != tiled || table.geometry().isMostlyPoints())
-        ? Optional.of(new EagerAggregation(scan, geometry, edges, condition, read.columns()))
+        ? Optional.of(
+            new EagerAggregation(estimates, scan, geometry, edges, condition, read.columns()))
         : Optional.empty();
   }
 
   private Optional<Plan> preAggregate(Aggregate grouping, List<Plan> otherBranches) {
-    if (!edges.stream().allMatch(this::treatsPointsAlike)
-        || !ignoresPoints(condition)
-        || !grouping.keys().stream().allMatch(this::ignoresPoints)) {
+    PreAggregatedCalls calls = new PreAggregatedCalls(grouping.input().types(), new Reads());
+    findKeys(grouping, calls);
+    if (!keysAreFew()
+        || edges.stream().noneMatch(JoinEdge::findsIndexedMatchesAtPoints)
+        || !edges.stream().allMatch(this::treatsPointsAlike)
+        || !isSameInClass(condition)
+        || !grouping.keys().stream().map(columns::get).allMatch(this::isSameInClass)) {
       return Optional.empty();
     }
-    PreAggregatedCalls calls =
-        new PreAggregatedCalls(
-            grouping.input().types(), this::ignoresPoints, this::readsOnlyPoints);
     List<Optional<AggregateCall>> late = grouping.calls().stream().map(calls::late).toList();
     if (late.contains(Optional.empty())) {
       return Optional.empty();
     }
-    List<Plan> branches = new ArrayList<>(List.of(joined(calls.over(scan, geometry, columns))));
+    List<Plan> branches =
+        new ArrayList<>(
+            List.of(joined(calls.over(scan, geometry, keys.stream().boxed().toList(), columns))));
     for (Plan other : otherBranches) {
       Optional<List<Expr>> states = calls.statesOfOne(ProjectionChain.of(other).columns());
       if (states.isEmpty()) {
@@ -121,28 +145,81 @@ public final class EagerAggregation {
         new Aggregate(rows, grouping.keys(), late.stream().map(Optional::orElseThrow).toList()));
   }
 
+  private void findKeys(Aggregate grouping, PreAggregatedCalls calls) {
+    keys.or(condition.inputs());
+    edges.forEach(edge -> keys.or(edge.residual().inputs()));
+    grouping.keys().forEach(key -> keys.or(columns.get(key).inputs()));
+    for (AggregateCall call : grouping.calls()) {
+      if (!calls.canBeEarly(call)) {
+        call.columns().forEach(column -> keys.or(columns.get(column).inputs()));
+      }
+    }
+    keys.clear(scan.types().size(), Math.max(scan.types().size(), keys.length()));
+  }
+
+  private boolean keysAreFew() {
+    return keys.stream().allMatch(key -> PreAggregate.canBeKey(scan.types().get(key)))
+        && haveFewValues(keys, MOST_KEYS);
+  }
+
+  /** Whether the statistics allow that these columns of the scan have only so many combinations. */
+  private boolean haveFewValues(BitSet some, int combinations) {
+    long each = (long) Math.pow(combinations, 1.0 / Math.max(1, some.cardinality()));
+    return some.stream()
+        .noneMatch(
+            column ->
+                scan.columns().get(column) == Scan.ROW_ID
+                    || scan.types().get(column).isSpatial()
+                    || estimates.hasMoreValues(scan, column, each));
+  }
+
   private boolean treatsPointsAlike(JoinEdge edge) {
     JoinOperand probe = edge.probe();
-    return ignoresPoints(edge.residual())
+    return isSameInClass(edge.residual())
         && !edge.atReferencePoint()
         && (edge.probesWith(geometry)
-            ? edge.findsIndexedMatchesAtPoints()
-            : ignoresPoints(probe.geometry()))
-        && (probe.distance() == null || ignoresPoints(probe.distance()));
+            ? edge.findsIndexedMatchesAtPoints() || isWindow(edge)
+            : isSameInClass(probe.geometry()))
+        && (probe.distance() == null || isSameInClass(probe.distance()));
   }
 
-  private boolean ignoresPoints(int column) {
-    return ignoresPoints(columns.get(column));
+  /** Whether the edge keeps the points in one shape, which a scan can select exactly. */
+  private static boolean isWindow(JoinEdge edge) {
+    return edge.needsMatch()
+        && edge.predicate().reach() == SpatialPredicate.Reach.INTERSECTION
+        && edge.side() instanceof JoinSide.BroadcastSide side
+        && ProjectionChain.of(side.rows()).input() instanceof Values values
+        && values.rows().size() == 1;
   }
 
-  private boolean ignoresPoints(Expr expression) {
-    return expression.inputs().get(0, scan.types().size()).isEmpty()
-        && Determinism.canMove(expression);
+  private boolean isSameInClass(Expr expression) {
+    BitSet read = expression.inputs().get(0, scan.types().size());
+    read.andNot(keys);
+    return read.isEmpty() && Determinism.canMove(expression);
   }
 
-  private boolean readsOnlyPoints(int column) {
-    Expr expression = columns.get(column);
-    return expression.inputs().length() <= scan.types().size() && Determinism.canMove(expression);
+  private final class Reads implements PreAggregatedCalls.Columns {
+    @Override
+    public boolean readsPoints(int column) {
+      return !columns.get(column).inputs().get(0, scan.types().size()).isEmpty();
+    }
+
+    @Override
+    public boolean readsOnlyPoints(int column) {
+      Expr expression = columns.get(column);
+      return expression.inputs().length() <= scan.types().size() && Determinism.canMove(expression);
+    }
+
+    @Override
+    public boolean isSameInClass(int column) {
+      return EagerAggregation.this.isSameInClass(columns.get(column));
+    }
+
+    @Override
+    public boolean hasFewValues(int column) {
+      return readsOnlyPoints(column)
+          && haveFewValues(columns.get(column).inputs(), MOST_DISTINCT_VALUES);
+    }
   }
 
   /** The grouping's columns, with the rows' states after them. */
@@ -156,7 +233,7 @@ public final class EagerAggregation {
     List<Expr> row = new ArrayList<>();
     for (Expr column : columns) {
       row.add(
-          ignoresPoints(column) ? column.renumber(moved) : new Expr.Constant(null, column.type()));
+          isSameInClass(column) ? column.renumber(moved) : new Expr.Constant(null, column.type()));
     }
     row.addAll(own.subList(width, width + points.stateTypes().size()));
     if (points.mayFail()) {

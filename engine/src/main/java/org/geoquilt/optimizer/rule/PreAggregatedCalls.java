@@ -3,7 +3,6 @@ package org.geoquilt.optimizer.rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -30,48 +29,71 @@ final class PreAggregatedCalls {
       new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT);
 
   private final List<Type> types;
-  private final IntPredicate ignoresPoints;
-  private final IntPredicate readsOnlyPoints;
+  private final Columns columns;
 
   /** Which of the grouping's columns the early calls' arguments are. */
   private final List<Integer> arguments = new ArrayList<>();
 
   private final List<AggregateCall> early = new ArrayList<>();
 
-  /** The types of the grouping's columns, and what each of them reads. */
-  PreAggregatedCalls(List<Type> types, IntPredicate ignoresPoints, IntPredicate readsOnlyPoints) {
+  /** What each of the grouping's columns reads. */
+  interface Columns {
+    boolean readsPoints(int column);
+
+    boolean readsOnlyPoints(int column);
+
+    /** Whether it reads nothing of the points but the pre-aggregation's keys. */
+    boolean isSameInClass(int column);
+
+    /** Whether a class's set of its values is sure to be small. */
+    boolean hasFewValues(int column);
+  }
+
+  /** The types are those of the grouping's columns. */
+  PreAggregatedCalls(List<Type> types, Columns columns) {
     this.types = types;
-    this.ignoresPoints = ignoresPoints;
-    this.readsOnlyPoints = readsOnlyPoints;
+    this.columns = columns;
+  }
+
+  /** Whether a call reads the points, and can be made of them before they are joined. */
+  boolean canBeEarly(AggregateCall call) {
+    boolean countsFewValues =
+        !call.arguments().isEmpty()
+            && Accumulators.countsDistinctIntegers(call, types.get(call.arguments().getFirst()))
+            && columns.hasFewValues(call.arguments().getFirst());
+    return call.columns().stream().anyMatch(columns::readsPoints)
+        && (Accumulators.hasSmallState(call) || (countsFewValues && call.arguments().size() == 1))
+        && call.arguments().stream().allMatch(columns::readsOnlyPoints)
+        && (call.filter() < 0
+            || columns.readsOnlyPoints(call.filter())
+            || columns.isSameInClass(call.filter()));
   }
 
   /**
-   * The call that gives the same result from pre-aggregated rows, in which any column that reads
-   * the points is NULL; nothing if there is none.
+   * The call that gives the same result from pre-aggregated rows, in which any column that differs
+   * within a class is NULL; nothing if there is none.
    */
   Optional<AggregateCall> late(AggregateCall call) {
-    boolean filtersPoints = call.filter() >= 0 && !ignoresPoints.test(call.filter());
     if (!call.order().isEmpty()) {
       return Optional.empty();
-    } else if (!filtersPoints && call.arguments().stream().allMatch(ignoresPoints::test)) {
-      return weighted(call);
-    } else if (!Accumulators.hasSmallState(call)
-        || !call.arguments().stream().allMatch(readsOnlyPoints::test)
-        || (filtersPoints && !readsOnlyPoints.test(call.filter()))) {
-      return Optional.empty();
+    } else if (!canBeEarly(call)) {
+      return call.columns().stream().allMatch(columns::isSameInClass)
+          ? weighted(call)
+          : Optional.empty();
     }
+    boolean filtersPoints = call.filter() >= 0 && !columns.isSameInClass(call.filter());
     List<Integer> state =
         stateOf(
             new AggregateCall(
                 call.function(),
                 call.arguments().stream().map(this::argument).toList(),
-                false,
+                call.distinct(),
                 filtersPoints ? argument(call.filter()) : -1,
                 List.of(),
                 call.type()));
     int filter = filtersPoints ? -1 : call.filter();
     return Optional.of(
-        call.function().equals("count")
+        call.function().equals("count") && !call.distinct()
             ? calling(PreAggregate.WEIGHTED_COUNT, state, filter, call)
             : calling(
                 PreAggregate.MERGING + call.function(),
@@ -96,7 +118,8 @@ final class PreAggregatedCalls {
 
   private static AggregateCall calling(
       String function, List<Integer> arguments, int filter, AggregateCall original) {
-    return new AggregateCall(function, arguments, false, filter, List.of(), original.type());
+    return new AggregateCall(
+        function, arguments, original.distinct(), filter, List.of(), original.type());
   }
 
   private int argument(int column) {
@@ -124,19 +147,20 @@ final class PreAggregatedCalls {
   }
 
   /** The early calls of a scan, in whose terms the grouping's columns are given. */
-  PreAggregate over(Scan scan, int geometry, List<Expr> columns) {
+  PreAggregate over(Scan scan, int geometry, List<Integer> keys, List<Expr> values) {
     return new PreAggregate(
         scan,
         geometry,
-        arguments.stream().map(columns::get).toList(),
+        keys,
+        arguments.stream().map(values::get).toList(),
         List.copyOf(early),
         spec(early).stateTypes());
   }
 
   /** The states of a row that stands for itself; nothing unless its arguments are constants. */
-  Optional<List<Expr>> statesOfOne(List<Expr> columns) {
+  Optional<List<Expr>> statesOfOne(List<Expr> row) {
     List<Vector> values = new ArrayList<>();
-    for (Expr argument : arguments.stream().map(columns::get).toList()) {
+    for (Expr argument : arguments.stream().map(row::get).toList()) {
       if (!argument.inputs().isEmpty() || !Determinism.canMove(argument)) {
         return Optional.empty();
       }

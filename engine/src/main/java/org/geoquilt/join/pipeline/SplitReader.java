@@ -1,0 +1,186 @@
+package org.geoquilt.join.pipeline;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.preaggregate.IndexedEdge;
+import org.geoquilt.join.preaggregate.PreAggregation;
+import org.geoquilt.join.preaggregate.ShapeCodes;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.scan.BlockCursor;
+import org.geoquilt.scan.BlockFilter;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.RowFilter;
+import org.geoquilt.scan.RowRanges;
+import org.geoquilt.scan.SecondaryScan;
+import org.geoquilt.scan.SegmentScan;
+
+/**
+ * Reads one split after another below some joins. If it has points, the joins' indexes and windows
+ * select its rows exactly, and may classify them for a pre-aggregation.
+ */
+final class SplitReader implements AutoCloseable {
+  private final List<SpatialJoinOperator> joins;
+  private final TaskContext context;
+  private final IdentityHashMap<SideIndex, ShapeCodes> codes = new IdentityHashMap<>(4);
+  private MemoryReservation memory;
+
+  SplitReader(List<SpatialJoinOperator> joins, TaskContext context) {
+    this.joins = joins;
+    this.context = context;
+  }
+
+  /**
+   * Returns those of the rows that pass.
+   *
+   * @param geometry the scan's column by which the split is ordered, or -1
+   * @param filters the runtime filters that gave the rows
+   */
+  Iterator<Batch> rows(SegmentScan split, int geometry, RowRanges rows, List<BlockFilter> filters) {
+    if (rows.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    List<RowFilter> exact = rowFilters(split, filters);
+    for (SpatialJoinOperator join : joins) {
+      WindowFilter window = window(join, split, geometry);
+      if (window != null) {
+        exact.add(window);
+      }
+    }
+    Iterator<int[]> passing =
+        exact.isEmpty()
+            ? split.passing(rows)
+            : new SelectedRows(new BlockCursor(split, rows, exact), split.rowsInBatch());
+    return Iterators.transform(passing, some -> split.batch(some, context.ranges()));
+  }
+
+  /** The same, pre-aggregated. */
+  Iterator<Batch> classes(
+      SegmentScan split, PreAggregate plan, RowRanges rows, List<BlockFilter> filters) {
+    if (rows.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    List<RowFilter> exact = rowFilters(split, filters);
+    List<IndexedEdge> edges = new ArrayList<>();
+    boolean classifies = isOrderedByPoints(split, plan.geometry());
+    boolean hasWindows = false;
+    KeyRanges inDoubt = KeyRanges.NONE;
+    for (SpatialJoinOperator join : joins) {
+      WindowFilter window = window(join, split, plan.geometry());
+      if (window != null) {
+        exact.add(window);
+        hasWindows = true;
+      } else if (classifies && join.plan.probesWith(plan.geometry())) {
+        List<JoinIndex.Lookup> indexes = join.pointIndexes(split.geometry(new int[0]));
+        classifies = indexes != null;
+        if (classifies) {
+          edges.add(new IndexedEdge(join.plan, indexes, codesOf(join)));
+          inDoubt = inDoubt.union(join.keysInDoubt());
+        }
+      }
+    }
+    memory = memory == null ? context.memory().reserve("a pre-aggregation") : memory;
+    var known = new PreAggregation.Joins(classifies ? edges : null, hasWindows, inDoubt);
+    return new PreAggregation(
+        plan, split, new BlockCursor(split, rows, exact), known, memory, context);
+  }
+
+  private static boolean isOrderedByPoints(SegmentScan split, int geometry) {
+    return geometry >= 0
+        && split.segment.onlyPoints()
+        && split.tableColumn(geometry) == split.segment.tiledColumn()
+        && !(split instanceof SecondaryScan chunk && chunk.rows == SecondaryScan.Rows.STRAYS);
+  }
+
+  private WindowFilter window(SpatialJoinOperator join, SegmentScan split, int geometry) {
+    return join.plan.probesWith(geometry)
+            && isOrderedByPoints(split, geometry)
+            && context.takesFastPath(true)
+        ? WindowFilter.of(join, split)
+        : null;
+  }
+
+  private List<RowFilter> rowFilters(SegmentScan split, List<BlockFilter> filters) {
+    List<RowFilter> exact = new ArrayList<>();
+    for (BlockFilter filter : filters) {
+      if (filter instanceof RuntimeFilter runtime && context.takesFastPath(true)) {
+        runtime.rowFilter(split).ifPresent(exact::add);
+      }
+    }
+    return exact;
+  }
+
+  private List<ShapeCodes> codesOf(SpatialJoinOperator join) {
+    List<ShapeCodes> all = new ArrayList<>();
+    for (SideIndex side : join.side().indexes()) {
+      FilteredSegmentIndex segment = (FilteredSegmentIndex) side.geometries();
+      all.add(codes.computeIfAbsent(side, _ -> new ShapeCodes(join.plan, segment, context)));
+    }
+    return all;
+  }
+
+  /** Gathers the selected rows of blocks until a batch is worth handing on. */
+  private final class SelectedRows extends AbstractIterator<int[]> {
+    private final BlockCursor cursor;
+    private final int mostRows;
+    private final IntArrayList rows = new IntArrayList();
+    private int handedOn;
+
+    SelectedRows(BlockCursor cursor, int mostRows) {
+      this.cursor = cursor;
+      this.mostRows = mostRows;
+    }
+
+    @Override
+    protected int[] computeNext() {
+      if (handedOn == rows.size()) {
+        if (!cursor.hasNext()) {
+          return endOfData();
+        }
+        gather();
+      }
+      int left = rows.size() - handedOn;
+      int[] batch = new int[left <= mostRows + mostRows / 2 ? left : mostRows];
+      rows.getElements(handedOn, batch, 0, batch.length);
+      handedOn += batch.length;
+      return batch;
+    }
+
+    private void gather() {
+      rows.clear();
+      handedOn = 0;
+      while (cursor.hasNext() && rows.size() <= mostRows / 2) {
+        context.checkpoint();
+        int first = cursor.next() * BlockRows.SIZE;
+        int count = cursor.select(false);
+        int at = rows.size();
+        rows.size(at + count);
+        int[] offsets = cursor.rows.offsets();
+        int[] gathered = rows.elements();
+        for (int i = 0; i < count; i++) {
+          gathered[at + i] = first + offsets[i];
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (memory != null) {
+      memory.close();
+    }
+  }
+}

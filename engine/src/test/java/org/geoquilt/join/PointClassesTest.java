@@ -1,0 +1,221 @@
+package org.geoquilt.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.expression.Expressions.call;
+import static org.geoquilt.join.RandomTable.GEOMETRY;
+import static org.geoquilt.join.RandomTable.N;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.ScatteredCluster;
+import org.geoquilt.optimizer.distribution.ScatteredCluster.FastPaths;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
+
+/**
+ * Forces the selection by join indexes and windows, and each way of classifying points, on and off.
+ * The reference is the same query with no fast path and no pre-aggregation.
+ */
+class PointClassesTest {
+  private static final long SEEDS = Long.getLong("seeds", 100);
+  private static final List<String> PREDICATES =
+      List.of("st_intersects", "st_intersects", "st_contains", "st_covers", "st_touches");
+  private static final List<JoinKind> KINDS =
+      List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
+
+  @Test
+  void testFastPathsChangeNoAnswer() {
+    long preAggregated = LongStream.range(0, SEEDS).parallel().map(s -> new Trial(s).run()).sum();
+    assertThat(preAggregated).isGreaterThan(SEEDS);
+  }
+
+  private static final class Trial {
+    private final long seed;
+    private final Random random;
+    private final AwkwardShapes shapes;
+    private final List<RandomTable> tables;
+    private final Snapshot snapshot;
+    private final ScatteredCluster cluster;
+
+    Trial(long seed) {
+      this.seed = seed;
+      random = new Random(seed * 0x9E3779B97F4A7C15L + 1);
+      shapes = new AwkwardShapes(random);
+      boolean odd = seed % 4 == 0;
+      Supplier<Geometry> points =
+          () -> odd && random.nextInt(500) == 0 ? shapes.shape() : shapes.point();
+      Supplier<Geometry> areas = () -> odd && random.nextInt(6) == 0 ? shapes.any() : area();
+      tables =
+          List.of(
+              new RandomTable(1, random, points, 12_000, seed % 3 == 0),
+              new RandomTable(2, random, areas, 9),
+              new RandomTable(3, random, areas, 5));
+      snapshot =
+          new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
+      cluster = new ScatteredCluster(random, snapshot, tables);
+    }
+
+    /** Returns how many of its queries were pre-aggregated. */
+    int run() {
+      int preAggregated = 0;
+      for (int query = 0; query < 3; query++) {
+        Plan joined = joins();
+        Plan rows = withArguments(joined);
+        List<Integer> keys = keys(joined.types().size());
+        List<AggregateCall> calls = calls(rows, joined.types().size());
+        Plan fast = Optimizer.plan(new Aggregate(rows, keys, calls), snapshot);
+        Plan plain =
+            Optimizer.plan(
+                new Aggregate(new Limit(rows, 0, Long.MAX_VALUE), keys, calls), snapshot);
+        List<String> expected = answer(plain, FastPaths.NEVER);
+        for (FastPaths paths : FastPaths.values()) {
+          assertThat(answer(fast, paths)).as("seed %d, %s", seed, paths).isEqualTo(expected);
+        }
+        assertThat(answer(plain, FastPaths.ALWAYS)).as("seed %d, pairs", seed).isEqualTo(expected);
+        if (query == 2) {
+          cluster.evictAtRandom();
+          assertThat(answer(fast, FastPaths.ALWAYS)).as("seed %d", seed).isEqualTo(expected);
+        }
+        preAggregated += preAggregates(fast) ? 1 : 0;
+      }
+      return preAggregated;
+    }
+
+    private List<String> answer(Plan plan, FastPaths paths) {
+      cluster.fastPaths = paths;
+      return RandomJoinsTest.print(cluster.run(plan));
+    }
+
+    private Geometry area() {
+      return Stream.generate(shapes::shape)
+          .filter(Polygonal.class::isInstance)
+          .findFirst()
+          .orElseThrow();
+    }
+
+    /** A star or a chain from the points, with filters, a window and residual conditions. */
+    private Plan joins() {
+      Plan plan = sometimesFiltered(tables.getFirst().scan());
+      if (random.nextInt(3) == 0) {
+        Geometry window = random.nextBoolean() ? area() : area().getEnvelope();
+        plan =
+            new Filter(
+                plan,
+                call(
+                    pick(PREDICATES),
+                    new Expr.Constant(window, Type.GEOMETRY),
+                    column(plan, GEOMETRY)));
+      }
+      for (RandomTable table : tables.subList(1, random.nextInt(2, 4))) {
+        int width = plan.types().size();
+        Expr condition =
+            call(
+                pick(PREDICATES),
+                new Expr.Input(width + GEOMETRY, Type.GEOMETRY),
+                column(plan, 3 * random.nextInt(width / 3) + GEOMETRY));
+        if (random.nextInt(5) == 0) {
+          Expr own = column(plan, 3 * random.nextInt(width / 3) + N);
+          condition =
+              Expr.and(
+                  List.of(condition, call("<=", own, new Expr.Input(width + N, Type.INTEGER))));
+        }
+        plan = new Join(pick(KINDS), plan, sometimesFiltered(table.scan()), condition);
+      }
+      return plan;
+    }
+
+    private Plan sometimesFiltered(Plan scan) {
+      Expr small = call("<", column(scan, N), new Expr.Constant(3L, Type.INTEGER));
+      return random.nextInt(3) == 0 ? new Filter(scan, small) : scan;
+    }
+
+    /** Adds a condition on the points, and a number that reads the first table and the last. */
+    private static Plan withArguments(Plan joined) {
+      Expr own = column(joined, N);
+      return PlanBuilder.append(
+          joined,
+          List.of(
+              call(">", own, new Expr.Constant(1L, Type.INTEGER)),
+              call("-", own, column(joined, joined.types().size() - 3 + N))));
+    }
+
+    private List<Integer> keys(int width) {
+      int last = width - 3;
+      return pick(
+              List.of(
+                  List.<Integer>of(),
+                  List.of(last + N),
+                  List.of(last + N),
+                  List.of(last),
+                  List.of(N, last + N)))
+          .stream()
+          .distinct()
+          .toList();
+    }
+
+    private List<AggregateCall> calls(Plan rows, int width) {
+      List<AggregateCall> calls =
+          new ArrayList<>(
+              List.of(aggregate(rows, "count", false, -1), aggregate(rows, "sum", false, -1, N)));
+      List<AggregateCall> others =
+          new ArrayList<>(
+              List.of(
+                  aggregate(rows, "count", false, -1, N),
+                  aggregate(rows, "count", true, -1, N),
+                  aggregate(rows, "count", true, -1, 0),
+                  aggregate(rows, "count", true, width, N),
+                  aggregate(rows, "count", true, -1, width - 3),
+                  aggregate(rows, "count", false, width),
+                  aggregate(rows, "avg", false, width, N),
+                  aggregate(rows, "max", false, -1, 0),
+                  aggregate(rows, "sum", false, -1, width - 3 + N),
+                  aggregate(rows, "sum", false, -1, width + 1),
+                  aggregate(rows, "min", false, width, width + 1)));
+      Collections.shuffle(others, random);
+      calls.addAll(others.subList(0, random.nextBoolean() ? 0 : random.nextInt(4)));
+      return calls;
+    }
+
+    private <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+
+  private static AggregateCall aggregate(
+      Plan input, String function, boolean distinct, int filter, Integer... columns) {
+    List<Type> types = Stream.of(columns).map(input.types()::get).toList();
+    Type result = AggregateSignature.resolve(function, types).result();
+    return new AggregateCall(function, List.of(columns), distinct, filter, List.of(), result);
+  }
+
+  private static Expr column(Plan plan, int column) {
+    return new Expr.Input(column, plan.types().get(column));
+  }
+
+  private static boolean preAggregates(Plan plan) {
+    return plan instanceof PreAggregate
+        || plan.inputs().stream().anyMatch(PointClassesTest::preAggregates);
+  }
+}
