@@ -36,7 +36,6 @@ and a title row or "Decimal Latitude" gave a table without shapes. An earlier pa
 
 ## What stays
 
-- CSV is written as plain WKT, without an SRID, since that is what other programs expect in such a column. `ST_AsEWKT` in the query writes one.
 - A row of only separators is skipped, so a row of nothing but NULLs does not survive CSV.
 - A time without a zone is taken as UTC by a `timestamptz` column.
 

@@ -49,7 +49,7 @@ public final class CsvOutput implements RowWriter {
     return switch (value) {
       case null -> null;
       case Long truth when type == Type.BOOLEAN -> String.valueOf(truth != 0);
-      default -> RowWriter.text(type, value);
+      default -> RowWriter.textWithSystem(type, value);
     };
   }
 

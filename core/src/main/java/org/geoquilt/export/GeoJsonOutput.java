@@ -103,7 +103,7 @@ public final class GeoJsonOutput implements RowWriter {
       case Double number when type == Type.REAL -> json.writeNumber(number.floatValue());
       case Double number -> json.writeNumber(number);
       case BigDecimal number -> json.writeNumber(number.toPlainString());
-      default -> json.writeString(RowWriter.text(type, value));
+      default -> json.writeString(RowWriter.textWithSystem(type, value));
     }
   }
 

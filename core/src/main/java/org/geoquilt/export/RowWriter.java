@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
@@ -20,5 +21,14 @@ public interface RowWriter {
     return value instanceof Geometry shape
         ? WktWriter.iso(shape, GeometryConversions.ALL_DECIMALS)
         : TextFormat.print(type, value);
+  }
+
+  /** The same for a file, whose readers take a shape without an SRID for longitude and latitude. */
+  static String textWithSystem(Type type, Object value) {
+    return value instanceof Geometry shape
+            && shape.getSRID() != 0
+            && shape.getSRID() != Geometries.WGS_84
+        ? "SRID=" + shape.getSRID() + ";" + text(type, value)
+        : text(type, value);
   }
 }

@@ -18,8 +18,8 @@ public final class StraightEdges {
   private StraightEdges() {}
 
   /**
-   * Whether the middle of each straight edge is near its geodesic. That is never so for an edge
-   * that goes the other way round the world.
+   * Whether each straight edge is near its geodesic. That is never so for an edge that goes the
+   * other way round the world.
    */
   public static boolean followGeodesics(Geometry shape) {
     for (Geometry part : Geodesy.simpleParts(shape)) {
@@ -39,9 +39,17 @@ public final class StraightEdges {
       return true;
     }
     GeodesicLine line = Geodesy.SPHERE.InverseLine(y1, x1, y2, x2);
-    GeodesicData middle = line.Position(line.Distance() / 2);
-    double gap = Geodesy.SPHERE.Inverse(middle.lat2, middle.lon2, (y1 + y2) / 2, (x1 + x2) / 2).s12;
-    // A metre covers the rounding of an edge along a pole, which has no length.
-    return gap <= TOLERANCE * line.Distance() + 1;
+    // The middle alone would not do: an edge across the equator may meet its geodesic there.
+    for (double part = 0.25; part < 1; part += 0.25) {
+      GeodesicData curved = line.Position(line.Distance() * part);
+      double x = x1 + (x2 - x1) * part;
+      double y = y1 + (y2 - y1) * part;
+      // A metre covers the rounding of an edge along a pole, which has no length.
+      if (Geodesy.SPHERE.Inverse(curved.lat2, curved.lon2, y, x).s12
+          > TOLERANCE * line.Distance() + 1) {
+        return false;
+      }
+    }
+    return true;
   }
 }

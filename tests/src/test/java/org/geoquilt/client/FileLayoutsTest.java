@@ -183,4 +183,62 @@ class FileLayoutsTest extends FileCases {
     assertThat(loaded(null, NO_HINTS, "id, note IS NULL", file)).containsExactly("1|f", "2|t");
     assertThat(loaded(null, "\"id\",\"note\"\n\"1\",\"\"\n", "note IS NULL")).containsExactly("t");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LATDD,LONDD",
+        "declat,declong",
+        "INTPTLAT,INTPTLON",
+        "YCOORD,XCOORD",
+        "Breitengrad,Längengrad"
+      })
+  void testCoordinatesWhoseNamesAreOneWord(String names) throws Exception {
+    assertThat(loaded(null, "flat," + names + "\n1,52.5,13.4\n", "ST_AsText(geom)"))
+        .containsExactly("POINT(13.4 52.5)");
+  }
+
+  @Test
+  void testTwoPairsWhoseNamesAreOneWordAreRefused() throws Exception {
+    assertRefused(null, "startlat,startlon,endlat,endlon\n1,2,3,4\n", "not clear", "endlon");
+  }
+
+  @Test
+  void testLatitudeAndLongitudeGoBeforeXAndY() throws Exception {
+    assertThat(
+            loaded(null, "x,y,Latitude (deg),Longitude (deg)\n3,4,52.5,13.4\n", "ST_AsText(geom)"))
+        .containsExactly("POINT(13.4 52.5)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lat_hemisphere,lon,lon_hemisphere",
+        "GPSLatitude,GPSLatitudeRef,GPSLongitude,GPSLongitudeRef",
+        "Lat,N/S,Lon,E/W"
+      })
+  void testCoordinatesWithTheirHemispheresApartAreRefused(String names) throws Exception {
+    assertRefused(null, names + "\n33.5,S,70.4,W\n", "not clear");
+  }
+
+  @Test
+  void testHeaderAboveRowsWithUnquotedCommasIsNoTitle() throws Exception {
+    assertRefused(
+        null,
+        "address\nMain Street, Springfield\nHigh Street, Leeds\nMill Lane, York\nLow Road, 12\n",
+        "--header-line");
+  }
+
+  @Test
+  void testFeatureIdIsKeptBesideAPropertyOfThatName() throws Exception {
+    String features =
+        """
+        {"type": "Feature", "id": "way/1", "properties": {"id": 7}, "geometry": null}
+        {"type": "Feature", "id": 8, "properties": {"id": 8}, "geometry": null}""";
+    assertThat(loaded(null, features, "id, coalesce(feature_id, 'none')"))
+        .containsExactly("7|way/1", "8|none");
+    assertRefused("id int, geom geometry", features, "feature_id");
+    assertThat(loaded("id int, geom geometry", ROUNDING, "id", file(features)))
+        .containsExactly("7", "8");
+  }
 }

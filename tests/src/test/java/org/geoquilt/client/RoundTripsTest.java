@@ -3,6 +3,7 @@ package org.geoquilt.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -164,5 +165,34 @@ class RoundTripsTest extends FileCases {
               .append("shape", Binary.fromConstantByteArray(point)));
     }
     return file;
+  }
+
+  @Test
+  void testCsvKeepsACoordinateSystem() throws Exception {
+    Path file = workspace.export("SELECT ST_Point(10, 20, 3857) AS geom", "a.csv");
+    assertThat(loaded("geom geometry(Point, 3857)", NO_HINTS, "ST_AsEWKT(geom)", file))
+        .containsExactly("SRID=3857;POINT(10 20)");
+  }
+
+  @Test
+  void testGeoJsonKeepsTheSystemOfASecondShape() throws Exception {
+    Path file =
+        workspace.export(
+            "SELECT ST_Point(1, 2, 4326) AS geom, ST_Point(10, 20, 3857) AS other", "a.geojson");
+    assertThat(loaded("geom geometry, other geometry", NO_HINTS, "ST_AsEWKT(other)", file))
+        .containsExactly("SRID=3857;POINT(10 20)");
+  }
+
+  @Test
+  void testGeoJsonRefusesAGeodesicThatMeetsItsChordOnlyAtTheEquator() {
+    assertThatThrownBy(
+            () -> workspace.export("SELECT 'LINESTRING(-60 -60,60 60)'::geography", "a.geojson"))
+        .hasMessageContaining("spherical");
+  }
+
+  @Test
+  void testNamedRangeIndexOfPandasIsAColumn() throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), "range-index.parquet").toURI());
+    assertThat(loaded(null, NO_HINTS, "plot, v", file)).containsExactly("10|a", "12|b", "14|c");
   }
 }

@@ -14,6 +14,7 @@ import org.geoquilt.data.type.DateOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dates, numbers and missing values are read as their file proves, or the load asks. */
 class SpeltValuesTest extends FileCases {
@@ -215,5 +216,28 @@ class SpeltValuesTest extends FileCases {
   })
   void testValueThatLosesNothingFits(String type, String value, String stored) throws Exception {
     assertThat(loaded("v " + type, "v\n" + value + "\n", "v::text")).containsExactly(stored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"555 123 456", "192.168.100.200", "10.100.100.200", "101,102,103"})
+  void testCodeInGroupsOfThreeStaysText(String code) throws Exception {
+    assertThat(loaded(null, "id;code;lon;lat\n1;" + code + ";1,5;2,5\n", "code"))
+        .containsExactly(code);
+    assertThat(loaded(null, "id,code\n1,\"" + code + "\"\n", "code")).containsExactly(code);
+  }
+
+  @Test
+  void testGroupsOfThreeAreANumberBesideAQuantity() throws Exception {
+    assertThat(loaded(null, "id;n\n1;555 123 456\n2;12 500\n", "n"))
+        .containsExactly("12500", "555123456");
+    assertThat(loaded("id int, n int", "id;n\n1;555 123 456\n", "n")).containsExactly("555123456");
+  }
+
+  @Test
+  void testPointGroupsDigitsBesideDecimalCommasInACommaSeparatedFile() throws Exception {
+    assertThat(loaded(null, "n,lon,lat\n1.234,\"1,5\",\"2,5\"\n", "n")).containsExactly("1234");
+    assertThat(loaded("id int, n numeric", "id,n\n1,1.234\n2,\"12,5\"\n", "n"))
+        .containsExactly("12.5", "1234");
+    assertThat(loaded(null, "n,list\n1.234,\"1,5\"\n", "n, list")).containsExactly("1.234|1,5");
   }
 }

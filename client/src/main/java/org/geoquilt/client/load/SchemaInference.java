@@ -38,6 +38,15 @@ final class SchemaInference implements RowVisitor {
   private static final Pattern PLACEHOLDER =
       Pattern.compile("(?i)\\s*([-\u2013\u2014.?*_]+|#[A-Z/0]+[!?]|n\\.[ad]\\.|missing|nil)\\s*");
 
+  /**
+   * Digits in groups that are as likely a telephone number, a list or an IP address as a quantity.
+   */
+  private static final Pattern CODE =
+      Pattern.compile("\\s*(\\d{3}(\\h\\d{3}|(\\D\\d{3}){2,}+)|\\d{1,3}(\\.[12]\\d\\d){3})\\s*");
+
+  /** A number that shows neither a code nor a quantity, such as 17 or 101,102. */
+  private static final Pattern BARE_DIGITS = Pattern.compile("\\s*(\\d+|\\d{3}[,.]\\d{3})\\s*");
+
   /** What is known of one column. */
   private static final class Guess {
     Type type = Type.UNKNOWN;
@@ -49,6 +58,11 @@ final class SchemaInference implements RowVisitor {
 
     boolean hasNotFinite;
 
+    /** A column with a code is one of numbers only if it also has a quantity, such as 12 500. */
+    boolean hasCode;
+
+    boolean hasQuantity;
+
     /** The first placeholder, with its file and place; or null. */
     String placeholder;
 
@@ -56,6 +70,9 @@ final class SchemaInference implements RowVisitor {
     final Map<InputFile, Consumer<Type>> doubts = new LinkedHashMap<>();
 
     Type settled() {
+      if (hasCode && !hasQuantity) {
+        return Type.TEXT;
+      }
       if (hasNotFinite) {
         boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
         return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
@@ -204,6 +221,9 @@ final class SchemaInference implements RowVisitor {
         return;
       }
       guess.type = TypeInference.common(guess.type, type);
+      if (!guess.hasQuantity && TypeInference.isNumber(type)) {
+        noteGroups(guess, value);
+      }
     }
     if (type == Type.BIGINT && value.length() > TypeInference.EXACT_DIGITS) {
       guess.isWide |= !TypeInference.survivesDouble(value.replaceAll("[^-\\d]", ""));
@@ -212,6 +232,14 @@ final class SchemaInference implements RowVisitor {
       Heading ofValue = heading;
       guess.doubts.put(
           file, settled -> spellings.requireCertain(ofValue, at, value, settled, place));
+    }
+  }
+
+  private static void noteGroups(Guess guess, String number) {
+    if (!BARE_DIGITS.matcher(number).matches()) {
+      boolean isCode = CODE.matcher(number).matches();
+      guess.hasCode |= isCode;
+      guess.hasQuantity |= !isCode;
     }
   }
 

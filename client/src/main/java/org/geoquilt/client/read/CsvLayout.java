@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -18,15 +19,23 @@ import org.geoquilt.data.type.Type;
  * @param hasTitle whether the program chose to leave out lines that have text
  * @param quotesAll whether the header starts with a needless quotation mark. Such a writer quotes a
  *     missing value too; for any other, as for COPY, a quoted empty field is an empty text
+ * @param quotesCommas whether the file's start has a quoted number with a comma. Only then is a
+ *     file with commas between its fields searched for decimal commas before 1.234 is read
  */
 public record CsvLayout(
-    char separator, char quote, int headerLine, boolean hasTitle, boolean quotesAll) {
+    char separator,
+    char quote,
+    int headerLine,
+    boolean hasTitle,
+    boolean quotesAll,
+    boolean quotesCommas) {
   private static final int MAX_TITLE_LINES = 50;
   private static final int SAMPLED_ROWS = 20;
   private static final Pattern LINE_END =
       Pattern.compile(CsvDialect.QUOTED.pattern() + "|(?<end>\r\n?|\n)");
   private static final Pattern BLANK = Pattern.compile("[ \t,;]*(\r\n?|\n)");
   private static final Pattern NEEDLESS_QUOTES = Pattern.compile("\"[^\",;\t\r\n]*\"(?!\")");
+  private static final Pattern QUOTED_COMMA = Pattern.compile("\"-?[\\d.]++,\\d++\"");
 
   /** A line that could be the header, and the rows that would follow it. */
   private record Candidate(int line, String text, CsvDialect dialect, List<List<String>> records) {
@@ -50,13 +59,34 @@ public record CsvLayout(
           && 2 * fittingRows().size() >= records.size();
     }
 
+    /**
+     * Whether one of its names stands above a column that is at least half numbers, dates or
+     * shapes.
+     */
     boolean hasValuesBelow() {
-      return fittingRows().stream().flatMap(List::stream).anyMatch(CsvLayout::isValue);
+      List<List<String>> rows = fittingRows();
+      return IntStream.range(0, names().size())
+          .mapToObj(
+              at ->
+                  rows.stream()
+                      .map(row -> row.get(at))
+                      .filter(cell -> !Spellings.meansNull(cell))
+                      .toList())
+          .anyMatch(
+              cells ->
+                  !cells.isEmpty()
+                      && 2 * cells.stream().filter(CsvLayout::isValue).count() >= cells.size());
     }
 
     CsvLayout layout(boolean hasTitle) {
       boolean quotesAll = NEEDLESS_QUOTES.matcher(text).lookingAt();
-      return new CsvLayout(dialect.separator(), dialect.quote(), line, hasTitle, quotesAll);
+      return new CsvLayout(
+          dialect.separator(),
+          dialect.quote(),
+          line,
+          hasTitle,
+          quotesAll,
+          QUOTED_COMMA.matcher(text).find());
     }
   }
 

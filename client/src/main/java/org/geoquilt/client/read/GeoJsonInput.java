@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
@@ -161,11 +162,17 @@ final class GeoJsonInput {
         .forEach(each -> properties.put(each.getKey(), each.getValue()));
     List<Column> fields = new ArrayList<>();
     List<String> values = new ArrayList<>();
-    properties.forEach(
+    BiConsumer<String, JsonNode> add =
         (name, value) -> {
           fields.add(new Column(name, typeOf(value)));
           values.add(text(value));
-        });
+        };
+    properties.forEach(add);
+    if (feature.hasNonNull("id")
+        && !text(feature.get("id")).equals(text(properties.get("id")))
+        && !hints.values().round()) {
+      add.accept("feature_id", feature.get("id"));
+    }
     visitor.heading(Heading.ofFeatures(fields));
     String place = "line " + line + " (feature " + ++features + ")";
     visitor.row(new InputRow(place, values, () -> shape(feature, srid), feature::toString));

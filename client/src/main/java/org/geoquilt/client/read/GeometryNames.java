@@ -1,11 +1,14 @@
 package org.geoquilt.client.read;
 
 import com.google.common.base.Splitter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,9 +20,18 @@ final class GeometryNames {
       List.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
 
   private static final List<String> LONGITUDES =
-      List.of("decimallongitude", "longitude", "lon", "lng", "long", "longitud", "longitudine");
+      List.of(
+          "decimallongitude",
+          "longitude",
+          "lon",
+          "lng",
+          "long",
+          "longitud",
+          "longitudine",
+          "l\u00e4ngengrad",
+          "laengengrad");
   private static final List<String> LATITUDES =
-      List.of("decimallatitude", "latitude", "lat", "latitud", "latitudine");
+      List.of("decimallatitude", "latitude", "lat", "latitud", "latitudine", "breitengrad");
 
   /** Words that say nothing against a column being a coordinate, as in "Latitude (deg N)". */
   private static final Set<String> FILLERS =
@@ -48,6 +60,16 @@ final class GeometryNames {
   private static final Splitter WORDS =
       Splitter.on(Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=\\d)"))
           .omitEmptyStrings();
+
+  /** The name of a column that says whether a coordinate is negative, without its punctuation. */
+  private static final Pattern HEMISPHERE =
+      Pattern.compile("(?:.*(?:lat|long?)(?:itude)?)(?:hem|hemisphere|dir|direction|ref|ns|ew)");
+
+  /** A name that runs its words together, as INTPTLAT and YCOORD do. */
+  private static final Pattern JOINED_Y =
+      Pattern.compile(
+          "(?:(?<prefix>.*)lat(?:itude)?|y)(?<suffix>(?:%s)*)"
+              .formatted(String.join("|", FILLERS)));
 
   private GeometryNames() {}
 
@@ -84,6 +106,9 @@ final class GeometryNames {
   static List<String> suspects(List<String> names) {
     List<Integer> across = mentioning(names, LONGITUDES, List.of("easting"));
     List<Integer> up = mentioning(names, LATITUDES, List.of("northing"));
+    if (across.isEmpty() && up.isEmpty()) {
+      return joinedPairs(names).stream().flatMap(List::stream).map(names::get).toList();
+    }
     boolean both = !across.isEmpty() && !up.isEmpty();
     return Stream.concat(across.stream(), up.stream())
         .distinct()
@@ -109,7 +134,57 @@ final class GeometryNames {
     if (degrees.isPresent() && grid.isPresent() && !hints.inDegrees()) {
       return Optional.empty();
     }
-    return exactDegrees.or(() -> exactGrid).or(() -> degrees).or(() -> grid);
+    if (hasHemispheres(names) && !mentioning(names, LONGITUDES, LATITUDES).isEmpty()) {
+      return Optional.empty();
+    }
+    return exactDegrees
+        .or(() -> onlyPair(names, LONGITUDES, LATITUDES, false))
+        .or(() -> exactGrid)
+        .or(() -> degrees)
+        .or(() -> grid)
+        .or(() -> onlyJoinedPair(names));
+  }
+
+  /** Whether the coordinates' signs have columns of their own, as in a photograph's EXIF data. */
+  private static boolean hasHemispheres(List<String> names) {
+    List<String> joined = joined(names);
+    return joined.containsAll(List.of("ns", "ew"))
+        || joined.stream().anyMatch(name -> HEMISPHERE.matcher(name).matches());
+  }
+
+  /** It counts only in a table where no name has a coordinate as a word of its own. */
+  private static Optional<List<Integer>> onlyJoinedPair(List<String> names) {
+    List<List<Integer>> pairs = joinedPairs(names);
+    return pairs.size() == 1
+            && !hasHemispheres(names)
+            && mentioning(names, LONGITUDES, LATITUDES).isEmpty()
+        ? Optional.of(pairs.getFirst())
+        : Optional.empty();
+  }
+
+  /** The pairs of names that differ only in their coordinate, such as DECLONG and DECLAT. */
+  private static List<List<Integer>> joinedPairs(List<String> names) {
+    List<String> joined = joined(names);
+    List<List<Integer>> pairs = new ArrayList<>();
+    for (int y = 0; y < joined.size(); y++) {
+      Matcher parts = JOINED_Y.matcher(joined.get(y));
+      if (parts.matches()) {
+        String prefix = parts.group("prefix");
+        for (String across : prefix == null ? List.of("x") : LONGITUDES) {
+          int x = joined.indexOf(Objects.toString(prefix, "") + across + parts.group("suffix"));
+          if (x >= 0) {
+            pairs.add(List.of(x, y));
+          }
+        }
+      }
+    }
+    return pairs;
+  }
+
+  private static List<String> joined(List<String> names) {
+    return names.stream()
+        .map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", ""))
+        .toList();
   }
 
   private static Optional<List<Integer>> exactPair(

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
@@ -27,7 +28,16 @@ final class ParquetInput {
   private final InputOptions hints;
   private final JsonNode geo;
   private final List<org.apache.parquet.schema.Type> fields;
+
+  /** Those of the fields, and then that of a named range index. */
   private final List<String> names;
+
+  /**
+   * Of an index of evenly spaced integers, pandas stores no column, but only a start and a step.
+   */
+  private final JsonNode rangeIndex;
+
+  private long rowsRead;
 
   private ParquetInput(ParquetRecords file, InputOptions hints) throws IOException {
     this.file = file;
@@ -38,7 +48,21 @@ final class ParquetInput {
         file.fields().stream()
             .filter(field -> field.isPrimitive() || !field.getName().equals(boxes))
             .toList();
-    names = fields.stream().map(field -> field.getName()).toList();
+    List<String> stored = fields.stream().map(field -> field.getName()).toList();
+    rangeIndex =
+        ParquetValues.JSON.readTree(file.metadata("pandas").orElse("{}")).at("/index_columns/0");
+    String index = rangeIndex.path("name").textValue();
+    // A program that filters the rows may copy the description, which then no longer fits them.
+    long end = rangeIndex.path("start").asLong() + file.rows() * rangeIndex.path("step").asLong();
+    boolean hasRange =
+        index != null
+            && rangeIndex.path("kind").asText().equals("range")
+            && Math.abs(end - rangeIndex.path("stop").asLong())
+                < Math.abs(rangeIndex.path("step").asLong());
+    names =
+        hasRange && !stored.contains(index)
+            ? Stream.concat(stored.stream(), Stream.of(index)).toList()
+            : stored;
   }
 
   static void read(Path path, InputOptions hints, RowVisitor visitor) throws IOException {
@@ -52,6 +76,9 @@ final class ParquetInput {
     List<Column> columns = new ArrayList<>();
     for (int at = 0; at < fields.size(); at++) {
       columns.add(column(at, at == primary));
+    }
+    if (names.size() > fields.size()) {
+      columns.add(new Column(names.getLast(), Type.BIGINT));
     }
     ShapeColumns shape =
         primary < 0
@@ -71,9 +98,14 @@ final class ParquetInput {
 
   private List<String> values(Group record) {
     List<String> values = new ArrayList<>(names.size());
-    for (String name : names) {
+    for (String name : names.subList(0, fields.size())) {
       Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
       values.add(ParquetValues.text(value));
+    }
+    if (names.size() > fields.size()) {
+      values.add(
+          Long.toString(
+              rangeIndex.path("start").asLong() + rowsRead++ * rangeIndex.path("step").asLong()));
     }
     return values;
   }
@@ -109,7 +141,8 @@ final class ParquetInput {
   }
 
   private boolean isSpatial(int at) {
-    return description(names.get(at)).isObject() || declaredSystem(at) != null;
+    return at < fields.size()
+        && (description(names.get(at)).isObject() || declaredSystem(at) != null);
   }
 
   /** A further spatial column whose shapes cannot be placed is kept as its bytes. */

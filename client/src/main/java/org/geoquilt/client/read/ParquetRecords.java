@@ -52,6 +52,10 @@ final class ParquetRecords implements Closeable {
     return schema.getFields();
   }
 
+  long rows() {
+    return file.getRecordCount();
+  }
+
   boolean hasNext() throws IOException {
     return leftInGroup > 0 || guarded(this::openNextGroup);
   }

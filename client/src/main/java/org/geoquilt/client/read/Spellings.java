@@ -88,7 +88,9 @@ public final class Spellings {
     }
     String value = text.strip();
     Type type = TypeInference.of(value);
-    if (heading.csv() == null || (type != Type.TEXT && !mayGroupByPoint(value, heading.csv()))) {
+    if (heading.csv() == null
+        || (type != Type.TEXT
+            && !mayGroupByPoint(heading.field(at).name(), value, heading.csv()))) {
       return type;
     }
     String withPoint = DecimalMark.POINT.read(value);
@@ -145,15 +147,20 @@ public final class Spellings {
   }
 
   /**
-   * Where commas separate the fields, 1.234 is taken as it stands unless an option says otherwise.
+   * Where commas separate the fields, 1.234 is taken as it stands, unless an option, the
+   * coordinates or the field's other values give a decimal comma.
    */
-  private boolean mayGroupByPoint(String text, CsvLayout csv) {
-    return (csv.separator() != ',' || options.decimalMark() == DecimalMark.COMMA)
-        && hasThreeDecimals(text);
+  private boolean mayGroupByPoint(String field, String text, CsvLayout csv) {
+    if (csv.separator() != ',' || options.decimalMark() == DecimalMark.COMMA) {
+      return hasThreeDecimals(text);
+    }
+    return csv.quotesCommas()
+        && hasThreeDecimals(text)
+        && (takesDecimalCommas(csv) || survey.get().marks(field).contains(DecimalMark.COMMA));
   }
 
   private String number(String field, String text, CsvLayout csv, String place) {
-    if (isPlain(text) && !mayGroupByPoint(text, csv)) {
+    if (isPlain(text) && !mayGroupByPoint(field, text, csv)) {
       return text;
     }
     String withPoint = DecimalMark.POINT.read(text);
