@@ -29,7 +29,7 @@ public record PeakTraffic(
   public static final Duration USUAL_PATIENCE = Duration.ofSeconds(90);
 
   private static final int MOST_CONNECTIONS = 10_000;
-  private static final int MOST_SAMPLES = 10_000;
+  private static final int MOST_SAMPLES = 1000;
   private static final int HIGHEST_RATE = 100_000;
   private static final Duration LONGEST = Duration.ofDays(1);
 

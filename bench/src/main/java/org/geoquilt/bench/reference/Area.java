@@ -34,9 +34,6 @@ final class Area {
    */
   private static final AffineTransformation SWAP_AXES = new AffineTransformation(0, 1, 0, 1, 0, 0);
 
-  private static final double ECCENTRICITY_SQUARED =
-      Geodesic.WGS84.Flattening() * (2 - Geodesic.WGS84.Flattening());
-
   private record Indexes(PreparedGeometry prepared, IndexedPointInAreaLocator swapped) {}
 
   private final long id;
@@ -104,6 +101,10 @@ final class Area {
     Coordinate to = new Coordinate();
     for (double[] ring : rings) {
       for (int at = 2; at < ring.length; at += 2) {
+        if (ring[at - 1] > point.y ? ring[at + 1] > point.y : ring[at - 1] < point.y && ring[at + 1] < point.y) {
+          // Most edges lie wholly above the ray or below it.
+          continue;
+        }
         from.x = ring[at - 2];
         from.y = ring[at - 1];
         to.x = ring[at];
@@ -132,42 +133,44 @@ final class Area {
   }
 
   /**
-   * The distance on WGS 84 from a point nearby. The nearest point of the outline is found in a
-   * plane with the scale of that latitude, which costs less than a millimetre within a kilometre.
+   * The distance from a point nearby, as PostGIS and Geoquilt define it: the nearest place of the
+   * outline is chosen on a sphere, and the way to it is measured on WGS 84. Within a kilometre, a
+   * plane with the scale of that latitude finds each edge's nearest place well enough.
    */
   double metresFrom(Coordinate point) {
     if (covers(point)) {
       return 0;
     }
-    double cosine = Math.cos(Math.toRadians(point.y));
-    double xScale =
-        cosine * (1 - ECCENTRICITY_SQUARED * (1 - cosine * cosine)) / (1 - ECCENTRICITY_SQUARED);
+    double xScale = Math.cos(Math.toRadians(point.y));
     Coordinate origin = new Coordinate(0, 0);
-    LineSegment nearest = null;
+    Coordinate nearest = point;
     double least = Double.POSITIVE_INFINITY;
     for (double[] ring : rings) {
       for (int at = 2; at < ring.length; at += 2) {
-        LineSegment edge =
+        Coordinate offset =
             new LineSegment(
-                (ring[at - 2] - point.x) * xScale,
-                ring[at - 1] - point.y,
-                (ring[at] - point.x) * xScale,
-                ring[at + 1] - point.y);
-        double distance = edge.distance(origin);
-        if (distance < least) {
-          least = distance;
-          nearest = edge;
+                    (ring[at - 2] - point.x) * xScale,
+                    ring[at - 1] - point.y,
+                    (ring[at] - point.x) * xScale,
+                    ring[at + 1] - point.y)
+                .closestPoint(origin);
+        Coordinate place = new Coordinate(point.x + offset.x / xScale, point.y + offset.y);
+        double separation = haversine(point, place);
+        if (separation < least) {
+          least = separation;
+          nearest = place;
         }
       }
     }
-    Coordinate offset = nearest.closestPoint(origin);
-    return Geodesic.WGS84.Inverse(
-            point.y,
-            point.x,
-            point.y + offset.y,
-            point.x + offset.x / xScale,
-            GeodesicMask.DISTANCE)
-        .s12;
+    return Geodesic.WGS84.Inverse(point.y, point.x, nearest.y, nearest.x, GeodesicMask.DISTANCE).s12;
+  }
+
+  /** The haversine of the angle between two places, which grows with their distance on a sphere. */
+  private static double haversine(Coordinate from, Coordinate to) {
+    double north = Math.sin(Math.toRadians(to.y - from.y) / 2);
+    double east = Math.sin(Math.toRadians(to.x - from.x) / 2);
+    return north * north
+        + Math.cos(Math.toRadians(from.y)) * Math.cos(Math.toRadians(to.y)) * east * east;
   }
 
   private Polygon polygon() {

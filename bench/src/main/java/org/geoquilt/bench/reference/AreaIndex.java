@@ -35,6 +35,16 @@ final class AreaIndex {
 
   /** All areas within reach of a point, and some others. */
   List<Area> near(Coordinate point) {
+    List<Area> candidates = inCellOf(point);
+    if (reach == 0 || candidates.isEmpty()) {
+      return candidates;
+    }
+    Envelope box = new Envelope(point);
+    box.expandBy(reach);
+    return candidates.stream().filter(area -> area.bounds().intersects(box)).toList();
+  }
+
+  private List<Area> inCellOf(Coordinate point) {
     if (!map.contains(point)) {
       return withinReach(new Envelope(point));
     }

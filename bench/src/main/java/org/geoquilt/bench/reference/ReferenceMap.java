@@ -17,8 +17,8 @@ import org.locationtech.jts.geom.Envelope;
  * found out serves every query. Thread-safe.
  */
 final class ReferenceMap {
-  /** More than a parcel's width, and than 500 m at the map's northern edge at any scale. */
-  private static final double BURN_REACH_DEGREES = 0.02;
+  private static final double LEAST_METRES_PER_DEGREE = 110_000;
+  private static final double WIDEST_PARCEL_DEGREES = 0.0073;
 
   private final Atlas atlas;
   private final List<Area> burns;
@@ -32,7 +32,7 @@ final class ReferenceMap {
     this.atlas = atlas;
     burns = areas(AtlasTable.BURNS, burnIds);
     burnDays = burns.stream().collect(Collectors.toMap(burn -> burn, Area::parseDay));
-    burnIndex = new AreaIndex(burns, atlas.bounds(), BURN_REACH_DEGREES);
+    burnIndex = new AreaIndex(burns, atlas.bounds(), 0);
     LongStream reserveIds = LongStream.range(0, atlas.ids(AtlasTable.RESERVES));
     reserveIndex = new AreaIndex(areas(AtlasTable.RESERVES, reserveIds), atlas.bounds(), 0);
   }
@@ -58,11 +58,23 @@ final class ReferenceMap {
     return burnsOfBurns.computeIfAbsent(burn, burnIndex::intersecting);
   }
 
+  /** An index that finds some burns from any point of a parcel that meets them. */
+  AreaIndex indexWithinParcels(List<Area> areas) {
+    return new AreaIndex(areas, atlas.bounds(), WIDEST_PARCEL_DEGREES);
+  }
+
   List<Area> parcelsMeeting(Area burn) {
     return atlas.parcelsNear(burn.bounds()).stream()
         .map(Area::new)
         .filter(burn.intersectionTest())
         .toList();
+  }
+
+  /** An index that finds these areas from any point within some metres of them. */
+  AreaIndex indexWithin(List<Area> areas, double metres) {
+    double northmost = atlas.bounds().getMaxY() + 1;
+    double degrees = metres / (LEAST_METRES_PER_DEGREE * Math.cos(Math.toRadians(northmost)));
+    return new AreaIndex(areas, atlas.bounds(), degrees);
   }
 
   Site siteOf(Sighting sighting) {
@@ -98,14 +110,9 @@ final class ReferenceMap {
 
     List<Area> burns() {
       if (burnsHere == null) {
-        burnsHere = covering(burnsNear());
+        burnsHere = covering(burnIndex.near(point));
       }
       return burnsHere;
-    }
-
-    /** All burns within 500 m or on the same parcel, and some others. */
-    List<Area> burnsNear() {
-      return burnIndex.near(point);
     }
 
     private List<Area> covering(List<Area> candidates) {

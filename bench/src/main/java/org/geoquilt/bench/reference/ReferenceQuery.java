@@ -46,6 +46,9 @@ final class ReferenceQuery {
   /** The burns of the snapshot that pass the query's test of dates. */
   private final Set<Area> burns;
 
+  /** Finds those of them that matter to a sighting outside them. Null if the query has none. */
+  private final AreaIndex burnsNearby;
+
   private final Set<Area> burnedReserves;
 
   /** For a parcel's id, the category of each reserve that meets a burn that meets it. */
@@ -67,6 +70,12 @@ final class ReferenceQuery {
           case REBURNS -> burnsWithin(Integer.MAX_VALUE);
           case VIEWPORT, UNPROTECTED, WATERSIDE, LAND_USE -> Set.of();
         };
+    burnsNearby =
+        switch (query) {
+          case NEAR_FIRES -> map.indexWithin(List.copyOf(burns), NEAR_METRES + TOLERANCE_METRES);
+          case EXPOSED_PARCELS -> map.indexWithinParcels(burnsOnReserves());
+          default -> null;
+        };
     burnedReserves = query == AtlasQuery.BURNED_RESERVES ? findBurnedReserves() : Set.of();
     exposures = query == AtlasQuery.EXPOSED_PARCELS ? findExposures() : Map.of();
   }
@@ -87,9 +96,12 @@ final class ReferenceQuery {
         .collect(toSet());
   }
 
+  private List<Area> burnsOnReserves() {
+    return burns.parallelStream().filter(burn -> !map.reservesMeeting(burn).isEmpty()).toList();
+  }
+
   private Map<Long, List<String>> findExposures() {
-    return burns.parallelStream()
-        .filter(burn -> !map.reservesMeeting(burn).isEmpty())
+    return burnsOnReserves().parallelStream()
         .flatMap(
             burn ->
                 map.parcelsMeeting(burn).stream()
@@ -169,19 +181,17 @@ final class ReferenceQuery {
 
   private void nearFires(Sighting sighting, Site site, GroupTotals totals) {
     if (sighting.species() == parameters.species()) {
-      for (Area burn : site.burnsNear()) {
-        if (burns.contains(burn)) {
-          double beyond = burn.metresFrom(site.point) - NEAR_METRES;
-          if (beyond <= TOLERANCE_METRES) {
-            totals.add(1, burn.id(), beyond < -TOLERANCE_METRES ? SURELY : PERHAPS);
-          }
+      for (Area burn : burnsNearby.near(site.point)) {
+        double beyond = burn.metresFrom(site.point) - NEAR_METRES;
+        if (beyond <= TOLERANCE_METRES) {
+          totals.add(1, burn.id(), beyond < -TOLERANCE_METRES ? SURELY : PERHAPS);
         }
       }
     }
   }
 
   private void exposedParcels(Sighting sighting, Site site, GroupTotals totals) {
-    if (!site.burnsNear().isEmpty()) {
+    if (!burnsNearby.near(site.point).isEmpty()) {
       for (Area parcel : site.parcels()) {
         for (String category : exposures.getOrDefault(parcel.id(), List.of())) {
           totals.add(sighting.individuals(), parcel.landUse(), category);

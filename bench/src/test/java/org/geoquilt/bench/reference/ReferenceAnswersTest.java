@@ -1,6 +1,7 @@
 package org.geoquilt.bench.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.geoquilt.bench.atlas.Sighting;
 import org.geoquilt.bench.reference.ReferenceAnswers.Answer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Coordinate;
 
 class ReferenceAnswersTest {
   private static final class AllRows implements VisibleRows {
@@ -58,6 +60,15 @@ class ReferenceAnswersTest {
   @Tag("slow")
   void testAgreesWithPostgisOnProductionShare() {
     assertAgreesWithPostgis(0.0025);
+  }
+
+  /** The ellipsoid's own nearest place, 499.85 m away, lies in another direction. */
+  @Test
+  void testNearestPlaceIsChosenOnSphereAsInPostgis() {
+    Area burn = new Area(new Atlas(0.03, 5203).row(AtlasTable.BURNS, 37_857));
+
+    assertThat(burn.metresFrom(new Coordinate(-118.2220364, 28.6908816)))
+        .isCloseTo(500.03925571, within(0.001));
   }
 
   @Test
