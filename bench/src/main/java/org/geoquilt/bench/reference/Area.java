@@ -101,7 +101,9 @@ final class Area {
     Coordinate to = new Coordinate();
     for (double[] ring : rings) {
       for (int at = 2; at < ring.length; at += 2) {
-        if (ring[at - 1] > point.y ? ring[at + 1] > point.y : ring[at - 1] < point.y && ring[at + 1] < point.y) {
+        if (ring[at - 1] > point.y
+            ? ring[at + 1] > point.y
+            : ring[at - 1] < point.y && ring[at + 1] < point.y) {
           // Most edges lie wholly above the ray or below it.
           continue;
         }
@@ -162,7 +164,8 @@ final class Area {
         }
       }
     }
-    return Geodesic.WGS84.Inverse(point.y, point.x, nearest.y, nearest.x, GeodesicMask.DISTANCE).s12;
+    return Geodesic.WGS84.Inverse(point.y, point.x, nearest.y, nearest.x, GeodesicMask.DISTANCE)
+        .s12;
   }
 
   /** The haversine of the angle between two places, which grows with their distance on a sphere. */

@@ -1,0 +1,94 @@
+# Peak: an open-loop benchmark that checks what it times
+
+**Problem.** The closed-loop mix cannot judge the busiest day. Its analysts wait for each answer, so a slow server is simply asked less. It has no feed and no
+corrections. And its check asked the same server again, which cannot find an answer that is always wrong. [The manual](../docs/benchmarks.md#peak) says how to run what replaced it.
+
+## The table
+
+One machine of 32 cores (AMD EPYC, 128 GiB) that ran nothing else, though its host did. `bench/peak --seconds 30`, with the client of 7bf014e2 for both servers, by turns,
+on seeds 5201, 5202 and 5203, in that order in each cell. Twelve one-core workers in three zones held scale 0.03. Due each second: 200 queries, 200 loads and 20 corrections.
+
+| answered a second | cab2c210 | 7bf014e2 |
+|---|---|---|
+| fresh: queries | 20.2, 20.5, 23.5 | 21.4, 17.0, 19.6 |
+| loads | 25.0, 31.0, 35.6 | 31.8, 16.4, 23.1 |
+| corrections | 0.0, 0.1, 0.1 | 0.4, 0.3, 0.5 |
+| kill and repair: queries | 23.2, 20.9, 23.8 | 26.4, 22.7, 24.4 |
+| loads | 30.3, 15.3, 39.5 | 32.6, 30.2, 30.1 |
+| corrections | 0.1, 0.1, 0.1 | 0.6, 0.5, 0.5 |
+| grown to 15: queries | 9.3, cut, 8.9 | 9.2, cut, 8.0 |
+| loads | 21.0, cut, 30.6 | 24.6, cut, 16.0 |
+| corrections | 0.0, cut, 0.0 | 0.5, cut, 0.1 |
+| **other figures** | | |
+| requests that met their target, in any phase | 0.1% at most | 0.1% at most |
+| p99 of queries, loads and corrections | unanswered | unanswered |
+| slower of two late loads, s: fresh | 1.7, 1.9, 1.1 | 2.2, 14.2, 3.0 |
+| kill and repair | 3.2, 3.8, 2.1 | 1.4, 3.6, 1.3 |
+| grown | 2.0, cut, 4.2 | 11.4, cut, 9.6 |
+| errors in a phase | 15 to 30; those in the logs were corrections, with 40001 | 0, once 1 |
+| bulk load, s | 83, 65, 58 | 54, 82, 59 |
+| repair, s | 35, 35, 38 | 37, 33, 37 |
+| growth, s | 34, 67, 33 | 66, 78, 73 |
+| seconds that the cores waited for their host | 92, 124, 11 | 5, 377, 58 |
+
+**Both miss Peak by far**: they answer a tenth of the queries, a seventh of the loads and a fortieth of the corrections or fewer. 7bf014e2 has only fixes of bugs beyond cab2c210.
+Its corrections no longer fail. Its growth, and its late loads after the growth, were slower in each pair; the cause was not sought. The other differences are within the spread of the runs.
+Both runs of seed 5202 were cut at 480 s, before their last phase was judged.
+
+No write was lost, unseen, doubled or torn. Of 319 sampled answers, one was reported as wrong, and that was [the reference's fault](#a-wrong-guess-about-distances).
+
+## The bottlenecks
+
+The workers' cores are full in every phase (12.0 of 12, 11.0 of 11, 15.1 of 15). The gateways use 4 to 7 cores and the coordinators 3 to 5, of 17 that they share with the client.
+
+To tell the costs apart, each kind of request ran alone for 25 s, at a rate that was not swamped, on three workers with a production share each. These are whole processes' CPU, idle work included,
+from one run on four cores of a busy machine, so they are rough. At Peak's rates, a worker's core has 1,000 ms for each second.
+
+| alone | ms on each worker | ms at the gateways | ms at the coordinators | at Peak's rate, ms a second on each worker |
+|---|--:|--:|--:|--:|
+| a query, straight after the load | 41 | 68 | 19 | 8,100 |
+| a query, warm | 15 | 37 | 17 | 3,000 |
+| a load of the feed | 11 | 52 | 42 | 2,300, if every load reaches the worker, as here |
+| a correction | 67 | 63 | 81 | 1,300 |
+
+1. **Each of the three would swamp a worker by itself.** Together they ask for nearly seven cores of it.
+2. **They cost more together.** Ten queries, ten loads and one correction a second took 1.8 cores of the workers, where the table predicts 1.0. The likely cause is that each load and deletion leaves segments
+   that every later query must open and join without an index. No profile was taken.
+3. **A load of 100 rows costs about 90 ms outside the workers**, since each has its own commit. At 200 a second that is 19 cores.
+4. **A correction costs as much as four wide queries**, since nothing finds a row by its id.
+5. **A grown cluster answers less than half of what it did before**, with a quarter more cores. Three of its 15 workers are new, and a fourth is the killed one, empty. They start with cold JVMs and no join indexes,
+   and a wide query waits for its slowest worker. But all 15 cores were full, so the old workers were busy too, probably with the rewriting that follows a move.
+
+## Decisions
+
+**Which snapshot did a sampled query see?** At 200 loads a second, dozens overlap each query.
+
+| option | |
+|---|---|
+| try every snapshot that it may have seen, as the closed loop does | the overlapping writes commit in any order, so n of them allow 2^n snapshots |
+| accept anything between the least and the greatest answer | passes a torn or doubled load, and fails with `LIMIT` and with deletions |
+| read the order of commits from `system.loads` and `system.queries` | takes the server's word; both tables forget, and PostGIS has neither |
+| **run the sample under `REPEATABLE READ`, and ask its snapshot for the overlapping writes** | built. It is exact, and costs one more query for each sample |
+
+The price is that sampled queries run in a transaction block, and the others do not. A fault that only single statements have would be seen by the probes, but not by the samples.
+
+**What is the reference?** PostGIS would need hours to load and index scale 0.03, and then minutes for each answer. So the client generates the rows again and joins them with JTS: one pass over the sightings serves
+all samples, each on its own snapshot. Parcels are generated from a point's place in their grid, so neither large table is kept. It gives PostGIS's ten answers at both scales that are on file.
+The first version took about 4.5 µs of CPU for a sighting and 20 samples, much of it in looking up parcels for `exposed_parcels` wherever any burn was near. An index of each query's own burns, and passing over edges
+that cannot cross the ray, made that about 3.5 µs. The script now also gives the pass every core. Its runs took 420 to over 480 s before those changes, and were not timed again. The reference was not run at scale 1.
+
+**Is every load seen at once?** A query after each load would double the number of queries. Instead a probe starts on an acknowledgement, through another gateway, and covers every write since the last probe.
+So every write is checked for being whole and single, and about two a second at the very moment of their acknowledgement. A server that shows writes late by habit is caught at once, and one that does so once in a million is not.
+On a swamped server a probe waits like any query, and only two to four ran in a phase.
+
+**How does a run know what earlier runs did?** A file beside the client would be lost with it. Instead a load's rows follow from its number, and a correction's effect from its row's id, so a run reads the state from the server.
+It cannot know then whether a whole load was lost between two runs. So each run prints a fingerprint of the rows before and after it, and the script compares them.
+
+**When does a swamped run end?** At first it waited up to 90 s for every query that had been sent, only to learn how badly each had missed. Now the timed part ends 5 s after the last request is due, since Peak allows no longer wait.
+The client then hangs up on all queries but the sampled ones.
+
+## A wrong guess about distances
+
+The reference first measured to the nearest place of a burn on the ellipsoid, with a tolerance of a centimetre. One sampled `near_fires` then had 264 sightings for a burn where the reference had 265.
+That sighting is 499.85 m from one side of the burn. But PostGIS, and so Geoquilt, [chooses the nearest place on a sphere](geography.md), which is on another side, 500.04 m away. PostGIS confirmed the server's answer.
+The reference now chooses as they do, with the same tolerance. On 100,000 random pairs between 400 and 600 m apart, it is within 0.08 mm of PostGIS.
