@@ -1,5 +1,6 @@
 package org.geoquilt.expression;
 
+import org.geoquilt.expression.eval.TimeBuckets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -71,7 +72,11 @@ public final class ExpressionCompiler {
           yield call(call);
         }
         Evaluator ofEntry = new ExpressionCompiler(false).any(call.renumber(_ -> 0));
-        yield new DictionaryEvaluator(new ColumnValue(inputs.nextSetBit(0)), ofEntry, call.type());
+        Evaluator column = new ColumnValue(inputs.nextSetBit(0));
+        TimeBuckets buckets = TimeBuckets.of(call);
+        yield buckets == null
+            ? new DictionaryEvaluator(column, ofEntry, call.type())
+            : buckets.evaluator(column, ofEntry, call.type());
       }
     };
   }

@@ -4,7 +4,6 @@ import static org.geoquilt.scan.BlockRows.SIZE;
 import static org.geoquilt.scan.BlockRows.WORDS;
 
 import java.util.Arrays;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.PackedColumn.Lanes;
 
@@ -33,12 +32,11 @@ final class BlockOrder {
     blocks = Math.ceilDiv(rows, SIZE);
     offsets = new short[rows];
     fences = new long[(WORDS + 1) * blocks];
-    int[] unsorted = RowNumbers.range(0, Math.min(rows, SIZE));
-    long[] keys = new long[unsorted.length];
+    long[] keys = new long[rowsOf(0)];
     for (int block = 0; block < blocks; block++) {
       Checkpoint.poll();
       int count = rowsOf(block);
-      key.read(firstRow + block * SIZE, unsorted, count, 0, count, keys);
+      key.copy(firstRow + block * SIZE, firstRow + block * SIZE + count, keys, 0);
       short[] sorted = sort(keys, count, key.least(), key.greatest());
       System.arraycopy(sorted, 0, offsets, block * SIZE, count);
       for (int fence = 0; fence <= WORDS; fence++) {
@@ -101,11 +99,10 @@ final class BlockOrder {
     int bits = lanes.bits();
     long base = lanes.base();
     long[] words = new long[Math.ceilDiv(offsets.length, Long.SIZE) * bits];
-    int[] unsorted = RowNumbers.range(0, rowsOf(0));
-    long[] values = new long[unsorted.length];
+    long[] values = new long[rowsOf(0)];
     for (int block = 0; block < blocks; block++) {
       int count = rowsOf(block);
-      lanes.read(firstRow + block * SIZE, unsorted, count, 0, count, values);
+      lanes.copy(firstRow + block * SIZE, firstRow + block * SIZE + count, values, 0);
       for (int position = block * SIZE; position < block * SIZE + count; position++) {
         int bit = position * bits;
         words[bit >>> 6] |= (values[offsets[position]] - base) << bit;

@@ -1,5 +1,13 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.scan.PackedCondition.Field;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.type.Type;
+import java.util.function.Supplier;
+import java.util.List;
+import java.util.ArrayList;
 import java.util.Arrays;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
@@ -21,6 +29,9 @@ public final class BlockRows {
   private int firstRow;
   private int count;
 
+  /** Counts the changes of the selection. A batch of an earlier one can no longer use the copies. */
+  private long selections;
+
   /** Whether the rows are in the order of {@link #ordered}, and not ascending. */
   private boolean isReordered;
 
@@ -38,6 +49,7 @@ public final class BlockRows {
   public int select(int block, long[] wanted, boolean anyOrder) {
     firstRow = block * SIZE;
     isReordered = false;
+    selections++;
     Bitmaps.clearFrom(wanted, WORDS, scan.segment.rows() - firstRow);
     scan.keepLive(firstRow, wanted, WORDS);
     SegmentFilter filter = scan.filter();
@@ -80,6 +92,7 @@ public final class BlockRows {
 
   private void retain(int[] places) {
     count = places.length;
+    selections++;
     for (int i = 0; i < count; i++) {
       offsets[i] = offsets[places[i]];
     }
@@ -102,9 +115,11 @@ public final class BlockRows {
     if (packed == null) {
       LongVector read = (LongVector) scan.segment.read(column, rows());
       System.arraycopy(read.values(), 0, values, 0, count);
+    } else if (!isReordered && offsets[count - 1] - offsets[0] == count - 1) {
+      packed.values().copy(firstRow + offsets[0], firstRow + offsets[0] + count, values, 0);
     } else if (!isReordered) {
       packed.values().read(firstRow, offsets, count, offsets[0], offsets[count - 1] + 1, values);
-    } else if (!ordered.read(column, packed.values(), count, values)) {
+    } else if (!ordered.read(new Field(column, false), packed.values(), count, values)) {
       int end = Math.min(SIZE, scan.segment.rows() - firstRow);
       packed.values().read(firstRow, offsets, count, 0, end, values);
     }
@@ -112,7 +127,43 @@ public final class BlockRows {
 
   /** The scan's columns at the selected rows, of which nothing is read yet. */
   public Batch batch() {
-    return scan.batch(rows());
+    Batch stored = scan.batch(rows());
+    if (!isReordered || count == 0) {
+      return stored;
+    }
+    List<Vector> columns = new ArrayList<>(stored.columns());
+    long selection = selections;
+    for (int i = 0; i < columns.size(); i++) {
+      Type.Storage storage = scan.filter().type(i).storage();
+      int column = scan.tableColumn(i);
+      if (storage != Type.Storage.OBJECT && column != Scan.ROW_ID) {
+        Supplier<Vector> copy = () -> selection == selections ? readCopy(column, storage) : null;
+        columns.set(i, new CopiedColumn((StoredColumn) columns.get(i), copy));
+      }
+    }
+    return new Batch(count, columns);
+  }
+
+  /** Null unless the column's values and its NULLs both have copies. */
+  private Vector readCopy(int column, Type.Storage storage) {
+    PackedColumn packed = scan.segment.packed(column);
+    long[] values = new long[count];
+    boolean[] nulls = packed.nulls().greatest() == 0 ? null : new boolean[count];
+    boolean hasNulls =
+        nulls == null || ordered.read(new Field(column, true), packed.nulls(), count, values);
+    for (int i = 0; nulls != null && i < count; i++) {
+      nulls[i] = values[i] != 0;
+    }
+    if (!ordered.read(new Field(column, false), packed.values(), count, values) || !hasNulls) {
+      return null;
+    } else if (storage == Type.Storage.LONG) {
+      return new LongVector(values, nulls);
+    }
+    double[] doubles = new double[count];
+    for (int i = 0; i < count; i++) {
+      doubles[i] = Double.longBitsToDouble(values[i]);
+    }
+    return new DoubleVector(doubles, nulls);
   }
 
   private int[] rows() {

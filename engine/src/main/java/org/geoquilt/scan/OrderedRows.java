@@ -3,6 +3,7 @@ package org.geoquilt.scan;
 import static org.geoquilt.scan.BlockRows.SIZE;
 import static org.geoquilt.scan.BlockRows.WORDS;
 
+import org.geoquilt.storage.Unpacking;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -245,20 +246,19 @@ final class OrderedRows implements PackedCondition.Rows {
     runStart = -1;
   }
 
-  /** Writes a column's numbers at the selected rows. Returns false if it has no copy yet. */
-  boolean read(int column, Lanes lanes, int count, long[] values) {
+  /** Writes a field's numbers at the selected rows. Returns false if it has no copy yet. */
+  boolean read(Field field, Lanes lanes, int count, long[] values) {
     int bits = lanes.bits();
-    // The cache lines that the rows would touch in the segment are what a copy saves.
-    int saved = Math.min(WORDS, Math.ceilDiv(count * Byte.SIZE, Math.max(1, bits)));
-    long[] copy = bits <= 1 ? null : chunks[chosen].copy(new Field(column, false), lanes, saved);
+    // Each row may miss the cache in the segment, which costs as much as testing a word.
+    int saved = Math.min(WORDS, count);
+    long[] copy = bits == 0 ? null : chunks[chosen].copy(field, lanes, saved);
     if (copy == null) {
       return false;
     }
-    long base = lanes.base();
-    long mask = -1L >>> -bits;
-    for (int i = 0; i < count; i++) {
-      int bit = (runStart >= 0 ? runStart + i : positions[i]) * bits;
-      values[i] = base + ((copy[bit >>> 6] >>> bit) & mask);
+    if (runStart >= 0) {
+      Unpacking.unpack(lanes, copy, runStart, count, values, 0);
+    } else {
+      Unpacking.pick(lanes, copy, positions, 0, count, values);
     }
     return true;
   }

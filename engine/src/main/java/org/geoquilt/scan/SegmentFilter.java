@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.data.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
@@ -58,6 +59,11 @@ final class SegmentFilter {
 
   PackedCondition packed() {
     return packed;
+  }
+
+  /** The type of one of the scan's columns. */
+  Type type(int column) {
+    return filter.scan().types().get(column);
   }
 
   boolean passesAll() {

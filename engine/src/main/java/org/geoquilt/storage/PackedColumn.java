@@ -34,6 +34,9 @@ public record PackedColumn(Lanes nulls, Lanes values, Supplier<Vector> dictionar
      */
     void copyWords(int firstRow, int groups, long[] words);
 
+    /** Writes the numbers of the rows [from, to) to an array, from this place on. */
+    void copy(int from, int to, long[] values, int at);
+
     /**
      * Writes the numbers of the rows {@code firstRow + offsets[i]} for each i below the count. The
      * offsets lie in [from, to), in any order.

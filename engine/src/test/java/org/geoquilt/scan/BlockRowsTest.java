@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.expression.Expressions.call;
 
+import org.geoquilt.data.vector.Vector;
 import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -156,8 +157,16 @@ class BlockRowsTest {
       rows.readLongs(0, values);
       assertThat(values)
           .isEqualTo(IntStream.of(found).mapToLong(row -> firstColumn[row]).toArray());
-      assertThat(((LongVector) rows.batch().column(0).flat()).values()).isEqualTo(values);
+      int column = random.nextInt(types.size());
+      Vector read = rows.batch().column(column);
+      int[] some = IntStream.range(0, count).filter(i -> i % (1 + column * 3) == 0).toArray();
+      assertThat(boxed(read.take(some)))
+          .isEqualTo(boxed(stored.column(column).take(RowNumbers.take(found, some))));
     }
+  }
+
+  private static List<Object> boxed(Vector values) {
+    return IntStream.range(0, values.size()).mapToObj(values::get).toList();
   }
 
   private static long[] wanted(Random random) {

@@ -153,11 +153,18 @@ public final class BinaryFormat {
     if (sign != 0 && sign != NEGATIVE) {
       throw Numerics.notFinite();
     }
-    BigInteger digits = BigInteger.ZERO;
-    for (int group = 0; group < groups; group++) {
+    // Four groups fit in a long, and most numbers have no more.
+    long leading = 0;
+    for (int group = 0; group < Math.min(groups, 4); group++) {
+      leading = leading * GROUP.intValue() + in.getChar();
+    }
+    BigInteger digits = groups <= 4 ? null : BigInteger.valueOf(leading);
+    for (int group = 4; group < groups; group++) {
       digits = digits.multiply(GROUP).add(BigInteger.valueOf(in.getChar()));
     }
-    BigDecimal value = new BigDecimal(digits, (groups - 1 - weight) * Numerics.GROUP_DIGITS);
+    int places = (groups - 1 - weight) * Numerics.GROUP_DIGITS;
+    BigDecimal value =
+        digits == null ? BigDecimal.valueOf(leading, places) : new BigDecimal(digits, places);
     return Numerics.checked(
         (sign == 0 ? value : value.negate()).setScale(scale, RoundingMode.DOWN));
   }

@@ -12,6 +12,7 @@ import org.locationtech.jts.geom.Geometry;
 public final class HeapSize {
   private static final int OBJECT_BYTES = 48;
   private static final int LARGE_BYTES = 512;
+  private static final int LONG_DIGITS = 18;
 
   /** A JTS coordinate with its header and the reference to it. */
   public static final int VERTEX_BYTES = 36;
@@ -69,7 +70,8 @@ public final class HeapSize {
 
   /** Of the digits that do not fit in a long. */
   private static long extraBytes(BigDecimal number) {
-    int bits = number.unscaledValue().bitLength();
+    // The unscaled value of a small number would be a new object.
+    int bits = number.precision() <= LONG_DIGITS ? 0 : number.unscaledValue().bitLength();
     return bits < Long.SIZE ? 0 : bits / Byte.SIZE;
   }
 }

@@ -1,7 +1,7 @@
 package org.geoquilt.expression.eval;
 
+import org.geoquilt.data.vector.DoubleVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -40,13 +40,14 @@ public final class DictionaryEvaluator extends Evaluator {
   private final RangeDictionary window = new RangeDictionary();
   private Vector dictionary;
 
-  /** By id plus one, so that NULL comes first. Null until the dictionary is worth them. */
-  private Object[] results;
+  /**
+   * By id plus one, so that NULL comes first. Null until the dictionary is worth them. It is one
+   * object for each table, so that whoever reads the results can work once per entry as well.
+   */
+  private Vector results;
 
   private byte[] states;
-
-  /** One for each table, so that whoever reads the results can work once per entry as well. */
-  private Vector resultsAsVector;
+  private boolean hasNullResult;
 
   /** {@code ofEntry} evaluates the expression on a batch that holds only the column. */
   public DictionaryEvaluator(Evaluator column, Evaluator ofEntry, Type type) {
@@ -62,14 +63,17 @@ public final class DictionaryEvaluator extends Evaluator {
       return ofEntry.evaluate(alone(values));
     }
     int[] ids = entries.ids();
-    if (type.storage() == Type.Storage.OBJECT) {
-      return new DictionaryVector(resultsAsVector, Arrays.stream(ids).map(id -> id + 1).toArray());
-    }
-    Object[] taken = new Object[ids.length];
+    int[] places = new int[ids.length];
     for (int i = 0; i < ids.length; i++) {
-      taken[i] = results[ids[i] + 1];
+      places[i] = ids[i] + 1;
     }
-    return Vector.of(type, taken);
+    return switch (results) {
+      case LongVector longs when !hasNullResult -> new LongVector(longs.values()).take(places);
+      case DoubleVector doubles when !hasNullResult ->
+          new DoubleVector(doubles.values()).take(places);
+      case ObjectVector _ -> new DictionaryVector(results, places);
+      default -> results.take(places);
+    };
   }
 
   @Override
@@ -122,9 +126,9 @@ public final class DictionaryEvaluator extends Evaluator {
       int size = dictionary.size();
       boolean worthIt =
           size <= MAX_ENTRIES && (again || size <= MAX_ENTRIES_PER_ROW * values.size());
-      results = worthIt ? new Object[size + 1] : null;
+      results = worthIt ? Vector.of(type, new Object[size + 1]) : null;
       states = worthIt ? new byte[size + 1] : null;
-      resultsAsVector = worthIt ? new ObjectVector(results) : null;
+      hasNullResult = false;
     }
     if (results != null) {
       evaluateUnseen(values.ids());
@@ -148,10 +152,25 @@ public final class DictionaryEvaluator extends Evaluator {
     dictionary = null; // An error must not leave entries marked as evaluated.
     Vector computed = ofEntry.evaluate(alone(source.take(entries)));
     for (int i = 0; i < entries.length; i++) {
-      results[entries[i] + 1] = computed.get(i);
-      states[entries[i] + 1] = ONE.equals(computed.get(i)) ? TRUE : OTHER;
+      store(entries[i] + 1, computed.get(i));
     }
     dictionary = source;
+  }
+
+  /** A place that has not been stored to is NULL. */
+  private void store(int place, Object result) {
+    states[place] = ONE.equals(result) ? TRUE : OTHER;
+    if (result == null) {
+      hasNullResult = true;
+    } else if (results instanceof LongVector(long[] values, boolean[] nulls)) {
+      values[place] = (Long) result;
+      nulls[place] = false;
+    } else if (results instanceof DoubleVector(double[] values, boolean[] nulls)) {
+      values[place] = (Double) result;
+      nulls[place] = false;
+    } else {
+      ((ObjectVector) results).values()[place] = result;
+    }
   }
 
   private static Batch alone(Vector values) {

@@ -44,7 +44,7 @@ final class ColumnReader {
         values.readDoubles(selection, doubles);
         yield new DoubleVector(doubles, isNull);
       }
-      case OBJECT -> objects.ids() == null ? readObjects(rows, isNull) : readIds(selection, isNull);
+      case OBJECT -> objects.ids() == null ? readObjects(selection, isNull) : readIds(selection, isNull);
     };
   }
 
@@ -59,29 +59,33 @@ final class ColumnReader {
       return null;
     }
     int[] rows = selection.rows();
-    long[] flags = nulls.read(selection);
+    long[] flags = nulls.readBriefly(selection);
     boolean[] isNull = new boolean[rows.length];
     for (int i = 0; i < rows.length; i++) {
-      isNull[i] = rows[i] < 0 || flags[i] != 0;
+      isNull[i] = ((rows[i] >> 31) | flags[i]) != 0;
     }
     return isNull;
   }
 
-  private Vector readObjects(int[] rows, boolean[] isNull) {
+  private Vector readObjects(RowSelection selection, boolean[] isNull) {
+    int[] rows = selection.rows();
     Object[] read = new Object[rows.length];
+    if (selection.highest() < 0) {
+      return new ObjectVector(read);
+    }
+    PackedBlobs.Extents extents = objects.extents(selection);
     HeapGuard guard = new HeapGuard();
     for (int i = 0; i < rows.length; i++) {
       if (isNull == null || !isNull[i]) {
-        read[i] =
-            i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.copy(rows[i]), guard);
+        read[i] = i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(extents.copy(i), guard);
       }
     }
     return new ObjectVector(read);
   }
 
   private Vector readIds(RowSelection selection, boolean[] isNull) {
-    long[] stored = objects.ids().read(selection);
-    int[] ids = new int[stored.length];
+    long[] stored = objects.ids().readBriefly(selection);
+    int[] ids = new int[selection.rows().length];
     for (int i = 0; i < ids.length; i++) {
       ids[i] = isNull != null && isNull[i] ? -1 : objects.requireEntry(stored[i]);
     }

@@ -49,13 +49,10 @@ final class PackedBlobs implements Blobs {
 
   /** Visits some rows, none of them -1, if there is no dictionary. Returns whether it saw all. */
   boolean visit(int[] rows, Visitor visitor) {
-    int[] next = new int[rows.length];
-    Arrays.setAll(next, i -> rows[i] + 1);
-    long[] from = starts.read(RowSelection.of(rows));
-    long[] to = starts.read(RowSelection.of(next));
+    Extents extents = extents(RowSelection.of(rows));
     for (int i = 0; i < rows.length; ) {
-      long start = packing.offset() + from[i];
-      long length = to[i] - from[i];
+      long start = packing.offset() + extents.from[i];
+      long length = extents.to[i] - extents.from[i];
       long inPage = start & (Blocks.BLOCK_BYTES - 1);
       boolean wanted;
       if (inPage + length > Blocks.BLOCK_BYTES || !blocks.holds(start, length)) {
@@ -73,6 +70,64 @@ final class PackedBlobs implements Blobs {
       i++;
     }
     return true;
+  }
+
+  /** Where the bytes of some rows lie, if there is no dictionary. Row -1 stands for any row. */
+  Extents extents(RowSelection rows) {
+    int[] next = new int[rows.rows().length];
+    int[] existing = rows.existing();
+    for (int i = 0; i < next.length; i++) {
+      next[i] = existing[i] + 1;
+    }
+    return new Extents(starts.read(rows), starts.read(RowSelection.of(next)));
+  }
+
+  /** The bounds of some rows' bytes. They are read together, so their cache misses overlap. */
+  final class Extents {
+    /** The most bytes that are copied at once for several rows. */
+    private static final int WINDOW_BYTES = 4096;
+
+    private final long[] from;
+    private final long[] to;
+
+    /** A copy of the bytes from {@link #windowStart} on, which serves all the rows in it. */
+    private byte[] window = {};
+
+    private long windowStart;
+
+    private Extents(long[] from, long[] to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    /** The bytes of the row at this position, as an array of the caller's own. */
+    byte[] copy(int position) {
+      long start = from[position];
+      long end = to[position];
+      if (start < windowStart || end > windowStart + window.length || end < start) {
+        long windowEnd = end;
+        for (int next = position + 1; next < to.length && end >= start; next++) {
+          if (from[next] < start || to[next] > start + WINDOW_BYTES) {
+            break;
+          }
+          windowEnd = Math.max(windowEnd, to[next]);
+        }
+        byte[] bytes = checkedBytes(start, windowEnd);
+        if (windowEnd == end) {
+          return bytes;
+        }
+        window = bytes;
+        windowStart = start;
+      }
+      return Arrays.copyOfRange(window, (int) (start - windowStart), (int) (end - windowStart));
+    }
+
+    private byte[] checkedBytes(long start, long end) {
+      if (!blocks.holds(packing.offset() + start, end - start)) {
+        throw blocks.corruption("a value lies outside its body");
+      }
+      return blocks.bytes(packing.offset() + start, packing.offset() + end);
+    }
   }
 
   /** The length of a row's bytes, which are not read. */

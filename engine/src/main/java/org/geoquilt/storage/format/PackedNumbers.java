@@ -4,6 +4,8 @@ import static org.geoquilt.storage.format.Blocks.CHAR;
 import static org.geoquilt.storage.format.Blocks.DOUBLE;
 import static org.geoquilt.storage.format.Blocks.LONG;
 
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.storage.Unpacking;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
@@ -20,11 +22,33 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
   private static final int DENSE_BYTES_A_ROW = 16;
 
   /** Lanes are copied here, which stays in the processor's cache as new arrays do not. */
-  private record Scratch(long[] words, char[] chars) {
-    static final int BYTES = 8 << 10;
-    static final ThreadLocal<Scratch> OWN =
-        ThreadLocal.withInitial(
-            () -> new Scratch(new long[BYTES / Long.BYTES + 1], new char[BYTES / Character.BYTES]));
+  private static final class Scratch {
+    static final ThreadLocal<Scratch> OWN = ThreadLocal.withInitial(Scratch::new);
+
+    /** A longer array is not kept. */
+    static final int MOST_KEPT = Batch.TARGET_ROWS;
+
+    long[] words = {};
+    char[] chars = {};
+    long[] values = {};
+
+    long[] words(int count) {
+      long[] room = count <= words.length ? words : new long[count];
+      words = count <= MOST_KEPT ? room : words;
+      return room;
+    }
+
+    char[] chars(int count) {
+      char[] room = count <= chars.length ? chars : new char[count];
+      chars = count <= MOST_KEPT ? room : chars;
+      return room;
+    }
+
+    long[] values(int count) {
+      long[] room = count <= values.length ? values : new long[count];
+      values = count <= MOST_KEPT ? room : values;
+      return room;
+    }
   }
 
   private final Blocks blocks;
@@ -105,19 +129,26 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
       blocks.copyWords(position(from), values, at, to - from);
     } else {
       int first = from & -(Long.SIZE / bits);
-      long[] words = words(first, to);
-      for (int row = from; row < to; row++) {
-        values[at + row - from] = lane(words, row - first);
-      }
+      Unpacking.unpack(this, words(first, to), from - first, to - from, values, at);
     }
   }
 
   /** The numbers of these rows; any number for row -1. */
   long[] read(RowSelection selection) {
-    long[] values = new long[selection.rows().length];
-    if (selection.highest() >= 0) {
-      int end = selection.highest() + 1;
-      read(0, selection.existing(), values.length, selection.lowest(), end, values);
+    return read(selection, new long[selection.rows().length]);
+  }
+
+  /** The same, in an array that may be longer, until this thread next asks for any numbers. */
+  long[] readBriefly(RowSelection selection) {
+    return read(selection, Scratch.OWN.get().values(selection.rows().length));
+  }
+
+  private long[] read(RowSelection selection, long[] values) {
+    int end = selection.highest() + 1;
+    if (selection.consecutive()) {
+      copy(selection.lowest(), end, values, 0);
+    } else if (end > 0) {
+      read(0, selection.existing(), selection.rows().length, selection.lowest(), end, values);
     }
     return values;
   }
@@ -140,7 +171,7 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
       pickChars(firstRow, from, to, offsets, count, values);
     } else {
       int first = (firstRow + from) & -(Long.SIZE / bits);
-      pick(words(first, firstRow + to), first - firstRow, offsets, count, values);
+      Unpacking.pick(this, words(first, firstRow + to), offsets, firstRow - first, count, values);
     }
   }
 
@@ -150,19 +181,24 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
 
   /** Reads from offsets[first] on while they lie in one block, and returns where to go on. */
   private int pickFromOnePage(int firstRow, int[] offsets, int first, int count, long[] values) {
-    long start = position(firstRow + offsets[first]);
+    long start = position(firstRow + offsets[first]) & -Blocks.BLOCK_BYTES;
     Page page = blocks.page(start);
+    MemorySegment bytes = page.bytes;
+    long firstBit = (offset - start) * Byte.SIZE + (long) firstRow * bits;
     int i = first;
-    for (; i < count && (position(firstRow + offsets[i]) ^ start) < Blocks.BLOCK_BYTES; i++) {
-      values[i] = lane(page, (long) (firstRow + offsets[i]) * bits);
+    for (; i < count; i++) {
+      long bit = firstBit + (long) offsets[i] * bits;
+      if ((bit & -((long) Blocks.BLOCK_BYTES * Byte.SIZE)) != 0) {
+        break;
+      }
+      values[i] = base + ((bytes.get(LONG, (bit >>> 6) << 3) >>> bit) & mask);
     }
     return page.wasPresent() ? i : first;
   }
 
   /** The width of most dates and small numbers, which needs no shifting. */
   private void pickChars(int firstRow, int from, int to, int[] rows, int count, long[] values) {
-    char[] own = Scratch.OWN.get().chars;
-    char[] chars = to - from <= own.length ? own : new char[to - from];
+    char[] chars = Scratch.OWN.get().chars(to - from);
     blocks.copy(
         position(firstRow + from),
         Character.BYTES,
@@ -176,21 +212,9 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
   /** The lanes from a row that starts a word, until this thread next asks for any. */
   private long[] words(int first, int to) {
     int count = Math.ceilDiv(to - first, Long.SIZE / bits);
-    long[] own = Scratch.OWN.get().words;
-    long[] words = count <= own.length ? own : new long[count];
+    long[] words = Scratch.OWN.get().words(count);
     blocks.copyWords(position(first), words, 0, count);
     return words;
-  }
-
-  private void pick(long[] words, int first, int[] rows, int count, long[] values) {
-    for (int i = 0; i < count; i++) {
-      values[i] = lane(words, rows[i] - first);
-    }
-  }
-
-  private long lane(long[] words, int lane) {
-    long bit = (long) lane * bits;
-    return base + ((words[(int) (bit >>> 6)] >>> bit) & mask);
   }
 
   /** The doubles of these rows; any number for row -1. */
@@ -205,7 +229,7 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
           (page, start, at, n) -> MemorySegment.copy(page, DOUBLE, start, values, at, n));
       return;
     }
-    long[] read = read(selection);
+    long[] read = readBriefly(selection);
     for (int i = 0; i < count; i++) {
       values[i] = Double.longBitsToDouble(read[i]);
     }

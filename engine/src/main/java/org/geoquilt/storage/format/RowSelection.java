@@ -1,7 +1,5 @@
 package org.geoquilt.storage.format;
 
-import java.util.Arrays;
-
 /**
  * A selection vector: rows that are about to be read, and what one pass over them shows.
  *
@@ -41,6 +39,10 @@ record RowSelection(int[] rows, int lowest, int highest, boolean padded, boolean
 
   /** The rows, with one that exists in place of each -1. */
   int[] existing() {
-    return padded ? Arrays.stream(rows).map(row -> Math.max(row, lowest)).toArray() : rows;
+    int[] existing = padded ? new int[rows.length] : rows;
+    for (int i = 0; padded && i < rows.length; i++) {
+      existing[i] = Math.max(rows[i], lowest);
+    }
+    return existing;
   }
 }
