@@ -1,6 +1,5 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.expression.eval.TimeBuckets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.eval.NullCheck;
 import org.geoquilt.expression.eval.PacedCondition;
 import org.geoquilt.expression.eval.RangeCheck;
+import org.geoquilt.expression.eval.TimeBuckets;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;

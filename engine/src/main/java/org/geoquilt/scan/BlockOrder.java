@@ -49,6 +49,10 @@ final class BlockOrder {
     return (long) Short.BYTES * offsets.length + (long) Long.BYTES * fences.length;
   }
 
+  int blocks() {
+    return blocks;
+  }
+
   int rowsOf(int block) {
     return Math.min(SIZE, offsets.length - block * SIZE);
   }

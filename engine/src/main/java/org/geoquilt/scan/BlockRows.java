@@ -1,16 +1,16 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.scan.PackedCondition.Field;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.data.vector.DoubleVector;
-import org.geoquilt.data.type.Type;
-import java.util.function.Supplier;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.scan.PackedCondition.Field;
 import org.geoquilt.storage.PackedColumn;
 
 /**
@@ -29,7 +29,9 @@ public final class BlockRows {
   private int firstRow;
   private int count;
 
-  /** Counts the changes of the selection. A batch of an earlier one can no longer use the copies. */
+  /**
+   * Counts the changes of the selection. A batch of an earlier one can no longer use the copies.
+   */
   private long selections;
 
   /** Whether the rows are in the order of {@link #ordered}, and not ascending. */

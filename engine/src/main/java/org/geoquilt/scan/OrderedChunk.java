@@ -2,7 +2,9 @@ package org.geoquilt.scan;
 
 import static org.geoquilt.scan.BlockRows.SIZE;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.scan.PackedCondition.Field;
@@ -33,6 +35,15 @@ final class OrderedChunk {
   private final Field key;
   private final Amortized<BlockOrder> order;
   private final Map<Field, Amortized<long[]>> copies = new HashMap<>(4);
+
+  /** The copies that this scan has used, and the widths of their lanes. */
+  private final List<Copy> used = new ArrayList<>();
+
+  /** It is never read. Storing to it keeps the compiler from dropping the prefetching loads. */
+  @SuppressWarnings("unused")
+  private long prefetchedSum;
+
+  private record Copy(long[] words, int bits, boolean isKey) {}
 
   private record OrderKey(int chunk, Field key) {}
 
@@ -65,6 +76,9 @@ final class OrderedChunk {
    */
   long[] copy(Field field, Lanes lanes, int work) {
     Amortized<long[]> copy = copies.get(field);
+    if (copy != null && copy.get() != null) {
+      return copy.get();
+    }
     if (copy == null) {
       copy = new Amortized<>(context, segment, new CopyKey(chunk, key, field), long[].class);
       copies.put(field, copy);
@@ -76,6 +90,33 @@ final class OrderedChunk {
           () -> order().copy(lanes),
           words -> (long) Long.BYTES * words.length);
     }
+    if (copy.get() != null) {
+      used.add(new Copy(copy.get(), lanes.bits(), field.equals(key)));
+    }
     return copy.get();
+  }
+
+  /** Reads each cache line that the order and the used copies have for some words of a block. */
+  void prefetch(int firstWord, long candidates, long edges) {
+    short[] offsets = order().offsets;
+    long sum = 0;
+    for (long left = candidates; left != 0; left &= left - 1) {
+      int position = (firstWord + Long.numberOfTrailingZeros(left)) * Long.SIZE;
+      sum += offsets[position] + offsets[Math.min(position + Long.SIZE / 2, offsets.length - 1)];
+    }
+    for (int i = 0; i < used.size(); i++) {
+      Copy copy = used.get(i);
+      sum += touch(copy.words, copy.bits, firstWord, copy.isKey ? edges : candidates);
+    }
+    prefetchedSum = sum;
+  }
+
+  private static long touch(long[] words, int bits, int firstWord, long wanted) {
+    long sum = 0;
+    for (; wanted != 0; wanted &= wanted - 1) {
+      int at = (firstWord + Long.numberOfTrailingZeros(wanted)) * bits;
+      sum += words[at] + words[at + bits / 2] + words[at + bits - 1];
+    }
+    return sum;
   }
 }

@@ -3,7 +3,6 @@ package org.geoquilt.scan;
 import static org.geoquilt.scan.BlockRows.SIZE;
 import static org.geoquilt.scan.BlockRows.WORDS;
 
-import org.geoquilt.storage.Unpacking;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.geoquilt.scan.PackedCondition.Field;
 import org.geoquilt.scan.PackedCondition.Leaf;
 import org.geoquilt.storage.PackedColumn.Lanes;
 import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.Unpacking;
 
 /**
  * Selection from sorted projections: finds a block's rows that pass a condition in copies of its
@@ -39,18 +39,13 @@ final class OrderedRows implements PackedCondition.Rows {
   /** The terms of the conjunction that an order could serve, and the chunk's order for each. */
   private final List<Leaf> keys = new ArrayList<>();
 
-  private final OrderedChunk[] chunks;
+  private final SliceSearch[] searches;
   private final long[][] copies;
   private final long[] bitmap = new long[WORDS];
   private int chunk = -1;
 
   /** The place in {@link #keys} of the order that serves this chunk, or -1. */
   private int chosen;
-
-  /** A bit for each word of the block that may have a key in range, and for those at the ends. */
-  private long candidates;
-
-  private long edges;
 
   /** The position in the chunk that the bitmap begins at. */
   private int start;
@@ -71,7 +66,7 @@ final class OrderedRows implements PackedCondition.Rows {
         keys.add(leaf);
       }
     }
-    chunks = new OrderedChunk[keys.size()];
+    searches = new SliceSearch[keys.size()];
     copies = new long[leaves.size()][];
   }
 
@@ -99,13 +94,15 @@ final class OrderedRows implements PackedCondition.Rows {
       return -1;
     }
     Leaf key = keys.get(chosen);
-    BlockOrder order = chunks[chosen].order();
-    findCandidates(key, order, inChunk);
+    SliceSearch search = searches[chosen];
+    BlockOrder order = search.chunk.order();
+    long candidates = search.candidates(inChunk);
     if (!context.takesFastPath(isQuicker(key, Long.bitCount(candidates), anyOrder))
         || !findCopies()) {
       return -1;
     }
-    int words = candidates == 0 ? 0 : testCandidates(key, order, inChunk);
+    search.prefetch(inChunk);
+    int words = candidates == 0 ? 0 : testCandidates(key, search, inChunk);
     int count = Bitmaps.count(bitmap, words);
     if (count == 0) {
       return 0;
@@ -125,8 +122,8 @@ final class OrderedRows implements PackedCondition.Rows {
     }
     Leaf key = keys.get(best);
     if (context.takesFastPath(isQuicker(key, 1 + passed * WORDS / wantedRows, anyOrder))) {
-      chunks[best].payForOrder(key.lanes, work);
-      chosen = chunks[best].order() == null ? -1 : best;
+      searches[best].chunk.payForOrder(key.lanes, work);
+      chosen = searches[best].chunk.order() == null ? -1 : best;
     }
   }
 
@@ -143,26 +140,14 @@ final class OrderedRows implements PackedCondition.Rows {
     chosen = -1;
     Arrays.fill(copies, null);
     int fewest = Integer.MAX_VALUE;
-    for (int i = 0; i < chunks.length; i++) {
-      chunks[i] = new OrderedChunk(context, segment, chunk, keys.get(i).field);
-      if (chunks[i].order() != null) {
-        findCandidates(keys.get(i), chunks[i].order(), inChunk);
-        chosen = Long.bitCount(candidates) < fewest ? i : chosen;
-        fewest = Math.min(fewest, Long.bitCount(candidates));
-      }
-    }
-  }
-
-  private void findCandidates(Leaf key, BlockOrder order, int inChunk) {
-    candidates = 0;
-    edges = 0;
-    int words = Math.ceilDiv(order.rowsOf(inChunk), Long.SIZE);
-    for (int range = 0; range < key.values.size(); range++) {
-      int first = order.firstWordFrom(inChunk, key.values.low(range));
-      int end = Math.min(words, order.wordsUpTo(inChunk, key.values.high(range)));
-      if (first < end) {
-        candidates |= (-1L << first) & (-1L >>> -end);
-        edges |= (1L << first) | (1L << (end - 1));
+    for (int i = 0; i < searches.length; i++) {
+      Leaf key = keys.get(i);
+      searches[i] =
+          new SliceSearch(new OrderedChunk(context, segment, chunk, key.field), key.values);
+      if (searches[i].chunk.order() != null) {
+        int words = Long.bitCount(searches[i].candidates(inChunk));
+        chosen = words < fewest ? i : chosen;
+        fewest = Math.min(fewest, words);
       }
     }
   }
@@ -171,7 +156,7 @@ final class OrderedRows implements PackedCondition.Rows {
     boolean hasAll = true;
     for (int i = 0; i < copies.length; i++) {
       if (copies[i] == null) {
-        copies[i] = chunks[chosen].copy(leaves.get(i).field, leaves.get(i).lanes, work);
+        copies[i] = searches[chosen].chunk.copy(leaves.get(i).field, leaves.get(i).lanes, work);
         hasAll &= copies[i] != null;
       }
     }
@@ -180,7 +165,9 @@ final class OrderedRows implements PackedCondition.Rows {
 
   /** Fills the bitmap from the first candidate word to the last, and returns its length. */
   @SuppressWarnings("ReferenceEquality")
-  private int testCandidates(Leaf key, BlockOrder order, int inChunk) {
+  private int testCandidates(Leaf key, SliceSearch search, int inChunk) {
+    long candidates = search.candidates(inChunk);
+    int rows = search.chunk.order().rowsOf(inChunk);
     int first = Long.numberOfTrailingZeros(candidates);
     int end = Long.SIZE - Long.numberOfLeadingZeros(candidates);
     int words = end - first;
@@ -188,9 +175,9 @@ final class OrderedRows implements PackedCondition.Rows {
     for (int word = 0; word < words; word++) {
       bitmap[word] = -((candidates >>> (first + word)) & 1);
     }
-    bitmap[words - 1] = -1L >>> Math.max(0, end * Long.SIZE - order.rowsOf(inChunk));
+    bitmap[words - 1] = -1L >>> Math.max(0, end * Long.SIZE - rows);
     long[] keyLanes = copies[leaves.indexOf(key)];
-    for (long left = edges >>> first; left != 0; left &= left - 1) {
+    for (long left = search.edges(inChunk) >>> first; left != 0; left &= left - 1) {
       int word = Long.numberOfTrailingZeros(left);
       key.matcher()
           .keep(keyLanes, (start / Long.SIZE + word) * key.lanes.bits(), bitmap, word, word + 1);
@@ -251,7 +238,7 @@ final class OrderedRows implements PackedCondition.Rows {
     int bits = lanes.bits();
     // Each row may miss the cache in the segment, which costs as much as testing a word.
     int saved = Math.min(WORDS, count);
-    long[] copy = bits == 0 ? null : chunks[chosen].copy(field, lanes, saved);
+    long[] copy = bits == 0 ? null : searches[chosen].chunk.copy(field, lanes, saved);
     if (copy == null) {
       return false;
     }

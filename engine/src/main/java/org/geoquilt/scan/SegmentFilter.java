@@ -1,8 +1,8 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.data.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.storage.Segment;

@@ -61,7 +61,12 @@ public final class Unpacking {
 
   /** Writes the number of the lane {@code positions[i] + shift} for each i below the count. */
   public static void pick(
-      PackedColumn.Lanes lanes, long[] words, int[] positions, int shift, int count, long[] values) {
+      PackedColumn.Lanes lanes,
+      long[] words,
+      int[] positions,
+      int shift,
+      int count,
+      long[] values) {
     int bits = lanes.bits();
     long base = lanes.base();
     long mask = -1L >>> -bits;

@@ -1,11 +1,11 @@
 package org.geoquilt.expression.eval;
 
-import org.geoquilt.data.vector.DoubleVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;

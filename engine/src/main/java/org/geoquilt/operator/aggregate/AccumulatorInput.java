@@ -90,6 +90,12 @@ public final class AccumulatorInput {
   }
 
   private void addUnlessNull(Batch arguments, int[] groups, Accumulator accumulator) {
+    if (strictArguments == 1
+        && arguments.columns().size() == 1
+        && nulls(arguments.column(0)) != null) {
+      addPresentNumbers(arguments.column(0), groups, accumulator);
+      return;
+    }
     Batch kept = arguments;
     int[] keptGroups = groups;
     for (int i = 0; i < strictArguments; i++) {
@@ -100,6 +106,40 @@ public final class AccumulatorInput {
       }
     }
     accumulator.add(keptGroups, kept.columns());
+  }
+
+  /** The usual case of the same, in one pass: one column of numbers that may have NULLs. */
+  private static void addPresentNumbers(Vector numbers, int[] groups, Accumulator accumulator) {
+    boolean[] nulls = nulls(numbers);
+    int count = 0;
+    for (int row = 0; row < numbers.size(); row++) {
+      count += nulls[row] ? 0 : 1;
+    }
+    int[] keptGroups = new int[count];
+    if (numbers instanceof LongVector(long[] values, _)) {
+      long[] kept = new long[count];
+      for (int row = 0, at = 0; at < count; at += nulls[row++] ? 0 : 1) {
+        kept[at] = values[row];
+        keptGroups[at] = groups[row];
+      }
+      accumulator.add(keptGroups, List.of(new LongVector(kept)));
+    } else if (numbers instanceof DoubleVector(double[] values, _)) {
+      double[] kept = new double[count];
+      for (int row = 0, at = 0; at < count; at += nulls[row++] ? 0 : 1) {
+        kept[at] = values[row];
+        keptGroups[at] = groups[row];
+      }
+      accumulator.add(keptGroups, List.of(new DoubleVector(kept)));
+    }
+  }
+
+  /** Null unless these are flat numbers that may have NULLs. */
+  private static boolean[] nulls(Vector vector) {
+    return switch (vector) {
+      case LongVector longs -> longs.nulls();
+      case DoubleVector doubles -> doubles.nulls();
+      default -> null;
+    };
   }
 
   /** The rows that are not NULL, or null if that is all of them. */

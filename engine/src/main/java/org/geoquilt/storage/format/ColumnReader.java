@@ -44,7 +44,8 @@ final class ColumnReader {
         values.readDoubles(selection, doubles);
         yield new DoubleVector(doubles, isNull);
       }
-      case OBJECT -> objects.ids() == null ? readObjects(selection, isNull) : readIds(selection, isNull);
+      case OBJECT ->
+          objects.ids() == null ? readObjects(selection, isNull) : readIds(selection, isNull);
     };
   }
 

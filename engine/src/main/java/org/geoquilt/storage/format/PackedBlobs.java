@@ -84,16 +84,18 @@ final class PackedBlobs implements Blobs {
 
   /** The bounds of some rows' bytes. They are read together, so their cache misses overlap. */
   final class Extents {
-    /** The most bytes that are copied at once for several rows. */
-    private static final int WINDOW_BYTES = 4096;
+    /** Copying this much for each wanted row costs less than copying the rows one by one. */
+    private static final int DENSE_BYTES_A_ROW = 192;
+
+    private static final int MOST_SPAN_BYTES = 1 << 18;
 
     private final long[] from;
     private final long[] to;
 
-    /** A copy of the bytes from {@link #windowStart} on, which serves all the rows in it. */
-    private byte[] window = {};
+    /** All the bytes from the first row to the last, if the rows lie densely in them; or null. */
+    private byte[] span;
 
-    private long windowStart;
+    private long spanStart = Long.MAX_VALUE;
 
     private Extents(long[] from, long[] to) {
       this.from = from;
@@ -102,24 +104,26 @@ final class PackedBlobs implements Blobs {
 
     /** The bytes of the row at this position, as an array of the caller's own. */
     byte[] copy(int position) {
+      if (spanStart == Long.MAX_VALUE) {
+        copySpan();
+      }
       long start = from[position];
       long end = to[position];
-      if (start < windowStart || end > windowStart + window.length || end < start) {
-        long windowEnd = end;
-        for (int next = position + 1; next < to.length && end >= start; next++) {
-          if (from[next] < start || to[next] > start + WINDOW_BYTES) {
-            break;
-          }
-          windowEnd = Math.max(windowEnd, to[next]);
-        }
-        byte[] bytes = checkedBytes(start, windowEnd);
-        if (windowEnd == end) {
-          return bytes;
-        }
-        window = bytes;
-        windowStart = start;
+      return span == null || end < start
+          ? checkedBytes(start, end)
+          : Arrays.copyOfRange(span, (int) (start - spanStart), (int) (end - spanStart));
+    }
+
+    private void copySpan() {
+      long end = Long.MIN_VALUE;
+      for (int i = 0; i < from.length; i++) {
+        spanStart = Math.min(spanStart, from[i]);
+        end = Math.max(end, to[i]);
       }
-      return Arrays.copyOfRange(window, (int) (start - windowStart), (int) (end - windowStart));
+      if (from.length > 1
+          && end - spanStart <= Math.min(MOST_SPAN_BYTES, (long) DENSE_BYTES_A_ROW * from.length)) {
+        span = checkedBytes(spanStart, end);
+      }
     }
 
     private byte[] checkedBytes(long start, long end) {

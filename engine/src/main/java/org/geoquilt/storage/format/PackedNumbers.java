@@ -4,12 +4,12 @@ import static org.geoquilt.storage.format.Blocks.CHAR;
 import static org.geoquilt.storage.format.Blocks.DOUBLE;
 import static org.geoquilt.storage.format.Blocks.LONG;
 
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.storage.Unpacking;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.storage.PackedColumn;
+import org.geoquilt.storage.Unpacking;
 import org.geoquilt.storage.buffer.Page;
 
 /**
