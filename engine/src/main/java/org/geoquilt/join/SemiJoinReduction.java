@@ -58,11 +58,12 @@ final class SemiJoinReduction {
   }
 
   /**
-   * Reduces the live rows of a segment of shapes, if that is likely to pay.
+   * Reduces the live rows of a segment of shapes, if that is likely to pay, and returns whether it
+   * did.
    *
    * @param candidates about how many of them would probe otherwise
    */
-  static void reduce(
+  static boolean reduce(
       FilteredSegmentIndex probes,
       int candidates,
       JoinEdge edge,
@@ -71,7 +72,7 @@ final class SemiJoinReduction {
     long rows = side.indexes().stream().mapToLong(each -> each.scan().segment.ownRows()).sum();
     if (!side.srids().accepts(probes.scan.segment.srids())
         || !context.takesFastPath(rows <= (long) FILTERED_ROWS_A_PROBE * candidates)) {
-      return;
+      return false;
     }
     long live = 0;
     for (SideIndex each : side.indexes()) {
@@ -81,11 +82,13 @@ final class SemiJoinReduction {
       live += stored(each).live.count();
     }
     double cover = ((JoinSide.IndexedSide) edge.side()).geometry().cover();
-    if (context.takesFastPath(live <= candidates && cover * live <= DENSE * rows)) {
-      SemiJoinReduction reduction = new SemiJoinReduction(probes, side, context);
-      side.indexes().forEach(each -> reduction.keepMatchesOf(stored(each)));
-      probes.live.retainOnly(reduction.kept);
+    if (!context.takesFastPath(live <= candidates && cover * live <= DENSE * rows)) {
+      return false;
     }
+    SemiJoinReduction reduction = new SemiJoinReduction(probes, side, context);
+    side.indexes().forEach(each -> reduction.keepMatchesOf(stored(each)));
+    probes.live.retainOnly(reduction.kept);
+    return true;
   }
 
   private static FilteredSegmentIndex stored(SideIndex side) {

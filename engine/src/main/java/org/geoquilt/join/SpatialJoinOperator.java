@@ -103,19 +103,19 @@ public final class SpatialJoinOperator implements AutoCloseable {
   }
 
   /**
-   * Removes, from the live rows of a segment, shapes that this join would drop.
+   * Removes, from the live rows of a segment, shapes that this join would drop. Returns false if it
+   * has not tried.
    *
    * @param column where their tiled column is in the input
    * @param candidates about how many of them would probe otherwise
    */
-  public void reduce(FilteredSegmentIndex probes, int column, int candidates) {
+  public boolean reduce(FilteredSegmentIndex probes, int column, int candidates) {
     Segment segment = probes.scan.segment;
-    if (candidates > 0
+    return candidates > 0
         && !segment.onlyPoints()
         && SemiJoinReduction.suits(plan)
-        && plan.probesWith(column)) {
-      SemiJoinReduction.reduce(probes, candidates, plan, side(), task.context);
-    }
+        && plan.probesWith(column)
+        && SemiJoinReduction.reduce(probes, candidates, plan, side(), task.context);
   }
 
   /** The joined rows. Closing them closes the input, but not this operator. */

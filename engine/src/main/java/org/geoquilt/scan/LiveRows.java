@@ -49,8 +49,9 @@ public final class LiveRows {
 
   /** Returns the bits of the 64 rows from {@code 64 * index} on. Those past the end are 0. */
   public long word(int index) {
-    if (!filtered[index / BLOCK_WORDS]) {
-      filter(index / BLOCK_WORDS);
+    int block = index >>> (BLOCK_SHIFT - WORD_SHIFT);
+    if (!filtered[block]) {
+      filter(block);
     }
     return words[index];
   }

@@ -45,7 +45,7 @@ public final class RowRanges {
     return kept;
   }
 
-  int rows() {
+  public int rows() {
     int rows = 0;
     for (int i = position; i < bounds.size(); i += 2) {
       rows += bounds.getInt(i + 1) - bounds.getInt(i);

@@ -18,6 +18,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
@@ -77,6 +78,11 @@ public sealed class SegmentScan permits SecondaryScan {
         .filter(split -> split.segment().rows() > 0)
         .map(split -> new SegmentScan(filter, table, split, context))
         .toList();
+  }
+
+  /** Whether a row that passes once may fail when it is tested again. */
+  public boolean hasVolatileFilter() {
+    return !Determinism.canMove(scan.filter());
   }
 
   public boolean passesAll() {

@@ -214,11 +214,10 @@ public final class JoinIndex extends DerivedDataCache.Index {
   }
 
   private static boolean anyShapeNear(Segment probes, int from, int rows, Segment shapes) {
-    Box bounds = Box.EMPTY;
-    for (int row = from; row < from + rows; row += Segment.RUN_ROWS) {
-      bounds = bounds.union(SegmentIndex.of(probes).runs.leaf(row / Segment.RUN_ROWS));
-    }
-    Box block = bounds;
+    Box block =
+        SegmentIndex.of(probes)
+            .runs
+            .boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(from + rows, Segment.RUN_ROWS));
     return SegmentIndex.of(shapes)
         .runs
         .any(block, run -> SegmentIndex.searchRun(shapes, run, block::intersects, (_, _) -> {}));

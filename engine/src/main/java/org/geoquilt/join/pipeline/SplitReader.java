@@ -54,6 +54,7 @@ final class SplitReader implements AutoCloseable {
       return Collections.emptyIterator();
     }
     List<RowFilter> exact = rowFilters(split, filters);
+    ReducedShapes.of(split, geometry, rows.rows(), joins).ifPresent(exact::add);
     for (SpatialJoinOperator join : joins) {
       WindowFilter window = window(join, split, geometry);
       if (window != null) {

@@ -46,6 +46,11 @@ public final class FactorizedRows {
   private final class Expansions extends AbstractIterator<Expansion> {
     private static final int MOST_PAIRS = 2 * Batch.TARGET_ROWS;
 
+    /**
+     * Keeps the mark at the start of a list, its members' distance from the output, from being 0.
+     */
+    private static final int BIAS = MOST_PAIRS;
+
     private final int[] keys;
     private long remaining;
     private int position = -1;
@@ -63,14 +68,24 @@ public final class FactorizedRows {
       remaining -= size;
       int[] positions = new int[size];
       int[] found = new int[size];
-      for (int i = 0; i < size; i++) {
-        while (member == end) {
+      // The lengths of lists are hard to predict, so only the start of each is marked at first.
+      for (int at = 0; at < size; ) {
+        if (member == end) {
           int key = keys[++position];
           member = key < 0 ? end : starts[key];
           end = key < 0 ? end : starts[key + 1];
         }
-        positions[i] = position;
-        found[i] = members[member++];
+        int count = Math.min(end - member, size - at);
+        positions[at] = position;
+        found[at] = member - at + BIAS;
+        member += count;
+        at += count;
+      }
+      for (int i = 0, last = 0, shift = 0; i < size; i++) {
+        last = Math.max(last, positions[i]);
+        shift = found[i] == 0 ? shift : found[i];
+        positions[i] = last;
+        found[i] = members[i + shift - BIAS];
       }
       return size == 0 ? endOfData() : new Expansion(positions, found);
     }
