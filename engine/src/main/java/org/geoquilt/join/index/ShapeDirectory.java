@@ -42,8 +42,9 @@ public final class ShapeDirectory {
     }
   }
 
-  public boolean covers(int block) {
-    return covered.get(block);
+  /** Clears the bits of the blocks that this covers. */
+  public void clearCovered(BitSet wanted) {
+    wanted.andNot(covered);
   }
 
   int coveredBlocks() {

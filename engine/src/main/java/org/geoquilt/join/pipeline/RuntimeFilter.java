@@ -68,21 +68,26 @@ final class RuntimeFilter implements BlockFilter {
     PackedRTree runs = SegmentIndex.of(scan.segment).runs;
     BitSet unmatched = (BitSet) groups.clone();
     unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));
-    for (int ordinal = 0; ordinal < nearRows.size(); ordinal++) {
+    // A side may have many small segments, so each costs only operations on a bit for each block.
+    BitSet open = blocksOf(unmatched);
+    for (int ordinal = 0; ordinal < nearRows.size() && !open.isEmpty(); ordinal++) {
       NearRows near = nearRows.get(ordinal);
-      BitSet unindexed = (BitSet) unmatched.clone();
+      BitSet unindexed = (BitSet) open.clone();
       if (indexes != null) {
-        IndexedGroups indexed = near.lookUp(indexes.get(ordinal).index(), unmatched);
-        unindexed.andNot(indexed.all);
-        unmatched.andNot(indexed.matching);
+        open.andNot(near.lookUp(indexes.get(ordinal).index().summaries, unindexed));
       }
-      // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
-      boolean few =
-          scan instanceof SecondaryScan
-              && indexes != null
-              && unindexed.cardinality() * FEW_GROUPS < groups.cardinality();
-      unmatched.andNot(few ? unindexed : near.meeting(runs, unindexed));
+      if (!unindexed.isEmpty()) {
+        BitSet unknown = groupsOf(unindexed);
+        unknown.and(unmatched);
+        // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
+        boolean few =
+            scan instanceof SecondaryScan
+                && indexes != null
+                && unknown.cardinality() * FEW_GROUPS < groups.cardinality();
+        unmatched.andNot(few ? unknown : near.meeting(runs, unknown));
+      }
     }
+    unmatched.and(groupsOf(open));
     List<Box> paged =
         join.side().pages().boxesNear(box -> runs.touches(box) && ranges.intersects(box));
     if (!paged.isEmpty()) {
@@ -113,8 +118,11 @@ final class RuntimeFilter implements BlockFilter {
   private boolean findMatched(List<JoinIndex.Lookup> indexes, int block, long[] matched) {
     Arrays.fill(matched, 0);
     for (int ordinal = 0; ordinal < indexes.size(); ordinal++) {
-      BlockSummary summary = indexes.get(ordinal).index().summaries.of(block);
       NearRows near = nearRows.get(ordinal);
+      if (near.isKnownToBeEmpty()) {
+        continue;
+      }
+      BlockSummary summary = indexes.get(ordinal).index().summaries.of(block);
       if (summary == null) {
         return false;
       } else if (near.areAllLive) {
@@ -126,25 +134,24 @@ final class RuntimeFilter implements BlockFilter {
     return true;
   }
 
-  /** The groups that a join index knows, and those of them that may have a match. */
-  private record IndexedGroups(BitSet all, BitSet matching) {}
-
-  /** Returns the bits of a block's groups, within their word. */
-  private static long groupsOf(int block) {
-    return (-1L >>> -GROUPS_A_BLOCK) << (block * GROUPS_A_BLOCK);
+  private static BitSet blocksOf(BitSet groups) {
+    BitSet blocks = new BitSet(groups.length() / GROUPS_A_BLOCK + 1);
+    for (int from = groups.nextSetBit(0); from >= 0; ) {
+      int end = Math.ceilDiv(groups.nextClearBit(from), GROUPS_A_BLOCK);
+      blocks.set(from / GROUPS_A_BLOCK, end);
+      from = groups.nextSetBit(end * GROUPS_A_BLOCK);
+    }
+    return blocks;
   }
 
-  /** Returns the blocks that have any of these groups, and are on the heap. */
-  private static int[] builtBlocks(IndexSummaries summaries, long[] groups) {
-    int[] built = new int[groups.length * Long.SIZE / GROUPS_A_BLOCK];
-    int count = 0;
-    for (int block = 0; block < built.length; block++) {
-      if ((groups[block * GROUPS_A_BLOCK / Long.SIZE] & groupsOf(block)) != 0
-          && summaries.isOnHeap(block)) {
-        built[count++] = block;
-      }
+  private static BitSet groupsOf(BitSet blocks) {
+    BitSet groups = new BitSet(blocks.length() * GROUPS_A_BLOCK);
+    for (int from = blocks.nextSetBit(0); from >= 0; ) {
+      int end = blocks.nextClearBit(from);
+      groups.set(from * GROUPS_A_BLOCK, end * GROUPS_A_BLOCK);
+      from = blocks.nextSetBit(end);
     }
-    return Arrays.copyOf(built, count);
+    return groups;
   }
 
   /** The rows of one index that are near the ranges and have output. */
@@ -171,39 +178,37 @@ final class RuntimeFilter implements BlockFilter {
       return rows;
     }
 
-    /** What the index knows of the blocks that have any of these groups. */
-    IndexedGroups lookUp(JoinIndex index, BitSet groups) {
-      long[] words = groups.toLongArray();
-      int[] built = builtBlocks(index.summaries, words);
-      ShapeDirectory directory = directory(index.summaries, built);
-      BitSet reached = directory == null ? null : directory.blocksOf(liveRows());
-      long[] indexed = new long[words.length];
-      long[] matching = new long[words.length];
-      for (int block : built) {
-        int word = block * GROUPS_A_BLOCK / Long.SIZE;
-        indexed[word] |= groupsOf(block);
-        if (directory == null || !directory.covers(block) || reached.get(block)) {
-          matching[word] |= groupsOf(block);
-        }
-      }
-      return new IndexedGroups(BitSet.valueOf(indexed), BitSet.valueOf(matching));
+    boolean isKnownToBeEmpty() {
+      int[] known = hasSubjoin ? rows : live;
+      return known != null && known.length == 0;
     }
 
-    /** Returns null if visiting the blocks costs less than starting from the live rows. */
-    private ShapeDirectory directory(IndexSummaries summaries, int[] blocks) {
+    /** Clears the blocks that the index knows, and returns those of them that may have a match. */
+    BitSet lookUp(IndexSummaries summaries, BitSet blocks) {
       int shapes = hasSubjoin ? rows().length : side.scan().segment.rows();
-      if (!context.takesFastPath(!areAllLive && shapes < (long) ROWS_A_VISIT * blocks.length)) {
-        return null;
+      boolean startsFromRows =
+          context.takesFastPath(!areAllLive && shapes < (long) ROWS_A_VISIT * blocks.cardinality());
+      BitSet matching = new BitSet();
+      if (startsFromRows) {
+        ShapeDirectory directory = summaries.directory();
+        matching = directory.blocksOf(liveRows());
+        matching.and(blocks);
+        directory.clearCovered(blocks);
       }
-      ShapeDirectory known = summaries.directory();
       int missing = 0;
-      for (int block : blocks) {
-        missing += known.covers(block) ? 0 : 1;
+      for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
+        if (summaries.isOnHeap(block)) {
+          matching.set(block);
+          missing++;
+        }
       }
-      if (missing > 0 && context.takesFastPath(summaries.noteDirectoryMisses(missing))) {
+      blocks.andNot(matching);
+      if (startsFromRows
+          && missing > 0
+          && context.takesFastPath(summaries.noteDirectoryMisses(missing))) {
         summaries.renewDirectory();
       }
-      return summaries.directory();
+      return matching;
     }
 
     /** Returns at least the rows near the ranges that have output. */
