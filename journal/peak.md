@@ -31,7 +31,7 @@ on seeds 5201, 5202 and 5203, in that order in each cell. Twelve one-core worker
 | growth, s | 34, 67, 33 | 66, 78, 73 |
 | seconds that the cores waited for their host | 92, 124, 11 | 5, 377, 58 |
 
-**Both miss Peak by far**: they answer a tenth of the queries, a seventh of the loads and a fortieth of the corrections or fewer. 7bf014e2 has only fixes of bugs beyond cab2c210.
+**Both miss Peak by far**: they answer a tenth of the queries, a seventh of the loads and 3% of the corrections at most. 7bf014e2 has only fixes of bugs beyond cab2c210.
 Its corrections no longer fail. Its growth, and its late loads after the growth, were slower in each pair; the cause was not sought. The other differences are within the spread of the runs.
 Both runs of seed 5202 were cut at 480 s, before their last phase was judged.
 
@@ -55,7 +55,7 @@ from one run on four cores of a busy machine, so they are rough. At Peak's rates
 2. **They cost more together.** Ten queries, ten loads and one correction a second took 1.8 cores of the workers, where the table predicts 1.0. The likely cause is that each load and deletion leaves segments
    that every later query must open and join without an index. No profile was taken.
 3. **A load of 100 rows costs about 90 ms outside the workers**, since each has its own commit. At 200 a second that is 19 cores.
-4. **A correction costs as much as four wide queries**, since nothing finds a row by its id.
+4. **A correction costs as much as four queries of the mix**, since nothing finds a row by its id.
 5. **A grown cluster answers less than half of what it did before**, with a quarter more cores. Three of its 15 workers are new, and a fourth is the killed one, empty. They start with cold JVMs and no join indexes,
    and a wide query waits for its slowest worker. But all 15 cores were full, so the old workers were busy too, probably with the rewriting that follows a move.
 
