@@ -136,6 +136,58 @@ public final class BlockSummary {
     }
   }
 
+  int shapes() {
+    return shapes.length / 2;
+  }
+
+  /**
+   * Adds the live pairs of the probes [from, to) shape by shape, and so reads nothing of a dead one.
+   * Returns false, and adds nothing, unless the probes' rows strictly ascend.
+   */
+  boolean addPairs(int[] rows, int from, int to, int firstRow, LiveRows live, PairList pairs) {
+    long[] selected = new long[BlockRows.WORDS];
+    int descents = 0;
+    for (int probe = from, last = -1; probe < to; probe++) {
+      int offset = rows[probe] - firstRow;
+      selected[offset >>> 6] |= 1L << offset;
+      descents |= offset - last - 1;
+      last = offset;
+    }
+    if (descents < 0) {
+      return false;
+    }
+    int[] firstProbe = new int[BlockRows.WORDS];
+    for (int word = 0, probe = from; word < firstProbe.length; word++) {
+      firstProbe[word] = probe;
+      probe += Long.bitCount(selected[word]);
+    }
+    for (int i = 0; i < shapes.length; i += 2) {
+      if (live.contains(shapes[i])) {
+        pairs.reserve(to - from);
+        int end = addProbes(shapes[i + 1], selected, firstProbe, pairs.probes, pairs.size);
+        Arrays.fill(pairs.rows, pairs.size, end, shapes[i]);
+        pairs.size = end;
+      }
+    }
+    return true;
+  }
+
+  /** Writes the probes of the selected rows that a bitmap has, and returns where they end. */
+  private int addProbes(int bitmap, long[] selected, int[] firstProbe, int[] probes, int at) {
+    long partial = bitmaps[bitmap + 1];
+    int next = bitmap + 2;
+    int end = at;
+    for (long left = bitmaps[bitmap] | partial; left != 0; left &= left - 1) {
+      int word = Long.numberOfTrailingZeros(left);
+      long among = selected[word];
+      long matched = (partial >>> word & 1) == 0 ? among : among & bitmaps[next++];
+      for (; matched != 0; matched &= matched - 1) {
+        probes[end++] = firstProbe[word] + Long.bitCount(among & (matched - 1) & ~matched);
+      }
+    }
+    return end;
+  }
+
   int bytes() {
     return 64 + Integer.BYTES * shapes.length + Long.BYTES * bitmaps.length;
   }

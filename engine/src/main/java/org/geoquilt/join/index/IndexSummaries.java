@@ -56,7 +56,7 @@ public final class IndexSummaries {
       return null;
     }
     BlockSummary made = BlockSummary.of(pairs);
-    admit(made.bytes(), () -> summaries[block] = made);
+    admit(made.bytes(), () -> summaries[block] = pairs.summary = made);
     return made;
   }
 

@@ -11,7 +11,7 @@ import org.geoquilt.scan.LiveRows;
 /**
  * Dictionary-encoded adjacency lists: for each probe of one block, the rows of the shapes that it
  * matches. Probes with the same shapes share one list, so this takes one or two bytes a point.
- * Immutable.
+ * The lists never change.
  */
 public final class JoinIndexBlock {
   static final JoinIndexBlock NONE = new Builder(1).build();
@@ -22,6 +22,9 @@ public final class JoinIndexBlock {
   private final char[] wideLists;
   private final int[] starts;
   private final int[] shapes;
+
+  /** Null until {@link IndexSummaries} has made and counted it. */
+  BlockSummary summary;
 
   private JoinIndexBlock(byte[] narrowLists, char[] wideLists, int[] starts, int[] shapes) {
     this.narrowLists = narrowLists;
@@ -113,7 +116,7 @@ public final class JoinIndexBlock {
     }
   }
 
-  /** The same, but it adds a multiple of each list's number. */
+  /** Like {@link #readLists}, but it adds a multiple of each list's number. */
   public void addLists(int[] probes, int count, int factor, int[] sums) {
     if (narrowLists != null) {
       for (int i = 0; i < count; i++) {
@@ -139,6 +142,12 @@ public final class JoinIndexBlock {
    */
   public void addPairs(
       int[] rows, int from, int to, int firstRow, LiveRows liveShapes, PairList pairs) {
+    BlockSummary inverse = summary;
+    if (inverse != null
+        && inverse.shapes() <= to - from
+        && inverse.addPairs(rows, from, to, firstRow, liveShapes, pairs)) {
+      return;
+    }
     int lastList = -1;
     int lastStart = 0;
     int lastCount = 0;

@@ -23,6 +23,7 @@ final class BlockSlots {
   /** For each selected row. */
   private final int[] slots;
 
+  private boolean hasSlots;
   private int bound;
   private boolean areOffsets;
   private int varying;
@@ -39,6 +40,7 @@ final class BlockSlots {
   boolean open(int block, int wanted) {
     boolean complete = true;
     long product = 1;
+    hasSlots = false;
     varying = 0;
     lastVarying = 0;
     for (int index = 0; index < blocks.length; index++) {
@@ -76,11 +78,15 @@ final class BlockSlots {
     return bound;
   }
 
-  /** Returns the slots of the first rows, in an array that is reused and may be longer. */
+  /** Returns the selected rows' slots, in an array that may be longer. They are found once a block. */
   int[] of(int[] offsets, int count) {
     if (areOffsets) {
       return offsets;
-    } else if (varying == 0) {
+    } else if (hasSlots) {
+      return slots;
+    }
+    hasSlots = true;
+    if (varying == 0) {
       Arrays.fill(slots, 0, count, 0);
     }
     for (int index = 0; index < blocks.length; index++) {
@@ -97,13 +103,20 @@ final class BlockSlots {
     return blocks[index];
   }
 
-  /** Returns the list that the points of a slot have in one index. */
-  int list(int index, int slot) {
-    if (areOffsets) {
-      return blocks[index].listOf(slot);
-    } else if (varying <= 1) {
-      return index == lastVarying ? slot : 0;
+  /** Writes the list that the points of each of the first slots have in one index. */
+  void listsOf(int index, int[] some, int count, int[] lists) {
+    int radix = blocks[index].lists();
+    if (radix == 1) {
+      Arrays.fill(lists, 0, count, 0);
+    } else if (areOffsets) {
+      blocks[index].readLists(some, count, lists);
+    } else if (varying == 1) {
+      System.arraycopy(some, 0, lists, 0, count);
+    } else {
+      int stride = strides[index];
+      for (int i = 0; i < count; i++) {
+        lists[i] = some[i] / stride % radix;
+      }
     }
-    return slot / strides[index] % blocks[index].lists();
   }
 }

@@ -107,6 +107,17 @@ final class ClassTotals {
     return Arrays.stream(states).allMatch(state -> state == null);
   }
 
+  /** Returns the scan's columns that the calls read which are not plain. */
+  BitSet columnsOfOthers() {
+    BitSet read = new BitSet();
+    for (int argument = 0; argument < arguments.length; argument++) {
+      if (arguments[argument] != null) {
+        read.or(plan.arguments().get(argument).inputs());
+      }
+    }
+    return read;
+  }
+
   /** Makes room for the classes below a bound. */
   void makeRoom(int bound) {
     if (bound > counts.length) {
@@ -118,14 +129,19 @@ final class ClassTotals {
   }
 
   /**
-   * Adds a slot's plain totals to a class.
+   * Adds the plain totals of the first slots to their classes.
    *
    * @param totals {@link SlotTotals} for each summed column, or only counts if there is none
    */
-  void addSlot(long[][] totals, int slot, int pointClass) {
-    counts[pointClass] += SlotTotals.countOf(totals[0][slot]);
+  void addSlots(long[][] totals, int[] slots, int[] classes, int count) {
+    for (int i = 0; i < count; i++) {
+      counts[classes[i]] += SlotTotals.countOf(totals[0][slots[i]]);
+    }
     for (int sum = 0; sum < sums.length; sum++) {
-      sums[sum][pointClass] += SlotTotals.sumOf(totals[sum][slot]);
+      long[] summed = sums[sum];
+      for (int i = 0; i < count; i++) {
+        summed[classes[i]] += SlotTotals.sumOf(totals[sum][slots[i]]);
+      }
     }
   }
 

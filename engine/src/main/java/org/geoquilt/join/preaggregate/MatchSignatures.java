@@ -1,5 +1,8 @@
 package org.geoquilt.join.preaggregate;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import org.geoquilt.join.index.JoinIndexBlock;
@@ -16,6 +19,9 @@ final class MatchSignatures {
 
   private static final int NO_MATCHES = 0;
 
+  private static final int PAGE_ROWS = 128;
+  private static final int BYTES_A_NODE = 32;
+
   private final ShapeCodes[] codes;
 
   /** For each edge, where its indexes end among all. */
@@ -23,16 +29,21 @@ final class MatchSignatures {
 
   private final JoinKind[] kinds;
 
-  /** For each index, a node's child by the node and a code. The root is nobody's child. */
-  private final Long2IntOpenHashMap[] children;
+  private final Children[] children;
+
+  // These have a place for each slot in hand.
+  private int[] nodes = {};
+  private int[] before = {};
+  private int[] lists = {};
 
   private int size = 1;
+  private int pageCount;
 
   MatchSignatures(List<IndexedEdge> edges) {
     codes = edges.stream().flatMap(edge -> edge.codes().stream()).toArray(ShapeCodes[]::new);
-    children = new Long2IntOpenHashMap[codes.length];
+    children = new Children[codes.length];
     for (int index = 0; index < children.length; index++) {
-      children[index] = new Long2IntOpenHashMap(64, 0.5f);
+      children[index] = new Children();
     }
     ends = new int[edges.size()];
     kinds = new JoinKind[edges.size()];
@@ -48,47 +59,108 @@ final class MatchSignatures {
     return size;
   }
 
-  int of(BlockSlots slots, int slot) {
-    int node = NO_MATCHES;
+  long bytes() {
+    return (long) BYTES_A_NODE * size + (long) Integer.BYTES * PAGE_ROWS * pageCount;
+  }
+
+  /** Returns the signatures of the first slots, in an array that is reused and may be longer. */
+  int[] of(BlockSlots slots, int[] some, int count) {
+    if (nodes.length < count) {
+      nodes = new int[2 * count];
+      before = new int[2 * count];
+      lists = new int[2 * count];
+    }
+    Arrays.fill(nodes, 0, count, NO_MATCHES);
     int index = 0;
     for (int edge = 0; edge < ends.length; edge++) {
-      int before = node;
+      System.arraycopy(nodes, 0, before, 0, count);
       for (; index < ends[edge]; index++) {
-        int extended = extend(node, index, slots.block(index), slots.list(index, slot));
-        if (extended != node && kinds[edge] == JoinKind.ANTI && codes[index].anyMatchDecides) {
-          return DROPPED;
+        if (!slots.block(index).isEmpty()) {
+          slots.listsOf(index, some, count, lists);
+          extend(index, slots.block(index), count, kinds[edge] == JoinKind.ANTI);
         }
-        node = extended;
       }
-      if (node == before && (kinds[edge] == JoinKind.INNER || kinds[edge] == JoinKind.SEMI)) {
-        return DROPPED;
+      if (kinds[edge] == JoinKind.INNER || kinds[edge] == JoinKind.SEMI) {
+        for (int i = 0; i < count; i++) {
+          nodes[i] = nodes[i] == before[i] ? DROPPED : nodes[i];
+        }
       }
     }
-    return node;
+    return nodes;
   }
 
-  private int extend(int parent, int index, JoinIndexBlock block, int list) {
+  /** Takes each node on by the live shapes of its list in one index. */
+  private void extend(int index, JoinIndexBlock block, int count, boolean isAnti) {
     ShapeCodes shapes = codes[index];
-    int node = parent;
-    for (int entry = block.start(list), end = block.start(list + 1); entry < end; entry++) {
-      int code = shapes.of(block.shape(entry));
-      if (code != ShapeCodes.DEAD) {
-        node = child(node, index, code);
-        if (shapes.anyMatchDecides) {
+    Children next = children[index];
+    for (int i = 0; i < count; i++) {
+      int node = nodes[i];
+      int end = node == DROPPED ? 0 : block.start(lists[i] + 1);
+      for (int entry = block.start(lists[i]); entry < end; entry++) {
+        int code = shapes.of(block.shape(entry));
+        if (code != ShapeCodes.DEAD && shapes.anyMatchDecides) {
+          node = isAnti ? DROPPED : next.of(node, code);
           break;
+        } else if (code != ShapeCodes.DEAD) {
+          node = next.of(node, code);
         }
       }
+      nodes[i] = node;
     }
-    return node;
   }
 
-  private int child(int node, int index, int code) {
-    long key = (long) node << Integer.SIZE | Integer.toUnsignedLong(code);
-    int child = children[index].get(key);
-    if (child == NO_MATCHES) {
-      child = size++;
-      children[index].put(key, child);
+  /** The trie's edges for one index. The root is nobody's child, so 0 stands for none. */
+  private final class Children {
+    private static final int GRID_CODES = 16;
+    private static final int GRID_NODES = 1024;
+
+    private final Long2IntOpenHashMap hashed = new Long2IntOpenHashMap();
+
+    /** For small codes of early nodes, which are all that most queries have. */
+    private int[] grid = {};
+
+    /** The root's children by the codes that are rows' own, and the page that was used last. */
+    private final Int2ObjectMap<int[]> pages = new Int2ObjectOpenHashMap<>();
+
+    private int pageNumber = -1;
+    private int[] page;
+
+    int of(int node, int code) {
+      long cell = (long) node * GRID_CODES + code;
+      int child = (code & -GRID_CODES) == 0 && cell < grid.length ? grid[(int) cell] : 0;
+      return child != 0 ? child : findOrAdd(node, code);
     }
-    return child;
+
+    /** Neighbouring blocks match neighbouring rows, so pages of rows miss the cache seldom. */
+    private int childOfRoot(int row) {
+      if (row / PAGE_ROWS != pageNumber) {
+        pageNumber = row / PAGE_ROWS;
+        page = pages.get(pageNumber);
+        if (page == null) {
+          page = new int[PAGE_ROWS];
+          pages.put(pageNumber, page);
+          pageCount++;
+        }
+      }
+      if (page[row % PAGE_ROWS] == 0) {
+        page[row % PAGE_ROWS] = size++;
+      }
+      return page[row % PAGE_ROWS];
+    }
+
+    private int findOrAdd(int node, int code) {
+      if ((code & -GRID_CODES) == 0 && node < GRID_NODES) {
+        if (node * GRID_CODES >= grid.length) {
+          grid = Arrays.copyOf(grid, Math.min(GRID_NODES, 2 * node + 4) * GRID_CODES);
+        }
+        grid[node * GRID_CODES + code] = size;
+        return size++;
+      }
+      if (node == NO_MATCHES && code < 0) {
+        return childOfRoot(~code);
+      }
+      int child = hashed.putIfAbsent((long) node << Integer.SIZE | Integer.toUnsignedLong(code), size);
+      return child != 0 ? child : size++;
+    }
   }
 }

@@ -19,8 +19,6 @@ final class PointClasses {
   /** A signature or a pair's code that has no class yet. */
   static final int UNKNOWN = -1;
 
-  private static final int BYTES_A_SIGNATURE = 48;
-
   private final MatchSignatures signatures;
   private final RowCoder keys;
   private final PairCoder pairs = new PairCoder();
@@ -39,7 +37,7 @@ final class PointClasses {
   }
 
   long bytes() {
-    return (long) BYTES_A_SIGNATURE * signatures.size()
+    return signatures.bytes()
         + keys.bytes()
         + pairs.bytes()
         + (long) Integer.BYTES * (classOfCode.length + size());
@@ -49,13 +47,22 @@ final class PointClasses {
     return Arrays.copyOfRange(representatives.elements(), from, to);
   }
 
-  int signature(BlockSlots slots, int slot) {
-    return signatures.of(slots, slot);
+  /** See {@link MatchSignatures#of}. */
+  int[] signatures(BlockSlots slots, int[] some, int count) {
+    return signatures.of(slots, some, count);
   }
 
   /** Returns the class of a signature or of a pair's code, or {@link #UNKNOWN}. */
   int find(int code) {
     return code + 1 < classOfCode.length ? classOfCode[code + 1] : UNKNOWN;
+  }
+
+  boolean knowsAll(int[] codes, int count) {
+    int signs = 0;
+    for (int i = 0; i < count; i++) {
+      signs |= find(codes[i]);
+    }
+    return signs >= 0;
   }
 
   /** Makes the class of a code that has none. */

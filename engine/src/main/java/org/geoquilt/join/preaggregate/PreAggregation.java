@@ -54,6 +54,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   private final List<IndexedEdge> edges;
   private final BlockSlots slots;
   private final boolean allPlain;
+  private final PointColumns columns;
   private final long[] values;
 
   /** The columns that totals are made of: those with plain sums, or else only NO_COLUMN. */
@@ -61,7 +62,12 @@ public final class PreAggregation extends AbstractIterator<Batch> {
 
   private final long[][] slotTotals;
 
-  /** By slot, for the block in hand: a class or a signature plus two, or 0 if it is not known. */
+  /** The slots that have rows in the block in hand, and the offset of one row of each. */
+  private final int[] used;
+
+  private final int[] rowOfUsed;
+
+  /** A number for each slot, for any purpose. It is all 0 between blocks. */
   private int[] memo = {};
 
   private PointClasses classes;
@@ -83,12 +89,17 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     this.context = context;
     edges = joins.edges() == null ? List.of() : joins.edges();
     values = new long[Math.min(BlockRows.SIZE, scan.segment.rows())];
+    used = new int[values.length + 1];
+    rowOfUsed = new int[values.length];
     slots =
         new BlockSlots(
             edges.stream().flatMap(edge -> edge.indexes().stream()).toList(), values.length);
     blocksInDoubt = scan.groupsAtHome(joins.inDoubt(), BlockRows.SIZE);
     startClasses();
     allPlain = plan.keys().isEmpty() && totals.areAllPlain();
+    BitSet read = totals.columnsOfOthers();
+    plan.keys().forEach(read::set);
+    columns = new PointColumns(plan.scan(), read, scan.segment);
     totalledColumns =
         totals.summedColumns.isEmpty()
             ? new int[] {NO_COLUMN}
@@ -154,18 +165,17 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     } else if (!isIndexed || !slots.open(block, count) || !context.takesFastPath(true)) {
       int[] alone = new int[count];
       Arrays.setAll(alone, i -> classes.addAlone(first + cursor.rows.offsets()[i]));
-      addRows(alone, allPlain ? null : cursor.rows.batch());
+      addRows(alone, allPlain ? null : columns.of(cursor.rows));
       return 0;
     }
-    int[] slotOfRow = slots.of(cursor.rows.offsets(), count);
     if (memo.length < slots.bound()) {
       memo = new int[Math.min(BlockSlots.MOST_SLOTS, 2 * slots.bound())];
     }
-    if (allPlain && context.takesFastPath(slots.bound() <= 2 * count)) {
-      totalBySlot(slotOfRow, count);
-      addSlots(first, slotOfRow, count);
+    if (allPlain && context.takesFastPath(slots.bound() <= 4 * count)) {
+      totalBySlot(count);
+      addSlots(first, count);
     } else {
-      addByRow(first, slotOfRow, count);
+      addByRow(first, slots.of(cursor.rows.offsets(), count), count);
     }
     return count;
   }
@@ -194,15 +204,14 @@ public final class PreAggregation extends AbstractIterator<Batch> {
       makeTotals(index.summaries, block, kept);
     }
     int lists = slots.bound();
-    for (int slot = 0; slot < lists; slot++) {
-      int signature = classes.signature(slots, slot);
-      int pointClass = classes.find(signature);
-      if (pointClass == PointClasses.UNKNOWN) {
-        pointClass = classes.add(signature, block * BlockRows.SIZE + (int) kept[0][lists + slot]);
-      }
-      totals.makeRoom(classes.size());
-      totals.addSlot(kept, slot, pointClass);
+    for (int list = 0; list < lists; list++) {
+      used[list] = list;
+      rowOfUsed[list] = (int) kept[0][lists + list];
     }
+    int[] found = classes.signatures(slots, used, lists);
+    findClasses(found, lists, block * BlockRows.SIZE);
+    totals.makeRoom(classes.size());
+    totals.addSlots(kept, used, found, lists);
     return true;
   }
 
@@ -211,7 +220,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     int count = cursor.selectUnnarrowed();
     int[] offsets = cursor.rows.offsets();
     int[] slotOfRow = slots.of(offsets, count);
-    totalBySlot(slotOfRow, count);
+    totalBySlot(count);
     for (int column = 0; column < kept.length; column++) {
       if (kept[column] == null) {
         kept[column] = Arrays.copyOf(slotTotals[column], 2 * slots.bound());
@@ -223,86 +232,91 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     }
   }
 
-  private void totalBySlot(int[] slotOfRow, int count) {
+  private void totalBySlot(int count) {
     for (int column = 0; column < totalledColumns.length; column++) {
       if (slotTotals[column].length < slots.bound()) {
         slotTotals[column] = new long[2 * slots.bound()];
       }
-      if (totalledColumns[column] == NO_COLUMN) {
-        SlotTotals.count(slotOfRow, count, slotTotals[column], slots.bound());
-      } else {
+      // With no column, the values are never written, and stay 0.
+      if (totalledColumns[column] != NO_COLUMN) {
         cursor.rows.readLongs(totalledColumns[column], values);
-        SlotTotals.countAndSum(slotOfRow, values, count, slotTotals[column], slots.bound());
       }
+      SlotTotals.compute(slots, cursor.rows.offsets(), values, count, slotTotals[column]);
     }
   }
 
   /** Adds the totals of each slot that has rows to its class. */
-  private void addSlots(int first, int[] slotOfRow, int count) {
+  private void addSlots(int first, int count) {
     long[] counted = slotTotals[0];
-    boolean hasRowOfSlot = false;
-    totals.makeRoom(classes.size() + count);
+    int usedCount = 0;
     for (int slot = 0, bound = slots.bound(); slot < bound; slot++) {
-      if (counted[slot] != 0) {
-        int signature = classes.signature(slots, slot);
-        int pointClass = classes.find(signature);
-        if (pointClass == PointClasses.UNKNOWN) {
-          // Few blocks bring a new class, so only those look for their slots' rows.
-          for (int i = 0; !hasRowOfSlot && i < count; i++) {
-            memo[slotOfRow[i]] = cursor.rows.offsets()[i];
-          }
-          hasRowOfSlot = true;
-          pointClass = classes.add(signature, first + memo[slot]);
-        }
-        totals.addSlot(slotTotals, slot, pointClass);
+      used[usedCount] = slot;
+      usedCount += (int) (-counted[slot] >>> (Long.SIZE - 1));
+    }
+    int[] found = classes.signatures(slots, used, usedCount);
+    // Few blocks bring a new class, so only those look for their slots' rows.
+    if (!classes.knowsAll(found, usedCount)) {
+      int[] offsets = cursor.rows.offsets();
+      int[] slotOfRow = slots.of(offsets, count);
+      for (int i = 0; i < count; i++) {
+        memo[slotOfRow[i]] = offsets[i];
+      }
+      for (int i = 0; i < usedCount; i++) {
+        rowOfUsed[i] = memo[used[i]];
+        memo[used[i]] = 0;
       }
     }
-    if (hasRowOfSlot) {
-      forget(slotOfRow, count);
+    findClasses(found, usedCount, first);
+    totals.makeRoom(classes.size());
+    totals.addSlots(slotTotals, used, found, usedCount);
+  }
+
+  /** Replaces the used slots' signatures with their classes. */
+  private void findClasses(int[] signatures, int count, int first) {
+    for (int i = 0; i < count; i++) {
+      int known = classes.find(signatures[i]);
+      signatures[i] =
+          known != PointClasses.UNKNOWN ? known : classes.add(signatures[i], first + rowOfUsed[i]);
     }
   }
 
   private void addByRow(int first, int[] slotOfRow, int count) {
-    boolean hasKeys = !plan.keys().isEmpty();
-    int[] offsets = cursor.rows.offsets();
-    int[] found = new int[count];
-    for (int i = recall(slotOfRow, found, 0); i < count; i = recall(slotOfRow, found, i)) {
-      int signature = classes.signature(slots, slotOfRow[i]);
-      int known = hasKeys ? signature : classes.find(signature);
-      if (!hasKeys && known == PointClasses.UNKNOWN) {
-        known = classes.add(signature, first + offsets[i]);
-      }
-      memo[slotOfRow[i]] = known + 2;
+    int usedCount = listUsedSlots(slotOfRow, count);
+    int[] found = classes.signatures(slots, used, usedCount);
+    if (plan.keys().isEmpty()) {
+      findClasses(found, usedCount, first);
     }
-    forget(slotOfRow, count);
-    Batch points = allPlain ? null : cursor.rows.batch();
+    for (int i = 0; i < usedCount; i++) {
+      memo[used[i]] = found[i];
+    }
+    int[] ofRow = new int[count];
+    for (int i = 0; i < count; i++) {
+      ofRow[i] = memo[slotOfRow[i]];
+    }
+    for (int i = 0; i < usedCount; i++) {
+      memo[used[i]] = 0;
+    }
+    Batch points = allPlain ? null : columns.of(cursor.rows);
     addRows(
-        hasKeys ? classes.of(found, points.select(plan.keys()), first, offsets) : found, points);
+        plan.keys().isEmpty()
+            ? ofRow
+            : classes.of(ofRow, points.select(plan.keys()), first, cursor.rows.offsets()),
+        points);
   }
 
-  /**
-   * Fills in what the memo knows, up to the first row whose slot it lacks, and returns that row.
-   */
-  private int recall(int[] slotOfRow, int[] found, int from) {
-    int[] known = memo;
-    for (int i = from; i < found.length; i++) {
-      int biased = known[slotOfRow[i]];
-      if (biased == 0) {
-        return i;
-      }
-      found[i] = biased - 2;
-    }
-    return found.length;
-  }
-
-  private void forget(int[] slotOfRow, int count) {
-    if (slots.bound() <= 8 * count) {
-      Arrays.fill(memo, 0, slots.bound(), 0);
-    } else {
-      for (int i = 0; i < count; i++) {
-        memo[slotOfRow[i]] = 0;
+  /** Marks the rows' slots in the memo, lists them, and returns their number. */
+  private int listUsedSlots(int[] slotOfRow, int count) {
+    int[] offsets = cursor.rows.offsets();
+    int[] seen = memo;
+    int usedCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (seen[slotOfRow[i]] == 0) {
+        seen[slotOfRow[i]] = 1;
+        used[usedCount] = slotOfRow[i];
+        rowOfUsed[usedCount++] = offsets[i];
       }
     }
+    return usedCount;
   }
 
   /** The points may be null if all calls are plain. */

@@ -1,5 +1,8 @@
 package org.geoquilt.join.preaggregate;
 
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.PackedColumn;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.type.Type;
@@ -25,11 +28,13 @@ public final class ShapeCodes {
 
   private static final int CHUNK_ROWS = 512;
 
-  /** Outputs with more values than this tell most rows apart, so reading them gains little. */
-  private static final int MOST_SHARED_CODES = 1024;
+  /** Outputs with more combinations than this tell most rows apart, so reading them gains little. */
+  private static final int MOST_SHARED_CODES = 1 << 12;
+
+  private static final int[] WHOLE_CHUNK = RowNumbers.range(0, CHUNK_ROWS);
 
   /** Reading a chunk costs about as much as joining so many more classes. */
-  private static final int USES_A_CHUNK = 8;
+  private static final int USES_A_CHUNK = 4;
 
   /** Whether any live row settles a semi-join or an anti-join, whichever it is. */
   final boolean anyMatchDecides;
@@ -37,11 +42,12 @@ public final class ShapeCodes {
   private final FilteredSegmentIndex side;
   private final TaskContext context;
 
-  /** The scan's columns that the outputs read; null if rows share no codes. */
-  private final List<Integer> columns;
+  /** The columns that the outputs read, whose lanes are a code's digits; null if none is shared. */
+  private final List<PackedColumn> columns;
 
-  private final RowCoder coder;
-  private final int[][] chunks;
+  private final char[][] chunks;
+  private long[] lanes;
+  private long[] nulls;
   private final BitSet touched = new BitSet();
 
   /** The uses so far, less what the touched chunks would cost. */
@@ -58,27 +64,39 @@ public final class ShapeCodes {
     BitSet read = new BitSet();
     indexed.outputs().forEach(output -> read.or(output.inputs()));
     List<Integer> wanted = anyMatchDecides ? List.of() : read.stream().boxed().toList();
-    boolean shares =
-        standsAlone
-            && indexed.outputs().stream().allMatch(Determinism::canMove)
-            && wanted.stream().allMatch(column -> isQuickToCode(indexed.scan(), column));
-    columns = shares ? wanted : null;
-    List<Type> types = indexed.scan().types();
-    coder = shares ? new RowCoder(wanted.stream().map(types::get).toList()) : null;
-    chunks = new int[Math.ceilDiv(side.scan.segment.rows(), CHUNK_ROWS)][];
+    boolean shares = standsAlone && indexed.outputs().stream().allMatch(Determinism::canMove);
+    columns = shares ? narrowColumns(indexed.scan(), wanted, side.scan.segment) : null;
+    chunks = new char[Math.ceilDiv(side.scan.segment.rows(), CHUNK_ROWS)][];
   }
 
-  private boolean isQuickToCode(Scan scan, int column) {
-    int stored = scan.columns().get(column);
-    return stored != Scan.ROW_ID
-        && PreAggregate.canBeKey(scan.types().get(column))
-        && side.scan.segment.meanBytes(stored) == 0;
+  /** Returns null unless these columns of the scan are packed, and have few combinations. */
+  private static List<PackedColumn> narrowColumns(Scan scan, List<Integer> wanted, Segment segment) {
+    List<PackedColumn> narrow = new ArrayList<>();
+    long combinations = 1;
+    for (int column : wanted) {
+      int stored = scan.columns().get(column);
+      PackedColumn packed = stored == Scan.ROW_ID ? null : segment.packed(stored);
+      if (packed == null || packed.values() == null || packed.values().bits() > Short.SIZE) {
+        return null;
+      }
+      combinations *= radix(packed);
+      if (combinations > MOST_SHARED_CODES) {
+        return null;
+      }
+      narrow.add(packed);
+    }
+    return narrow;
+  }
+
+  /** A digit is 0 for NULL. */
+  private static int radix(PackedColumn column) {
+    return (int) (column.values().greatest() - column.values().least()) + 2;
   }
 
   /** Returns {@link #DEAD}, or any other number. */
   int of(int row) {
     credit++;
-    int[] chunk = chunks[row / CHUNK_ROWS];
+    char[] chunk = chunks[row / CHUNK_ROWS];
     return chunk != null ? chunk[row % CHUNK_ROWS] : ofUnread(row);
   }
 
@@ -87,7 +105,7 @@ public final class ShapeCodes {
       return DEAD;
     } else if (columns != null && columns.isEmpty()) {
       return 1;
-    } else if (columns == null || coder.size() > MOST_SHARED_CODES) {
+    } else if (columns == null) {
       return ~row;
     }
     int chunk = row / CHUNK_ROWS;
@@ -102,11 +120,24 @@ public final class ShapeCodes {
     return chunks[chunk][row % CHUNK_ROWS];
   }
 
-  private int[] read(int first) {
-    int[] rows = RowNumbers.range(first, Math.min(side.scan.segment.rows(), first + CHUNK_ROWS));
-    int[] codes = coder.encode(side.scan.batch(rows).select(columns));
-    for (int i = 0; i < codes.length; i++) {
-      codes[i] = (codes[i] + 1) * side.live.bit(first + i);
+  private char[] read(int first) {
+    lanes = lanes == null ? new long[CHUNK_ROWS] : lanes;
+    nulls = nulls == null ? new long[CHUNK_ROWS] : nulls;
+    char[] codes = new char[Math.min(side.scan.segment.rows() - first, CHUNK_ROWS)];
+    for (PackedColumn column : columns) {
+      column.values().read(first, WHOLE_CHUNK, codes.length, 0, codes.length, lanes);
+      column.nulls().read(first, WHOLE_CHUNK, codes.length, 0, codes.length, nulls);
+      int radix = radix(column);
+      long beforeLeast = column.values().least() - 1;
+      for (int i = 0; i < codes.length; i++) {
+        codes[i] = (char) (codes[i] * radix + ((lanes[i] - beforeLeast) & (nulls[i] - 1)));
+      }
+    }
+    for (int from = 0; from < codes.length; from += Long.SIZE) {
+      long live = side.live.word((first + from) / Long.SIZE);
+      for (int i = from; i < Math.min(codes.length, from + Long.SIZE); i++) {
+        codes[i] = (char) ((codes[i] + 1) & -(live >>> i & 1));
+      }
     }
     return codes;
   }

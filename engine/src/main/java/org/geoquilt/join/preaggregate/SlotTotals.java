@@ -12,17 +12,12 @@ final class SlotTotals {
 
   private SlotTotals() {}
 
-  static void count(int[] slots, int rows, long[] totals, int bound) {
-    Arrays.fill(totals, 0, bound, 0);
+  /** Totals the values of a block's first rows, which are at these offsets. */
+  static void compute(BlockSlots slots, int[] offsets, long[] values, int rows, long[] totals) {
+    Arrays.fill(totals, 0, slots.bound(), 0);
+    int[] slotOfRow = slots.of(offsets, rows);
     for (int i = 0; i < rows; i++) {
-      totals[slots[i]] += ONE_ROW;
-    }
-  }
-
-  static void countAndSum(int[] slots, long[] values, int rows, long[] totals, int bound) {
-    Arrays.fill(totals, 0, bound, 0);
-    for (int i = 0; i < rows; i++) {
-      totals[slots[i]] += ONE_ROW + values[i];
+      totals[slotOfRow[i]] += ONE_ROW + values[i];
     }
   }
 

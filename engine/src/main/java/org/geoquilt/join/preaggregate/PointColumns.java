@@ -1,0 +1,49 @@
+package org.geoquilt.join.preaggregate;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.storage.Segment;
+
+/**
+ * A block's selected rows as a batch, for keys and accumulators. The columns of longs that they are
+ * sure to read come straight from the block, in arrays that are reused where they fit. So nobody
+ * may keep a batch beyond its block.
+ */
+final class PointColumns {
+  private final Scan scan;
+
+  /** For each of the scan's columns, its last values; null if it is left unread. */
+  private final long[][] values;
+
+  PointColumns(Scan scan, BitSet read, Segment segment) {
+    this.scan = scan;
+    values = new long[scan.columns().size()][];
+    read.stream()
+        .filter(column -> scan.types().get(column).storage() == Type.Storage.LONG)
+        .filter(column -> scan.columns().get(column) != Scan.ROW_ID)
+        .filter(column -> !segment.mayHaveNulls(scan.columns().get(column)))
+        .forEach(column -> values[column] = new long[0]);
+  }
+
+  Batch of(BlockRows rows) {
+    Batch unread = rows.batch();
+    List<Vector> columns = new ArrayList<>(unread.columns());
+    for (int column = 0; column < values.length; column++) {
+      if (values[column] != null) {
+        if (values[column].length != unread.size()) {
+          values[column] = new long[unread.size()];
+        }
+        rows.readLongs(scan.columns().get(column), values[column]);
+        columns.set(column, new LongVector(values[column]));
+      }
+    }
+    return new Batch(unread.size(), columns);
+  }
+}
