@@ -46,11 +46,11 @@ Two points are interchangeable if their matches have the same *outputs*, even if
 forest parcel is as good as any other for `GROUP BY land_use`. So a class spans blocks, and `land_use` has a few dozen classes where it had 195,000.
 
 - `ShapeCodes` gives each row of a side a code. Equal codes promise equal outputs, and the row's own number is always a valid code.
-- `MatchClasses` numbers the sequences of codes in a trie. All points that some join is sure to drop share one class.
+- `MatchSignatures` numbers the sequences of codes in a trie. All points that some join is sure to drop share one class.
 - `BlockSlots` numbers a block's combinations of lists. Counts and integer sums are added up by slot in one pass over the rows, and each slot is resolved to its class once.
 - Other aggregates, `FILTER` and expressions use the ordinary accumulators, with each row's class as its group. `count(DISTINCT)` of integers is a bitmap for each class.
 - Columns of the points that the grouping or a join's condition reads divide the classes further, if their statistics say that they have few values.
-- A block whose rows are all wanted takes its counts and sums for each list from `BlockTotals`, which are kept with the index from their first use.
+- A block whose rows are all wanted takes its counts and sums for each list from `IndexSummaries`, which keeps them with the index from their first use.
 - One real point represents each class, and goes through the ordinary joins. Outer joins, anti-joins, subjoins, residual conditions and errors need no second implementation.
 
 ### Filters and decoding

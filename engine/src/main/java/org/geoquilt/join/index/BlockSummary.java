@@ -141,8 +141,8 @@ public final class BlockSummary {
   }
 
   /**
-   * Adds the live pairs of the probes [from, to) shape by shape, and so reads nothing of a dead one.
-   * Returns false, and adds nothing, unless the probes' rows strictly ascend.
+   * Adds the live pairs of the probes [from, to) shape by shape, and so reads nothing of a dead
+   * one. Returns false, and adds nothing, unless the probes' rows strictly ascend.
    */
   boolean addPairs(int[] rows, int from, int to, int firstRow, LiveRows live, PairList pairs) {
     long[] selected = new long[BlockRows.WORDS];

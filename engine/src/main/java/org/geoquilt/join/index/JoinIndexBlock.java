@@ -10,8 +10,8 @@ import org.geoquilt.scan.LiveRows;
 
 /**
  * Dictionary-encoded adjacency lists: for each probe of one block, the rows of the shapes that it
- * matches. Probes with the same shapes share one list, so this takes one or two bytes a point.
- * The lists never change.
+ * matches. Probes with the same shapes share one list, so this takes one or two bytes a point. The
+ * lists never change.
  */
 public final class JoinIndexBlock {
   static final JoinIndexBlock NONE = new Builder(1).build();

@@ -78,7 +78,9 @@ final class BlockSlots {
     return bound;
   }
 
-  /** Returns the selected rows' slots, in an array that may be longer. They are found once a block. */
+  /**
+   * Returns the selected rows' slots, in an array that may be longer. They are found once a block.
+   */
   int[] of(int[] offsets, int count) {
     if (areOffsets) {
       return offsets;

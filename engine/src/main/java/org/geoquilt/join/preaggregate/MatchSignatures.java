@@ -1,9 +1,9 @@
 package org.geoquilt.join.preaggregate;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.plan.JoinKind;
@@ -159,7 +159,8 @@ final class MatchSignatures {
       if (node == NO_MATCHES && code < 0) {
         return childOfRoot(~code);
       }
-      int child = hashed.putIfAbsent((long) node << Integer.SIZE | Integer.toUnsignedLong(code), size);
+      int child =
+          hashed.putIfAbsent((long) node << Integer.SIZE | Integer.toUnsignedLong(code), size);
       return child != 0 ? child : size++;
     }
   }

@@ -1,21 +1,18 @@
 package org.geoquilt.join.preaggregate;
 
-import org.geoquilt.storage.Segment;
-import org.geoquilt.storage.PackedColumn;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.operator.key.RowCoder;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.PackedColumn;
+import org.geoquilt.storage.Segment;
 
 /**
  * Dictionary encoding of one segment of a join's side, for one task. Two rows with the same code
@@ -28,7 +25,9 @@ public final class ShapeCodes {
 
   private static final int CHUNK_ROWS = 512;
 
-  /** Outputs with more combinations than this tell most rows apart, so reading them gains little. */
+  /**
+   * Outputs with more combinations than this tell most rows apart, so reading them gains little.
+   */
   private static final int MOST_SHARED_CODES = 1 << 12;
 
   private static final int[] WHOLE_CHUNK = RowNumbers.range(0, CHUNK_ROWS);
@@ -70,7 +69,8 @@ public final class ShapeCodes {
   }
 
   /** Returns null unless these columns of the scan are packed, and have few combinations. */
-  private static List<PackedColumn> narrowColumns(Scan scan, List<Integer> wanted, Segment segment) {
+  private static List<PackedColumn> narrowColumns(
+      Scan scan, List<Integer> wanted, Segment segment) {
     List<PackedColumn> narrow = new ArrayList<>();
     long combinations = 1;
     for (int column : wanted) {
