@@ -46,7 +46,7 @@ class Archive:
         spare = Clients(self.clients.world, history, [gateway], login)
         spare.atlas = self.clients.atlas
         outcomes = [spare.query(gateway, *QUERIES, *list(spare.atlas)[:10])]
-        outcomes += [spare.read_ledger(gateway), spare.read_tally(gateway)]
+        outcomes += spare.audit(gateway)
         draw = random.Random(len(users))
         Warden(spare, draw).probe_all(users[-USERS_TRIED:] + draw.choices(users, k=USERS_TRIED))
         spare.insist(spare.administer(gateway, f"DROP USER IF EXISTS {', '.join(users)}"))

@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import threading
 
+from . import accounts, savepoints, sequences
 from .commands import LAUNCHER
 from .files import load_files
 from .queries import FORCED, LEDGER, LOW_LIMITS, NAMED, STORED_VIEW, VIEW, limiting
@@ -138,6 +139,11 @@ class Clients:
     def read_ledger(self, gateway):
         return self.request("ledger", gateway, lambda connection: _numbers(connection.run(LEDGER)))
 
+    def audit(self, gateway):
+        """Reads each of the tables that are written without labels."""
+        reads = (Clients.read_ledger, Clients.read_tally, accounts.read_accounts, savepoints.read_permits, sequences.read_tickets)
+        return [read(self, gateway) for read in reads]
+
     def ask(self, gateway, load):
         sql = f"SELECT state FROM system.loads WHERE label = '{load.label}'"
         return self.request("ask", gateway, lambda connection: connection.run(sql), number=load.number)
@@ -159,7 +165,7 @@ class Clients:
         for table in [*PLAIN_TABLES, TALLY, *(f"{name} {COLUMNS}" for name in TABLES)]:
             self.insist(self.administer(self.gateways[0], f"CREATE TABLE {table}"))
         self.insist(self.load(self.gateways[0], self.new_load(FIRST_LOAD)))
-        for sql in (VIEW, STORED_VIEW):
+        for sql in (VIEW, STORED_VIEW, *accounts.SETUP, *savepoints.SETUP, *sequences.SETUP):
             self.insist(self.administer(self.gateways[0], sql))
 
     @staticmethod

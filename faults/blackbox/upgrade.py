@@ -5,6 +5,7 @@ The workload runs throughout, so the usual verdict says whether every row, answe
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import COORDINATORS
 from .commands import LAUNCHER
@@ -19,7 +20,11 @@ SENT_AGAIN = 20
 class Upgrade(Director):
     def upgrade(self):
         self._require(self.cluster.launcher != LAUNCHER, "--upgrade-from, and only once")
-        time.sleep(EARLIER_SECONDS)
+        half_done = self.clients.new_load({"nests": 400}, files=2, machines=2)
+        with ThreadPoolExecutor(1) as machines:
+            fed = machines.submit(self._feed, half_done, machine=1)
+            time.sleep(EARLIER_SECONDS)
+            fed.result()
         earlier = [load for load in self.clients.acknowledged if load.adds]
         with self.clients.roaming:  # A `load` of an earlier release stores no digest, so this one cannot resume it.
             self.history.tell("fault", name="upgrade", node="all")
@@ -34,6 +39,12 @@ class Upgrade(Director):
         self._heal()
         for load in self.draw.sample(earlier, min(SENT_AGAIN, len(earlier))):
             self._await(f"{load.label} again", lambda: not self.clients.load(self._any_address(), load)["error"])
+        with ThreadPoolExecutor(2) as machines:
+            list(machines.map(self._feed, [half_done] * 2, [1, 2]))
+
+    def _feed(self, load, machine):
+        """A load that an earlier release left half done may be refused. The verdict demands all of its rows once, or none."""
+        self.clients.load_files(self._any_address(), load, machine, patience=EARLIER_SECONDS)
 
     def _await_changes(self, count):
         """Until the catalog or the segments have been seen to change so often. Returns which did last."""

@@ -11,11 +11,14 @@ import itertools
 import math
 import re
 
+from .accounts import account_violations
 from .labels import label_violations
 from .ledger import ledger_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
+from .savepoints import savepoint_violations
 from .saving import saving_violations
+from .sequences import sequence_violations
 from .sickness import overlapping, sickness_violations
 from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
 from .wire import CORRUPTED, SILENT, UNAVAILABLE, UNDECIDED
@@ -28,6 +31,9 @@ MORE_ERRORS = {
     "grant": [IN_DOUBT],
     "claim": [IN_DOUBT, DUPLICATE],
     "increment": [IN_DOUBT, CONFLICT],
+    "transfer": [IN_DOUBT, CONFLICT],
+    "registration": [IN_DOUBT],
+    "draw": [IN_DOUBT],
     "refresh": [IN_DOUBT, CONFLICT],
     "save": [IN_DOUBT, CONFLICT],
     "probe": [IN_DOUBT, *DENIALS],
@@ -59,7 +65,8 @@ class Verdict:
         self._check_restarts()
         self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
         self.violations += [*label_violations(self.events), *sickness_violations(self.events, timed)]
-        self.violations += saving_violations(self.events)
+        for violations in (saving_violations, account_violations, savepoint_violations, sequence_violations):
+            self.violations += violations(self.events)
 
     def _violated(self, promise, **evidence):
         self.violations.append({"promise": promise, **evidence})
@@ -189,7 +196,7 @@ class Verdict:
 
     def _check_restarts(self):
         kinds = ("query", "ledger", "load", "share", "entry", "claim", "increment", "tally", "refresh")
-        kinds += ("save", "saved", "reading")
+        kinds += ("save", "saved", "reading", "transfer", "accounts", "registration", "permits", "draw", "tickets")
         failed = [event for kind in kinds for event in self.events[kind] if event["error"] and not _own_doing(event)]
         for roll, event in itertools.product(self.events["rolled"], failed):
             if roll["begin"] < event["begin"] and event["end"] < roll["end"] and not _was_away(roll, event):

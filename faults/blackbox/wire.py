@@ -26,7 +26,7 @@ UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have 
 class Failure(Exception):
     """A statement's end other than success. The code is a SQLSTATE, LOST, SILENT or REFUSED."""
 
-    def __init__(self, code, message):
+    def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
         self.message = message
@@ -58,7 +58,7 @@ class Connection:
         for resource in filter(None, (self.incoming, self.socket)):
             resource.close()
 
-    def run(self, sql, copy=None, finish=True):
+    def run(self, sql: str, copy: str | None = None, finish: bool = True) -> list[list[str]]:
         """Returns the rows, as text. Without `finish`, hangs up before the end of the COPY."""
         with failures(impatient=self.impatient):
             if not self.socket:
@@ -69,7 +69,7 @@ class Connection:
             self._send(b"Q", sql.encode() + b"\0")
             return self._answer(copy, finish)
 
-    def hang_up_after(self, seconds):
+    def hang_up_after(self, seconds: float) -> None:
         """From now on, gives up on any answer that takes so long."""
         self.impatient = True
         self.socket.settimeout(seconds)

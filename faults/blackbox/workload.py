@@ -9,10 +9,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import atlas, fieldwork, streams
+from .accounts import Tellers
 from .console import Console
 from .queries import EXCHANGED, FORCED, QUERIES
 from .rights import Warden
+from .savepoints import Registrar
 from .saving import Saver
+from .sequences import Drawers
 from .wire import Connection
 from .world import ALTERED, COLUMNS
 
@@ -43,6 +46,7 @@ class Workload:
             roles += [self._tracker, self._scanner]
         if clients.questions:
             roles += [self._late_writer, self._field_saver] + [self._fieldworker] * fieldwork.ANALYSTS
+        roles += [self._tellers, self._registrar, self._drawers]
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
     def __enter__(self):
@@ -154,8 +158,21 @@ class Workload:
 
     def _auditor(self, draw):
         while not self.stopped.wait(draw.uniform(2, 10)):
-            self.clients.read_ledger(self._gateway(draw))
-            self.clients.read_tally(self._gateway(draw))
+            self.clients.audit(self._gateway(draw))
+
+    def _tellers(self, draw):
+        self._repeat_once_upgraded(draw, Tellers(self.clients, draw).transfer_at_once)
+
+    def _registrar(self, draw):
+        self._repeat_once_upgraded(draw, Registrar(self.clients, draw).register)
+
+    def _drawers(self, draw):
+        self._repeat_once_upgraded(draw, Drawers(self.clients, draw).draw_at_once)
+
+    def _repeat_once_upgraded(self, draw, step):
+        self._await_upgrade()
+        while not self.stopped.wait(draw.uniform(0.5, 3)):
+            step()
 
     def _writer(self, draw):
         """Appends, and updates and deletes its own old loads, so that the effect is known whenever it commits."""
