@@ -152,12 +152,22 @@ class CatalogMigrationTest {
     assertThat(resumed.namespace()).isEqualTo(whole.namespace());
     assertThat(resumed.layout()).isEqualTo(whole.layout());
     assertThat(bytesBesideTheCommit(ensemble)).isEqualTo(bytesBesideTheCommit(expected));
+    assertThat(bytesOfEarlierVersions(format, ensemble))
+        .isNotEmpty()
+        .isEqualTo(bytesOfEarlierVersions(format, expected));
     assertThat(ensemble.entries().keySet())
         .filteredOn(path -> path.startsWith(CatalogEntries.CHUNKS))
         .hasSameSizeAs(
             Sets.filter(
                 expected.entries().keySet(), path -> path.startsWith(CatalogEntries.CHUNKS)));
     return sent.get() > step;
+  }
+
+  /** The versions and chunks that the earlier release wrote. They hold every stored part. */
+  private static Map<String, String> bytesOfEarlierVersions(int format, MemoryEnsemble ensemble) {
+    return Maps.filterKeys(
+        bytesIn(ensemble),
+        path -> stopped(format).containsKey(path) && path.matches("/geoquilt/(versions|chunks)/.*"));
   }
 
   private static Map<String, String> bytesBesideTheCommit(MemoryEnsemble ensemble) {
