@@ -196,3 +196,32 @@ A tester who did not write the changes read `faults/blackbox` and `faults/check`
 - The ledger: as strict. A write that is wrongly accepted after a refused marker shows as six rows.
 - The upgrade: **narrower**. It now waits until no `load --machines` is running, so nothing tests a load that the earlier release left half done.
   Such a load cannot be resumed any more. It should still fail and show no row, and no check says so.
+
+## Labels, keys, namespaces, sequences and clones
+
+A tester who wrote none of these changes read every changed fault test and expectation between cab2c210 and cf9ddddd. All patches in `faults/planted` still apply; none was run.
+
+| test | verdict |
+|---|---|
+| `faults/blackbox` | Stricter, as the last section says, but for the upgrade. **Mended:** the earlier release now leaves a load from two machines half done, and this one is asked to finish it. All rows must be there once, or none |
+| the simulation's client and referee | Stricter: a retry that is acknowledged is now a violation, and 23G01 needs a committed label. The count that finds row conflicts comes from the simulation's own scan, so the simulation does not test the real query; the transfers of `faults/check` do |
+| `CatalogMigrationTest`, killed at every step | **Weaker.** It compared every byte, and then left out all versions and chunks, because the upgrade's own commit draws new ids. **Mended:** the versions and chunks that the earlier release wrote are compared again. It also covers format 2 now |
+| `CatalogMigrationTest`, chunks as migrated | Slightly weaker: a table is compared after it has been read again, and not as a message, since today's writer adds fields. Left so |
+| `CursorsTest`, QGIS after a lost block | **Narrower, with the product.** A write without a savepoint now ends the refusals, where a later `COMMIT` used to fail. [That was decided](commit-of-a-failed-block.md) when the rule was widened to all blocks, and `CommitAnswersTest` asserts it. It is safe as long as QGIS sets a savepoint before each write |
+| `SavepointsTest` | One case inserted a duplicate under a savepoint, which now fails at once; `UniqueKeysTest` and the fault check have that. The conflict now needs the same row, as P11 allows. The `COMMIT` of a failed block must now fail, which is stricter |
+| `TransactionsTest` | As strict. The same two changes, and refusals (a temporary table that hides another, a search path) that became features, whose effects are asserted |
+| `CommitAnswersTest`, `PowerLossTest`, `QuorumRejoinTest` | Stricter: more errors must fail the `COMMIT`, and every damaged log must be kept |
+| `CopiedClusterTest` | Stricter. The expected failure must now hold, and the old case has the same assertions under `--move` |
+| `UpgradeTest` | As strict about rows and counters. It rewrites sequences into the old form before it compares, so their options are not compared here; `SerialUpgradeTest` is for those. An old label must now refuse every write |
+| `LabelRetriesTest`, `ResentScriptsTest`, `UndoneWritesTest`, `EarlierLabelsTest`, `EarlierDefinitionsTest`, `RetryCheckTest`, single tests of labels elsewhere, and three of old shares in `ManyWritersTest` | Deleted with the comparison of retries. What they guarded, that nothing is stored twice or acknowledged and dropped, follows from `LoadLabelsTest.testEveryWriteFailsUnderCommittedLabel` and its races. Resuming a script under one label is no longer promised |
+| `CatalogTest`, a dropped table's counter | Moved to `SequenceCountersTest` |
+| the cut CSV file | The expected failure asked for an error. P16 has been reworded, and the test now asserts the stored value and the note |
+
+### The layers, read before they are used
+
+The rule for cuts, the dropping of rows with their tombstones, and the change of `SegmentMerger` gave no wrong row in any case that I followed by hand. I found four holes. The first three [are closed](versioned-segments.md), and the last changes no answer.
+
+- A merge that writes only the table's present columns gives NULL to a snapshot from before `DROP COLUMN`. One whose target is older than its newest change loses an added column for good.
+- A worker whose timelines are older than a fork takes its old layers for the new versions. Timelines must say through which version they are known.
+- Nothing checked that a layer's keys lie within the coverage of its files, so missing rows would look like none.
+- A tombstone stays for ever if an older layer, whose top was cut, has already dropped its row. So rows less tombstones is not a layer's count.

@@ -167,7 +167,8 @@ class CatalogMigrationTest {
   private static Map<String, String> bytesOfEarlierVersions(int format, MemoryEnsemble ensemble) {
     return Maps.filterKeys(
         bytesIn(ensemble),
-        path -> stopped(format).containsKey(path) && path.matches("/geoquilt/(versions|chunks)/.*"));
+        path ->
+            stopped(format).containsKey(path) && path.matches("/geoquilt/(versions|chunks)/.*"));
   }
 
   private static Map<String, String> bytesBesideTheCommit(MemoryEnsemble ensemble) {
