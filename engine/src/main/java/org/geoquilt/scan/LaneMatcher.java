@@ -13,6 +13,14 @@ final class LaneMatcher {
   private static final int MOST_RANGES = 4;
 
   private static final long GUARDS_16 = 0x8000_8000_8000_8000L;
+  private static final long EVERY_FOURTH = 0x1111_1111_1111_1111L;
+  private static final int LEAST_WORDS_IN_BULK = 8;
+
+  /** With fewer wanted rows in a word, only those are looked up in the table. */
+  private static final int LEAST_ROWS_TO_LOOK_UP_ALL = 24;
+
+  /** How many words {@link #fold} combines. */
+  static final int FOLDED_WORDS = 4;
 
   private final ValueRanges values;
   private final int bits;
@@ -103,12 +111,56 @@ final class LaneMatcher {
     }
   }
 
+  /**
+   * The same, for lanes that begin at word 0 of a buffer. Where many words are wanted, the first
+   * steps run over the whole buffer, in loops that the compiler turns into vector instructions.
+   *
+   * @param marks space that is {@link #FOLDED_WORDS} longer than the lanes
+   */
+  void keepAll(long[] lanes, long[] marks, long[] bitmap, int from, int to) {
+    if (bits != Short.SIZE || operands == null || to - from < LEAST_WORDS_IN_BULK) {
+      keep(lanes, 0, bitmap, from, to);
+      return;
+    }
+    int count = (to - from) * Short.SIZE;
+    Arrays.fill(marks, 0, count, 0);
+    for (int i = 0; i < operands.length; i += 2) {
+      mark(lanes, count, operands[i], operands[i + 1], marks);
+    }
+    fold(marks, count);
+    for (int word = from, at = 0; word < to; word++, at += Short.SIZE) {
+      // Bit 16 * lane + n has the outcome of that lane of word n, which is row 4 * n + lane.
+      long byLane = marks[at] >>> 12 | marks[at + 4] >>> 8 | marks[at + 8] >>> 4 | marks[at + 12];
+      long passed =
+          Long.expand(byLane, EVERY_FOURTH)
+              | Long.expand(byLane >>> 16, EVERY_FOURTH << 1)
+              | Long.expand(byLane >>> 32, EVERY_FOURTH << 2)
+              | Long.expand(byLane >>> 48, EVERY_FOURTH << 3);
+      bitmap[word] &= passed ^ inversion;
+    }
+  }
+
+  private static void mark(long[] lanes, int count, long reach, long pass, long[] marks) {
+    for (int i = 0; i < count; i++) {
+      marks[i] |= ((lanes[i] + reach) ^ (lanes[i] + pass)) & GUARDS_16;
+    }
+  }
+
+  /** Gives the top four bits of each lane the marks of its word and of the next three. */
+  private static void fold(long[] marks, int count) {
+    for (int i = 0; i < count; i++) {
+      marks[i] = marks[i] >>> 3 | marks[i + 1] >>> 2 | marks[i + 2] >>> 1 | marks[i + 3];
+    }
+  }
+
   /** A bit for each of 64 rows. The bits of rows that are not wanted may have any value. */
   long match(long[] lanes, int at, long wanted) {
     if (bits == 1) {
       return values.low(0) == base ? ~lanes[at] : lanes[at];
     } else if (operands == null) {
-      return lookUp(lanes, at, wanted);
+      return bits == Short.SIZE && Long.bitCount(wanted) >= LEAST_ROWS_TO_LOOK_UP_ALL
+          ? lookUpShorts(lanes, at, table)
+          : lookUp(lanes, at, wanted);
     }
     long passed = 0;
     for (int i = 0; i < operands.length; i += 2) {
@@ -150,6 +202,20 @@ final class LaneMatcher {
       failed |= (((value ^ low) | (value - low) | (high - value)) >>> (Long.SIZE - 1)) << i;
     }
     return ~failed;
+  }
+
+  private static long lookUpShorts(long[] lanes, int at, byte[] table) {
+    long passed = 0;
+    for (int i = 0; i < Short.SIZE; i++) {
+      long word = lanes[at + i];
+      long four =
+          table[(int) word & 0xffff]
+              + 2L * table[(int) word >>> 16]
+              + 4L * table[(int) (word >>> 32) & 0xffff]
+              + 8L * table[(int) (word >>> 48)];
+      passed |= four << (4 * i);
+    }
+    return passed;
   }
 
   private long lookUp(long[] lanes, int at, long wanted) {

@@ -80,7 +80,7 @@ final class OrderedRows implements PackedCondition.Rows {
    * if the stored order must serve.
    */
   int select(int block, long[] wanted, int wantedRows, boolean anyOrder, int[] offsets) {
-    work = Bitmaps.occupiedWords(wanted, WORDS);
+    work = wantedRows == SIZE ? WORDS : Bitmaps.occupiedWords(wanted, WORDS);
     if (keys.isEmpty()
         || !context.takesFastPath(work > COST_OF_RANGE && segment.rows() >= LEAST_SEGMENT_ROWS)) {
       work = 0;

@@ -17,6 +17,7 @@ final class StoredRows implements PackedCondition.Rows {
   private static final int WORDS_TO_BRIDGE = 48;
 
   private long[] buffer;
+  private long[] marks;
   private int[] offsets;
   private int firstRow;
 
@@ -28,7 +29,10 @@ final class StoredRows implements PackedCondition.Rows {
 
   @Override
   public void keep(Leaf leaf, long[] bitmap, int words) {
-    buffer = buffer == null ? new long[BUFFER_WORDS] : buffer;
+    if (buffer == null) {
+      buffer = new long[BUFFER_WORDS];
+      marks = new long[BUFFER_WORDS + LaneMatcher.FOLDED_WORDS];
+    }
     int bits = leaf.lanes.bits();
     if (Bitmaps.count(bitmap, words) * WORDS_A_SINGLE_ROW
         < Bitmaps.occupiedWords(bitmap, words) * bits) {
@@ -45,7 +49,7 @@ final class StoredRows implements PackedCondition.Rows {
           last = bitmap[word] != 0 ? word : last;
         }
         leaf.lanes.copyWords(firstRow + from * Long.SIZE, last + 1 - from, buffer);
-        leaf.matcher().keep(buffer, 0, bitmap, from, last + 1);
+        leaf.matcher().keepAll(buffer, marks, bitmap, from, last + 1);
         from = last;
       }
     }

@@ -49,7 +49,7 @@ public abstract class Evaluator {
   }
 
   /** Space in which to select. Reusing it takes a third off a selection. */
-  final int[] roomForPositions(int count) {
+  protected final int[] roomForPositions(int count) {
     room = room.length < count ? new int[count] : room;
     return room;
   }
@@ -59,7 +59,7 @@ public abstract class Evaluator {
   }
 
   /** The rows at the first {@code found} positions, without those that are NULL. */
-  static int[] rowsAt(int[] rows, int[] positions, int found, boolean[] nulls) {
+  protected static int[] rowsAt(int[] rows, int[] positions, int found, boolean[] nulls) {
     int kept = found;
     if (nulls != null) {
       kept = 0;

@@ -7,6 +7,8 @@ import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.expression.Expressions.call;
 
+import org.geoquilt.data.type.Type;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,6 +56,29 @@ class EvaluatorTest {
                 IntStream.range(0, batch.size())
                     .filter(row -> Objects.equals(plain(condition, batch, row), 1L))
                     .toArray());
+      }
+    }
+  }
+
+  @Test
+  void testSumsAreCheckedAtEveryMagnitude() {
+    for (Type type : List.of(Type.SMALLINT, INTEGER, BIGINT)) {
+      int bits = type == Type.SMALLINT ? Short.SIZE : type == INTEGER ? Integer.SIZE : Long.SIZE;
+      for (int round = 0; round < 4000; round++) {
+        long a = random.nextLong() >> (Long.SIZE - bits + random.nextInt(6));
+        long b = random.nextLong() >> (Long.SIZE - bits + random.nextInt(6));
+        boolean adds = random.nextBoolean();
+        Evaluator sum =
+            ExpressionCompiler.compile(
+                call(adds ? "+" : "-", new Expr.Input(0, type), new Expr.Input(1, type)));
+        Batch batch = new Batch(1, List.of(Vector.of(type, a), Vector.of(type, b)));
+        BigInteger term = BigInteger.valueOf(b);
+        BigInteger exact = BigInteger.valueOf(a).add(adds ? term : term.negate());
+        if (exact.bitLength() < bits) {
+          assertThat(sum.evaluate(batch).get(0)).isEqualTo(exact.longValue());
+        } else {
+          assertThatThrownBy(() -> sum.evaluate(batch)).hasMessageContaining("out of range");
+        }
       }
     }
   }

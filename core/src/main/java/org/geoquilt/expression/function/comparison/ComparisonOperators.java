@@ -51,10 +51,12 @@ public final class ComparisonOperators extends Evaluator {
           LESS | GREATER);
 
   private final int outcomes;
+  private final boolean comparesLongs;
   private final Evaluator left;
   private final Evaluator right;
 
-  private ComparisonOperators(int outcomes, Evaluator left, Evaluator right) {
+  private ComparisonOperators(int outcomes, Evaluator left, Evaluator right, Type type) {
+    comparesLongs = type.storage() == Type.Storage.LONG;
     this.outcomes = outcomes;
     this.left = left;
     this.right = right;
@@ -114,7 +116,7 @@ public final class ComparisonOperators extends Evaluator {
     }
     return range != null
         ? range
-        : new ComparisonOperators(outcomes, operands.getFirst(), operands.getLast());
+        : new ComparisonOperators(outcomes, operands.getFirst(), operands.getLast(), type);
   }
 
   /** Null unless the bound is a constant long and the true values are one range, or none. */
@@ -152,6 +154,35 @@ public final class ComparisonOperators extends Evaluator {
           truth(outcomes, Integer.signum(ValueOrder.compareDoubles(a.values()[i], b.values()[i])));
     }
     return new LongVector(truths, eitherNull(a.nulls(), b.nulls(), truths.length));
+  }
+
+  /** Two columns of longs, as in most conditions of joins, need no vector of truth values. */
+  @Override
+  public int[] select(Batch batch, int[] rows) {
+    if (!comparesLongs) {
+      return super.select(batch, rows);
+    }
+    int count = count(batch, rows);
+    LongVector first = (LongVector) left.operand(batch, rows);
+    LongVector second = (LongVector) right.operand(batch, rows);
+    long[] a = first.values();
+    long[] b = second.values();
+    int[] positions = roomForPositions(count);
+    int ifLess = (int) truth(outcomes, -1);
+    int ifEqual = (int) truth(outcomes, 0);
+    int ifGreater = (int) truth(outcomes, 1);
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      positions[found] = i;
+      found += ifEqual ^ (isLess(a[i], b[i]) & (ifLess ^ ifEqual)) ^ (isLess(b[i], a[i]) & (ifGreater ^ ifEqual));
+    }
+    return rowsAt(rows, positions, found, eitherNull(first.nulls(), second.nulls(), count));
+  }
+
+  /** 1 or 0: the sign of the difference, corrected where that overflows. It has no branch. */
+  private static int isLess(long a, long b) {
+    long difference = a - b;
+    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> (Long.SIZE - 1));
   }
 
   private static long truth(int outcomes, int sign) {

@@ -65,6 +65,9 @@ public final class ArithmeticOperators extends Evaluator {
     long[] b = second.values();
     boolean[] nulls = eitherNull(first.nulls(), second.nulls(), count);
     long[] results = new long[count];
+    if ((operator == '+' || operator == '-') && addsSmallNumbers(a, b, results)) {
+      return new LongVector(results, nulls);
+    }
     long least = 0;
     long most = 0;
     try {
@@ -80,6 +83,32 @@ public final class ArithmeticOperators extends Evaluator {
     checkRange(least);
     checkRange(most);
     return new LongVector(results, nulls);
+  }
+
+  /**
+   * Adds or subtracts in a loop that becomes vector instructions. The results count only if all the
+   * operands, even those of NULL rows, are so small that no result needs a check.
+   */
+  private boolean addsSmallNumbers(long[] a, long[] b, long[] results) {
+    long negation = operator == '-' ? -1 : 0;
+    for (int i = 0; i < results.length; i++) {
+      results[i] = a[i] + ((b[i] ^ negation) - negation);
+    }
+    long magnitudes = 0;
+    for (int i = 0; i < results.length; i++) {
+      magnitudes |= (a[i] ^ (a[i] >> 63)) | (b[i] ^ (b[i] >> 63));
+    }
+    return magnitudes >>> safeBits() == 0;
+  }
+
+  /** Two numbers of so many bits add up to one in range. The earliest date is -2,440,588. */
+  private int safeBits() {
+    return switch (type) {
+      case SMALLINT -> 13;
+      case DATE -> 20;
+      case INTEGER -> 29;
+      default -> 61;
+    };
   }
 
   private long apply(long a, long b) {
