@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
@@ -241,13 +240,6 @@ final class SecondaryIndex implements Segment {
   @Override
   public boolean mayHaveNulls(int other) {
     return base().mayHaveNulls(other);
-  }
-
-  @Override
-  public boolean[] readLongs(int other, int[] rows, int count, long[] values) {
-    LongVector read = (LongVector) read(other, Arrays.copyOf(rows, count));
-    System.arraycopy(read.values(), 0, values, 0, count);
-    return read.nulls();
   }
 
   @Override

@@ -100,12 +100,6 @@ public interface Segment {
   boolean mayHaveNulls(int column);
 
   /**
-   * Writes the values of a column of longs at the first {@code count} rows, which ascend. Returns
-   * which are NULL, or null unless the column {@link #mayHaveNulls}.
-   */
-  boolean[] readLongs(int column, int[] rows, int count, long[] values);
-
-  /**
    * How a column is stored; null for the tiled one, and if the rows are not in the stored order.
    */
   PackedColumn packed(int column);

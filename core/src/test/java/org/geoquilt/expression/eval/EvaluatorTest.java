@@ -7,7 +7,6 @@ import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.expression.Expressions.call;
 
-import org.geoquilt.data.type.Type;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.geoquilt.data.order.ValueOrder;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.LazyVector;

@@ -153,11 +153,6 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
     return values;
   }
 
-  /** The numbers of the first rows, of which there is at least one. */
-  void readAscending(int[] rows, int count, long[] values) {
-    read(0, rows, count, rows[0], rows[count - 1] + 1, values);
-  }
-
   @Override
   public void read(int firstRow, int[] offsets, int count, int from, int to, long[] values) {
     Objects.checkFromToIndex(firstRow + from, firstRow + to, size);

@@ -303,20 +303,6 @@ public final class SegmentFile implements Segment {
   }
 
   @Override
-  public boolean[] readLongs(int column, int[] rows, int count, long[] values) {
-    boolean[] isNull = null;
-    if (mayHaveNulls(column)) {
-      numbers[SegmentFields.nulls(column)].readAscending(rows, count, values);
-      isNull = new boolean[count];
-      for (int i = 0; i < count; i++) {
-        isNull[i] = values[i] != 0;
-      }
-    }
-    numbers[SegmentFields.values(column)].readAscending(rows, count, values);
-    return isNull;
-  }
-
-  @Override
   public PackedColumn packed(int column) {
     return column == tiledColumn() ? null : columns[column].packed;
   }

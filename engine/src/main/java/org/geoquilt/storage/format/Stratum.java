@@ -257,11 +257,6 @@ final class Stratum implements Segment {
   }
 
   @Override
-  public boolean[] readLongs(int column, int[] rows, int count, long[] values) {
-    return file.readLongs(column, rows, count, values);
-  }
-
-  @Override
   public PackedColumn packed(int column) {
     return file.packed(column);
   }

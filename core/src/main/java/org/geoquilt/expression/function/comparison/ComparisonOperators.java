@@ -174,7 +174,10 @@ public final class ComparisonOperators extends Evaluator {
     int found = 0;
     for (int i = 0; i < count; i++) {
       positions[found] = i;
-      found += ifEqual ^ (isLess(a[i], b[i]) & (ifLess ^ ifEqual)) ^ (isLess(b[i], a[i]) & (ifGreater ^ ifEqual));
+      found +=
+          ifEqual
+              ^ (isLess(a[i], b[i]) & (ifLess ^ ifEqual))
+              ^ (isLess(b[i], a[i]) & (ifGreater ^ ifEqual));
     }
     return rowsAt(rows, positions, found, eitherNull(first.nulls(), second.nulls(), count));
   }
