@@ -5,6 +5,7 @@ import static org.geoquilt.scan.PackedCondition.constant;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -31,6 +32,9 @@ import org.geoquilt.storage.Segment;
  * @param mostValues how many values a condition may be evaluated for
  */
 record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
+  /** The results of these functions are about as long as their arguments. */
+  private static final Set<String> KEEPING_SIZE = Set.of("cast", "+", "-", "*", "/", "%", "abs");
+
   /** The rows for which the condition is true; null if it cannot be translated. */
   PackedCondition translate(Expr condition) {
     return translate(condition, true);
@@ -164,7 +168,8 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
   private PackedCondition tabulate(Expr condition, boolean truth) {
     if (mostValues == 0
         || condition.inputs().cardinality() != 1
-        || !Determinism.canMove(condition)) {
+        || !Determinism.canMove(condition)
+        || mayGrowWithNumber(condition)) {
       return null;
     }
     int input = condition.inputs().nextSetBit(0);
@@ -193,6 +198,24 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
     }
     PackedCondition nulls = has(ofNull, 0, truth) ? isNull(column, true) : constant(false);
     return combine(false, List.of(isIn(column, passing.build()), nulls));
+  }
+
+  /**
+   * Whether a number from the column may set the size of a value, as in {@code repeat('x', n)}. A
+   * table would evaluate it for numbers that no row has, or that another condition excludes.
+   */
+  private static boolean mayGrowWithNumber(Expr expression) {
+    if (!(expression instanceof Expr.Call(String function, List<Expr> arguments, Type type))) {
+      return false;
+    }
+    boolean mayGrow = type.storage() == Type.Storage.OBJECT && !KEEPING_SIZE.contains(function);
+    return arguments.stream()
+        .anyMatch(each -> (mayGrow && isNumberFromColumn(each)) || mayGrowWithNumber(each));
+  }
+
+  private static boolean isNumberFromColumn(Expr expression) {
+    return (expression.type().isInteger() || expression.type() == Type.NUMERIC)
+        && !expression.inputs().isEmpty();
   }
 
   private static boolean has(Vector truths, int row, boolean truth) {

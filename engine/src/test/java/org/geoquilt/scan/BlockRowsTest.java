@@ -94,6 +94,18 @@ class BlockRowsTest {
         .hasMessageContaining("division by zero");
   }
 
+  @Test
+  void testNumberThatSetsSizeIsNotTabulated() {
+    store(List.of(Type.INTEGER), column(new long[] {1, 2, 3, 1000}), new Random(1), 0);
+    Expr column = new Expr.Input(0, Type.INTEGER);
+    Expr three = new Expr.Constant(3L, Type.INTEGER);
+    Expr repeated = call("repeat", new Expr.Constant("ab", Type.TEXT), call("*", column, three));
+    ConditionTranslator translator =
+        new ConditionTranslator(new Scan(1, "t", List.of(0), types, Expr.TRUE), segment, 1 << 15);
+    assertThat(translator.translate(call(">", call("*", column, three), three))).isNotNull();
+    assertThat(translator.translate(call(">", call("length", repeated), three))).isNull();
+  }
+
   private static Expr number(long value) {
     return new Expr.Constant(value, Type.BIGINT);
   }
