@@ -64,6 +64,8 @@ On the lanes a range now takes 1.4 ns a row there, of which the copy from the pa
 - **Copying neighbouring objects in one piece** was expected to halve the cost of reading a `numeric` column. It stayed at 23% of `models_in_reserves`: the time is in cache misses. A `numeric`
   that is stored as a scaled long would mend that, but it changes the stored format.
 - **Bit-sliced indexes** lost on paper. They still read 1.5 bytes for each row, where an order reads none for the rows outside its range.
+- We guessed that tabulating costs no more than the rows before it did. A reviewer showed `n < 10 AND round(1/3::numeric, n) > .3`, with one row at 30,000, going from 39 ms to 7.5 s.
+  So a condition is not tabulated if a number from the column can set the size of a value.
 - We guessed that an order would leave almost nothing of a selective filter. It left a chain of four cache misses for each block, which is why there is prefetching.
 
 A sum of doubles adds its terms in another order once an order exists, so its last digits may differ between two runs. They already could between replicas.
