@@ -241,4 +241,10 @@ class FileLayoutsTest extends FileCases {
     assertThat(loaded("id int, geom geometry", ROUNDING, "id", file(features)))
         .containsExactly("7", "8");
   }
+
+  @Test
+  void testNameThatOnlyEndsLikeAHemisphereIsAnOrdinaryColumn() throws Exception {
+    assertThat(loaded(null, "plat_ref,lon,lat\nB7,1,2\n", "ST_AsText(geom)"))
+        .containsExactly("POINT(1 2)");
+  }
 }

@@ -61,9 +61,8 @@ final class GeometryNames {
       Splitter.on(Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=\\d)"))
           .omitEmptyStrings();
 
-  /** The name of a column that says whether a coordinate is negative, without its punctuation. */
-  private static final Pattern HEMISPHERE =
-      Pattern.compile("(?:.*(?:lat|long?)(?:itude)?)(?:hem|hemisphere|dir|direction|ref|ns|ew)");
+  /** What follows a coordinate's name in that of a column that gives its sign. */
+  private static final String HEMISPHERE = "(itude)?(hem|hemisphere|dir|direction|ref|ns|ew)";
 
   /** A name that runs its words together, as INTPTLAT and YCOORD do. */
   private static final Pattern JOINED_Y =
@@ -149,7 +148,8 @@ final class GeometryNames {
   private static boolean hasHemispheres(List<String> names) {
     List<String> joined = joined(names);
     return joined.containsAll(List.of("ns", "ew"))
-        || joined.stream().anyMatch(name -> HEMISPHERE.matcher(name).matches());
+        || Stream.of(".*lat", ".*long?")
+            .allMatch(axis -> joined.stream().anyMatch(name -> name.matches(axis + HEMISPHERE)));
   }
 
   /** It counts only in a table where no name has a coordinate as a word of its own. */
