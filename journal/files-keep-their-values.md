@@ -48,4 +48,4 @@ One million CSV rows (an id, a timestamp, a double of 17 digits, a text and two 
 | cab2c210 | 12.8, 10.7, 10.6 s | 13.6, 13.7, 14.3 s |
 | with these rules and the label's digest | 16.4, 14.0, 14.4 s | 20.2, 19.1, 20.2 s |
 
-That is about a third slower. It was not profiled. The likely causes are the check of each long double with `BigDecimal`, the two extra parses of each timestamp, and the wider pattern for dates. The spool's cost was not measured.
+That is about a third slower. [A profile](third-attack.md#the-cost-of-the-checks-on-files) shows no single cause. The spool's cost was not measured.

@@ -57,9 +57,10 @@ record RelocationGuard(
                     here.directory()));
     boolean elsewhere = !last.isSameAs(here);
     boolean moved = node.options().relocation() == Relocation.MOVE;
-    if (elsewhere && !moved && recorded.isEmpty() && haveAllMoved(copy.orElseThrow())) {
-      LOG.warn("the coordinators have new addresses, so those of all members are forgotten");
-      disk.rewrite(CatalogClone.forgettingAddresses(copy.get()));
+    boolean allMoved = elsewhere && copy.filter(this::haveAllMoved).isPresent();
+    if (allMoved && !moved && recorded.isEmpty()) {
+      // An upgrade that comes with new addresses needs no option, as it needed none before.
+      forgetAddresses(copy.get());
       return true;
     }
     checkState(
@@ -76,13 +77,22 @@ record RelocationGuard(
             + " the copy addresses of its own and start all its nodes once with --clone",
         node.name(),
         last.address());
-    return false;
+    if (allMoved) {
+      forgetAddresses(copy.get());
+    }
+    return allMoved;
   }
 
   /**
-   * An upgrade that comes with new addresses needs no option, as it needed none before. It cannot
-   * join the original's ensemble, and is made unable to call the original's members.
+   * Keeps the new ensemble from calling members that have not joined it. Those still follow the old
+   * one, and so could not notice that this copy of the catalog is out of date.
    */
+  private void forgetAddresses(StoreImage copy) {
+    LOG.warn("the coordinators have new addresses, so those of all members are forgotten");
+    disk.rewrite(CatalogClone.forgettingAddresses(copy));
+  }
+
+  /** If so, this coordinator cannot join the original's ensemble. */
   private boolean haveAllMoved(StoreImage copy) {
     return IntStream.rangeClosed(1, ensemble.size())
         .noneMatch(

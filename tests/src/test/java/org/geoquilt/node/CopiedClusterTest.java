@@ -118,6 +118,21 @@ class CopiedClusterTest {
   }
 
   @Test
+  void testFalseMoveCannotCallTheOriginalsRunningWorker() throws Exception {
+    run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+    Path directory = copy(COORDINATOR);
+    run(original, "INSERT INTO t VALUES (100)");
+    original.kill(COORDINATOR);
+
+    try (TestCluster copy = new TestCluster(directory, 1, 0, Relocation.MOVE)) {
+      assertCannotCallWorker(copy);
+    }
+
+    original.start(COORDINATOR);
+    assertThat(run(original, "SELECT sum(id) FROM t")).isEqualTo(145);
+  }
+
+  @Test
   void testMoveKeepsTheRows() throws Exception {
     run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
     original.kill(WORKER);
