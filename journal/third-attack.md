@@ -31,13 +31,13 @@ So when every coordinator has a new address, a move now forgets the members' add
 
 ## What held
 
-- **Names.** Swaps of tables, columns and schemas under views, checks and prepared statements; `WITH` names and temporary tables that could capture a view's table; cursors across DDL; fourteen races of two sessions. Each gave PostgreSQL's result or an error, but for the two differences below.
+- **Names.** Swaps of tables, columns and schemas under views, checks and prepared statements; `WITH` names and temporary tables that could capture a view's table; cursors across DDL; fourteen races of two sessions. Each gave PostgreSQL's result or an error, but for `regclass` (below) and a view's whole row, as in `row_to_json(t)`, which kept old column names and has since been mended.
 - **Upgrades** from b587c5f, 2ac506ec and cab2c210 after `kill -9`, with views on views, colliding names, renamed serial columns and temporary tables left over; both builds' backups; and each old build's refusal of the upgraded directory.
 - **Sequences.** `nextval` in some thirty places of a query, and in writes of 400,000 rows. Six clients on three gateways drew 2.76 million numbers beside `ALTER SEQUENCE`, while a worker, two coordinators and then all nodes were killed: none came twice.
   In 172 random scripts of two sessions, with `setval`, `RESTART`, `CYCLE` and changed defaults, no duplicate key was stored.
 - **Keys and conflicts.** Six clients for two minutes on twelve rows, with giants, savepoints, `VACUUM` and equal keys of different spelling: no update was lost, and no snapshot had a key twice.
 - **DateStyle** in defaults, checks, views, backups and on the workers.
-- **Clones** by hand, of a clone, and with TLS under a feed, killed after one of three coordinators had edited its copy.
+- **Clones** by hand, of a clone, and with TLS under a feed, killed after one of three coordinators had edited its copy. A true move of three killed coordinators, one of them behind, kept every row.
 
 ## What stays
 
@@ -45,7 +45,7 @@ So when every coordinator has a new address, a move now forgets the members' add
 - A failed load with `--writers` leaves the table that it created, empty. Stored shares wait for it, and others may have written to it meanwhile.
 - A new column reads `1E5` and `1.10` as numbers, and an `epsg` column beside `x` and `y` is an ordinary one. `--text` and `--from-srid` decide.
 - A spherical polygon means the smaller side of its ring, as in PostGIS, whatever GeoParquet's `orientation` says.
-- A view's whole row, as in `row_to_json(t)`, keeps the column names of the view's creation, and its `'t'::regclass` is looked up at each reading.
+- A view's `'t'::regclass` is looked up at each reading.
 
 ## The cost of the checks on files
 
