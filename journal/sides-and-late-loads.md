@@ -33,6 +33,15 @@ A giant looks its matches up if its whole footprint is here; otherwise it search
 The rest of `exposed_parcels` was the scan of the points. `SubjoinSide` now finds a row's list in pages of an array, not in a hash map, and `LiveRows` is one flat bitmap.
 They landed together with the reduction, so only the profile tells their gains apart.
 
+A scan of shapes at their homes, below a semi-join say, is reduced in the same way (`ReducedShapes`); its gain was not timed.
+
+**Eight workers**, with a tenth of the points, against cab2c210: the five queries here gave the same answers. Four had the same number of tasks, and about 2% more bytes, as did
+`near_fires`, whose probes did not change. `reburns` had 18 to 23 tasks against 20 to 21, in three runs each; both vary from run to run. `exposed_parcels` joined 4,900 rows by the index instead of 161,000.
+
+**What gained little or nothing.** Expanding lists without a branch on their lengths left that loop at 10% of `reburns`. Chunks of 65,536 pairs let its subjoin run in two or three
+rounds and not thirty, but growing their arrays is now up to 18% of it. `reburns` stays near 8 ms, far from its limit: it still makes every pair before it tests the dates and counts.
+Keeping the burns' trees of arcs took 19% off `near_fires`; the rest is the search of those trees and of the points.
+
 **Memory.** For a segment of shapes, one bit a row for each region held, and two bits a run for each set of ranges. Both are values in the `DerivedDataCache`.
 The index in the other direction takes four bytes a pair, like the first.
 
@@ -48,6 +57,13 @@ pays nearly a whole build each time. So the build had to become cheaper, and the
 - *Before the commit* (`LateLoadIndexer`). A worker that receives a segment of up to 131,072 rows gives it the indexes that queries have used in the last five seconds,
   and only then acknowledges it. The load waits 250 ms at most, and queries build what is left. A table that nobody is joining costs its writers nothing.
   The catalog does not know the part yet, and reading it on every worker for every write would not scale, so segments with the same columns stand for the table.
+- *Each small segment of a side* cost the runtime filter three walks over all 2,441 blocks of points. It now works on a bit for each block. With a load every 0.9 s, the filter fell from
+  30% to 14% of the tasks of `species_records`.
+
+**Result.** With a load every 2 s the mix ran at 127 queries a second against 190 just before, or 7.8 ms against 5.2: **67%, short of the 80% that was wanted.** That is one run, on the
+overloaded machine, and it includes the first loads that the process had seen. In profiles of such runs the compiler took 19% at first and 6% later, indexes and merges took about 70 ms
+for each load, and the tasks themselves cost about a fifth more. Late points each have a list of their own, and each small segment of a side adds a digit to every signature.
+The next things to try are to rehearse several small segments in the warm-up, and to carry a merged segment's index over from its sources instead of testing the geometry again.
 
 ## A task's fixed cost
 
