@@ -10,7 +10,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
-  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [Peak](peak.md).
+  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [Peak](peak.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
 - **Running a query:** [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
   [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
