@@ -90,3 +90,34 @@ The summaries by groups of 128 rows; classes of one block, with their search for
 - **A fused join and aggregation that replaces the joins.** It needs outer joins, subjoins, remote probes and deferred errors a second time. Representatives reuse them.
 - **One flat list of runs for each shape.** It suits a few live shapes, but a map window needs the opposite direction, and an index fills a block at a time.
 - **Range-encoded bitmaps for dates.** The rows of the two edge bins touch nearly every cache line of the column, so they save no memory traffic.
+
+## What each change gained
+
+The machine had three runnable threads for each core while these were taken, and everything ran two to three times slower than above. So they are shares of
+async-profiler's samples, or times with that caveat. The figures for the whole, by turns on a quiet machine, are in docs/benchmarks.md.
+
+| change | before | after |
+|---|---|---|
+| Totals kept for each block and list | burned_reserves: classifying and adding up, 58% of 9.7 ms | 10% of 3.4 ms, on the loaded machine |
+| The window as a row filter, classes by outcome, and `DISTINCT` as bitmaps | viewport 10.8 ms | 4.1 ms on the loaded machine, of which the compiler and the network took 22% |
+| Classes across blocks | land_use joined and grouped 195,000 representatives | joining and grouping no longer show in its profile |
+| Signatures an index at a time, with a grid for small codes; codes from the packed lanes | land_use: 28% | about 16% |
+| Pairs shape by shape, from the summaries | recolonisation: 18% in `addPairs` and `addLive` | 12% |
+| Pages of rows in place of a hash table, for shapes with codes of their own | unprotected: 10% | 2% |
+
+Selection by exact bitmaps and the directory landed together with the classes, and were not timed apart.
+
+### What failed
+
+- **Fusing the lookup of a point's list with the addition to its total.** Two loops took 24% of land_use, and the fused one 27%. It seems to wait for the lists' cache lines either way. It was taken out, and never committed by itself.
+- **Exact selection did less for recolonisation than the design expected.** Its time is in the ordinary operators: a dozen passes over each pair, each into a new array.
+  Species and day together have too many values to be keys of classes.
+- **A trie of whole lists.** With 110 circles over each point, it cost a hash insertion for each pair and merged nothing: 36 s against cab2c210's 21, in one run. Now a slot with more than four live
+  matches in one index gets a signature of its own.
+- **Checking the memory only when a class is new.** If a later join drops every point, the trie grows and no class does, and a worker of 512 MiB ran out. The check now follows every block.
+
+### What is left
+
+- land_use makes four passes over 3 million rows, at 0.5 to 0.8 ns each: offsets, values, lists, totals. Lists in the order of the copies would make them sequential.
+- recolonisation needs the residual condition and the mixed aggregate evaluated for each run of a shape, with the shape's values as constants.
+- viewport and burned_reserves now spend most of their time outside the loops over rows: in the network, in decoding the plan, and in setting up operators.

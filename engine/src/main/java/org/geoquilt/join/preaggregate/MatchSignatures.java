@@ -19,6 +19,9 @@ final class MatchSignatures {
 
   private static final int NO_MATCHES = 0;
 
+  /** A longer sequence from one index seldom recurs, so its slot gets a signature of its own. */
+  private static final int MOST_STEPS = 4;
+
   private static final int PAGE_ROWS = 128;
   private static final int BYTES_A_NODE = 32;
 
@@ -96,10 +99,14 @@ final class MatchSignatures {
     for (int i = 0; i < count; i++) {
       int node = nodes[i];
       int end = node == DROPPED ? 0 : block.start(lists[i] + 1);
+      int steps = 0;
       for (int entry = block.start(lists[i]); entry < end; entry++) {
         int code = shapes.of(block.shape(entry));
         if (code != ShapeCodes.DEAD && shapes.anyMatchDecides) {
           node = isAnti ? DROPPED : next.of(node, code);
+          break;
+        } else if (code != ShapeCodes.DEAD && ++steps > MOST_STEPS) {
+          node = size++;
           break;
         } else if (code != ShapeCodes.DEAD) {
           node = next.of(node, code);

@@ -73,6 +73,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   private PointClasses classes;
   private ClassTotals totals;
   private int handedOn;
+  private boolean hasAggregated;
 
   public PreAggregation(
       PreAggregate plan,
@@ -119,10 +120,11 @@ public final class PreAggregation extends AbstractIterator<Batch> {
       memory.close();
       if (!cursor.hasNext()) {
         return endOfData();
-      } else if (classes.size() > 1) {
+      } else if (hasAggregated) {
         startClasses();
       }
       aggregateBlocks();
+      hasAggregated = true;
     }
     int from = handedOn;
     handedOn = Math.min(classes.size(), from + Batch.TARGET_ROWS);
@@ -134,12 +136,12 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     long classified = 0;
     boolean hasRoom = true;
     for (int blocks = 1; cursor.hasNext() && hasRoom; blocks++) {
-      int before = classes.size();
       if (blocks % 8 == 1 || !allPlain) {
         context.checkpoint();
       }
       classified += aggregateBlock(cursor.next());
-      hasRoom = (allPlain && classes.size() == before) || hasRoom();
+      // Signatures take memory even if all their points are dropped, and no class is new.
+      hasRoom = hasRoom();
     }
     context.count("pre-aggregation", classified);
   }
