@@ -47,9 +47,12 @@ class Clients:
             self.acknowledged.append(load)
         return event
 
-    def load_files(self, gateway, load, machine=1, patience=None):
+    def load_files(self, gateway, load, machine=1, patience=None, ends_in_bad_row=False):
         about = {"number": load.number, "machine": machine}
-        return self.request("load", gateway, lambda _: load_files(self, gateway, load, machine, patience), **about)
+        texts = self.world.files(load, machine)
+        if ends_in_bad_row:
+            texts[-1] += "x,0,0,POINT(0 0)\n"
+        return self.request("load", gateway, lambda _: load_files(self, gateway, load, machine, patience, texts), **about)
 
     def share(self, gateway, load, writer, patience=None):
         """One writer's part of a load from many."""

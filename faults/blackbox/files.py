@@ -8,14 +8,14 @@ from .wire import HUNG_UP, IN_DOUBT, LOST, REFUSED, SILENT, Failure
 EXIT_CODES = {1: REFUSED, 3: IN_DOUBT}
 
 
-def load_files(clients, gateway, load, machine, patience):
+def load_files(clients, gateway, load, machine, patience, texts):
     """One machine's command, which is killed after `patience`. With many writers, it may go on to other gateways."""
     arguments, gateways = ["--label", load.label, "--srid", 0], [gateway]
     if load.machines:
         arguments += ["--writers", 2, "--machine", machine, "--machines", load.machines]
         gateways += [other for other in clients.gateways if other != gateway]
     directory = clients.history.directory / f"{load.label}-{machine}"
-    paths = _write(directory, clients.world.files(load, machine))
+    paths = _write(directory, texts)
     how = {"gateways": gateways, "login": clients.login, "patience": patience or PATIENCE_SECONDS}
     process = geoquilt("load", min(load.adds), *paths, *arguments, **how, launcher=clients.launcher)
     shutil.rmtree(directory)

@@ -5,7 +5,6 @@ The workload runs throughout, so the usual verdict says whether every row, answe
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import COORDINATORS
 from .commands import LAUNCHER
@@ -20,11 +19,10 @@ SENT_AGAIN = 20
 class Upgrade(Director):
     def upgrade(self):
         self._require(self.cluster.launcher != LAUNCHER, "--upgrade-from, and only once")
-        half_done = self.clients.new_load({"nests": 400}, files=2, machines=2)
-        with ThreadPoolExecutor(1) as machines:
-            fed = machines.submit(self._feed, half_done, machine=1)
-            time.sleep(EARLIER_SECONDS)
-            fed.result()
+        time.sleep(EARLIER_SECONDS)
+        # One writer's share is stored, and the other's is not. In the end all of its rows must be there once, or none.
+        half_done = self.clients.new_load({"nests": 400}, files=2, machines=1)
+        self.clients.load_files(self._any_address(), half_done, ends_in_bad_row=True)
         earlier = [load for load in self.clients.acknowledged if load.adds]
         with self.clients.roaming:  # A `load` of an earlier release stores no digest, so this one cannot resume it.
             self.history.tell("fault", name="upgrade", node="all")
@@ -39,12 +37,7 @@ class Upgrade(Director):
         self._heal()
         for load in self.draw.sample(earlier, min(SENT_AGAIN, len(earlier))):
             self._await(f"{load.label} again", lambda: not self.clients.load(self._any_address(), load)["error"])
-        with ThreadPoolExecutor(2) as machines:
-            list(machines.map(self._feed, [half_done] * 2, [1, 2]))
-
-    def _feed(self, load, machine):
-        """A load that an earlier release left half done may be refused. The verdict demands all of its rows once, or none."""
-        self.clients.load_files(self._any_address(), load, machine, patience=EARLIER_SECONDS)
+        self.clients.load_files(self._any_address(), half_done)
 
     def _await_changes(self, count):
         """Until the catalog or the segments have been seen to change so often. Returns which did last."""
