@@ -203,7 +203,7 @@ A tester who wrote none of these changes read every changed fault test and expec
 
 | test | verdict |
 |---|---|
-| `faults/blackbox` | Stricter, as the last section says, but for the upgrade. **Mended:** the earlier release now leaves a load from two machines half done, and this one is asked to finish it. All rows must be there once, or none |
+| `faults/blackbox` | Stricter, as the last section says, but for the upgrade. **Mended:** the earlier release now stores one share of a load from two writers, and this one is asked to finish it. All rows must be there once, or none |
 | the simulation's client and referee | Stricter: a retry that is acknowledged is now a violation, and 23G01 needs a committed label. The count that finds row conflicts comes from the simulation's own scan, so the simulation does not test the real query; the transfers of `faults/check` do |
 | `CatalogMigrationTest`, killed at every step | **Weaker.** It compared every byte, and then left out all versions and chunks, because the upgrade's own commit draws new ids. **Mended:** the versions and chunks that the earlier release wrote are compared again. It also covers format 2 now |
 | `CatalogMigrationTest`, chunks as migrated | Slightly weaker: a table is compared after it has been read again, and not as a message, since today's writer adds fields. Left so |

@@ -7,6 +7,57 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At cf9ddddd and the commits after it
+
+By a tester who wrote none of the code, on eight cores of a machine with three times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.** The second history was not run.
+
+| run | commit | what | seed | seconds | faults | answers | loads stored | verdict |
+|--:|---|---|--:|--:|--:|--:|--:|---|
+| 100 | cf9ddddd | first history | 8101 | 650 | 23 | 950 | 521 | passed, after (a) |
+| 101 | cf9ddddd | `try-directly` | | | | | | 37 held; **3 failed**: (b), (c) |
+| 102 | cf9ddddd | `faults/check --atlas`, upgraded from cab2c210, with reused labels | 8102 | 788 | 20 | 10,756 | 374 | passed |
+| 103 | cf9ddddd, 6af50f13 | `--tls --backups`, with the new clients and a rolling restart | 8103 | 542 | 17 | 888 | 230 | **failed** by the check's own mistake: (d). Five backups were restored |
+| 104 | f7404dd3 | upgraded from cab2c210; one replica left; a tile gone for good | 8104 | 547 | 23 | 1,092 | 241 | passed: (e) |
+| 105 | 0d9953ec | `--atlas`, with the new joins and filters | 8105 | 315 | 11 | 4,610 | 147 | passed |
+| 106 | 0d9953ec | upgraded from b587c5f, with a load half done | 8106 | 266 | 9 | 566 | 115 | passed. That load was refused, and none of its rows showed |
+| 107 | 1a343cb2 | `try-directly P62` | | | | | | held |
+
+- (a) The saved judge stopped with a `TypeError`, since a backup's manifest now lists each label as an object. The same record was judged with each object replaced by its `label`.
+- (b) P32 wants `CREATE SCHEMA` refused, and P36 a temporary table that hides another. Both are features now. Their other checks held, and `TemporaryTablesTest` asserts the hiding.
+- (c) The trial of P62 met the table of P7's trial, because both use one directory. Run 107 is that trial alone.
+- (d) The new client sent `DELETE ... RETURNING`, which is documented as refused. All 47 violations were that 0A000. I also rebased the checkout during this run, so nodes of two builds were mixed after the crash of all.
+  Its healing took 112 s: 45 s until the nodes were built and serving, and the rest among cold nodes whose queries took 10 s.
+- (e) My first half-done load sent only one machine of two, and so never got past its sample; the commands that were to finish it were killed after 30 s. A bad row in one writer's file leaves a real share behind.
+  Tried once by hand, with three of four shares stored by cab2c210, cf9ddddd finished such a load with each row once.
+
+| promises | verdict |
+|---|---|
+| P1 to P15, P17 to P28, P30, P31, P33, P34, P37 to P40, P42, P44 to P47, P51, P53, P54, P56, P58 to P76 | held |
+| P16 | held, as it is now worded |
+| P32, P36 | held, but for the two refusals of (b) |
+| P29 | held against GEOS and PROJ in `faults/check`. Run 102's Atlas answers are cab2c210's, and run 105's are the build's own. No run had `--fieldwork` |
+| P43, P55 | held in these runs, and **broken** by the known issues `two-coordinators-after-power-loss` and `forced-recovery-keeps-space` |
+| P35, P41 | not run, and **broken** by `some-questions-do-not-scale` and `short-joins-wait-beside-abuse` |
+| P48, P57 | held for empty and old disks. Damaged ones were not tried |
+| P49, P50, P52 | not run |
+
+### What the documents promise beyond that list
+
+P12's counter now goes back if a client asks for it, by `setval`, `RESTART` or `CYCLE`.
+
+| | promise | verdict |
+|---|---|---|
+| P77 | A duplicate key fails its own statement, unless the other row was committed meanwhile. `ROLLBACK TO` then saves the transaction (clients; sql) | held in runs 103 to 106 |
+| P78 | Changes of different rows never conflict. Of two changes of one row, one fails with 40001, and no snapshot has a key twice (clients) | held in the same runs |
+| P79 | A lone `UPDATE` or `DELETE` runs again after a conflict, up to 50 times, and counts once (clients) | the counter stayed right. The number of tries was not checked |
+| P80 | A sequence gives no number twice, at any gateway and after any crash. A rollback does not undo a draw (sequences) | held in runs 103 to 106 |
+| P81 | Labels never expire, and a restore brings them back. `SET LOCAL` leaves none on the connection (clients) | one outlived 19,990 loads, and manifests listed the right ones. The rest was not checked from outside |
+| P82 | A `COMMIT` of a failed block that has written fails with 40000 (clients) | not checked from outside |
+| P83 | Schemas, indexes and sequences are transactional. A relation keeps its OID, a view follows renames, and a unique index is enforced (schemas) | only the last was checked, by P32's trial |
+| P84 | A copied coordinator starts only with `--move` or `--clone`, and a clone never reaches the original (operations) | not checked from outside |
+
+`faults/check spoil` spoils the records of P77, P78 and P80 in 13 ways. On the record of run 103, the verdict noticed each.
+
 ## At 2ad77365
 
 The same checks again, unchanged, started by a developer on twelve cores beside the test suite, with the seeds from 9301. No run lost an acknowledged row or gave a wrong answer under a fault. None was repeated. One fix of retries, d2437400, came after them.
