@@ -21,6 +21,8 @@ By a tester who wrote none of the code, on eight cores of a machine with three t
 | 105 | 0d9953ec | `--atlas`, with the new joins and filters | 8105 | 315 | 11 | 4,610 | 147 | passed |
 | 106 | 0d9953ec | upgraded from b587c5f, with a load half done | 8106 | 266 | 9 | 566 | 115 | passed. That load was refused, and none of its rows showed |
 | 107 | 1a343cb2 | `try-directly P62` | | | | | | held |
+| 108 | 1a343cb2 | `--atlas`, upgraded from cab2c210, so the new joins and filters must give that release's answers | 8107 | 608 | 9 | 4,331 | 124 | passed |
+| 109 | 1a343cb2 | the second pass of `faults/short`, on the same cores as run 108 | 1 | | | | | **failed** (P28, P33, P51): (f). It was not repeated |
 
 - (a) The saved judge stopped with a `TypeError`, since a backup's manifest now lists each label as an object. The same record was judged with each object replaced by its `label`.
 - (b) P32 wants `CREATE SCHEMA` refused, and P36 a temporary table that hides another. Both are features now. Their other checks held, and `TemporaryTablesTest` asserts the hiding.
@@ -29,10 +31,13 @@ By a tester who wrote none of the code, on eight cores of a machine with three t
   Its healing took 112 s: 45 s until the nodes were built and serving, and the rest among cold nodes whose queries took 10 s.
 - (e) My first half-done load sent only one machine of two, and so never got past its sample; the commands that were to finish it were killed after 30 s. A bad row in one writer's file leaves a real share behind.
   Tried once by hand, with three of four shares stored by cab2c210, cf9ddddd finished such a load with each row once.
+- (f) Beside a hung disk, two large groupings had no answer after 180 s. Before any fault the same query took 130 s, and a third of the workers was then missing. The check's own process waited for a core eight times as long as it ran.
+  Once run 108 had ended, a like grouping on three such workers took 9 s with cab2c210 and 8 s with 1a343cb2, and 12 s of their processors in both. So I blame the starved cores, and found no regression. That pass still needs a quiet machine.
 
 | promises | verdict |
 |---|---|
-| P1 to P15, P17 to P28, P30, P31, P33, P34, P37 to P40, P42, P44 to P47, P51, P53, P54, P56, P58 to P76 | held |
+| P1 to P15, P17 to P28, P30, P31, P33, P34, P37 to P40, P42, P44 to P47, P53, P54, P56, P58 to P76 | held |
+| P51 | held in run 100, and too slow in run 109. P28 and P33 likewise |
 | P16 | held, as it is now worded |
 | P32, P36 | held, but for the two refusals of (b) |
 | P29 | held against GEOS and PROJ in `faults/check`. Run 102's Atlas answers are cab2c210's, and run 105's are the build's own. No run had `--fieldwork` |
