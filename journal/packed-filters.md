@@ -68,4 +68,4 @@ On the lanes a range now takes 1.4 ns a row there, of which the copy from the pa
   So a condition is not tabulated if a number from the column can set the size of a value.
 - We guessed that an order would leave almost nothing of a selective filter. It left a chain of four cache misses for each block, which is why there is prefetching.
 
-A sum of doubles adds its terms in another order once an order exists, so its last digits may differ between two runs. They already could between replicas.
+Aggregates of floats see their terms in another order once an order exists, but their sums are exact, so [the results do not change](attack-on-fast-paths.md).
