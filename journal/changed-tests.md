@@ -216,6 +216,7 @@ A tester who wrote none of these changes read every changed fault test and expec
 | `LabelRetriesTest`, `ResentScriptsTest`, `UndoneWritesTest`, `EarlierLabelsTest`, `EarlierDefinitionsTest`, `RetryCheckTest`, single tests of labels elsewhere, and three of old shares in `ManyWritersTest` | Deleted with the comparison of retries. What they guarded, that nothing is stored twice or acknowledged and dropped, follows from `LoadLabelsTest.testEveryWriteFailsUnderCommittedLabel` and its races. Resuming a script under one label is no longer promised |
 | `CatalogTest`, a dropped table's counter | Moved to `SequenceCountersTest` |
 | the cut CSV file | The expected failure asked for an error. P16 has been reworded, and the test now asserts the stored value and the note |
+| `faults/timeout-among-deleted-rows`, in place of the saved case `deleted-rows-wedge-a-worker` | As strict: the same rows, parts, timeout, wait and metrics. It only ends a failed block with `ROLLBACK`, since `COMMIT` now gets 40000. Read, not run |
 
 ### The layers, read before they are used
 

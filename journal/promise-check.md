@@ -22,7 +22,7 @@ By a tester who wrote none of the code, on eight cores of a machine with three t
 | 106 | 0d9953ec | upgraded from b587c5f, with a load half done | 8106 | 266 | 9 | 566 | 115 | passed. That load was refused, and none of its rows showed |
 | 107 | 1a343cb2 | `try-directly P62` | | | | | | held |
 | 108 | 1a343cb2 | `--atlas`, upgraded from cab2c210, so the new joins and filters must give that release's answers | 8107 | 608 | 9 | 4,331 | 124 | passed |
-| 109 | 1a343cb2 | the second pass of `faults/short`, on the same cores as run 108 | 1 | | | | | **failed** (P28, P33, P51): (f). It was not repeated |
+| 109 | 1a343cb2 | the second pass of `faults/short`, on the same cores as run 108 | 1 | | | 2,144 | | **failed** (P28, P33, P51): (f). Its other two episodes held. It was not repeated |
 
 - (a) The saved judge stopped with a `TypeError`, since a backup's manifest now lists each label as an object. The same record was judged with each object replaced by its `label`.
 - (b) P32 wants `CREATE SCHEMA` refused, and P36 a temporary table that hides another. Both are features now. Their other checks held, and `TemporaryTablesTest` asserts the hiding.
@@ -44,7 +44,8 @@ By a tester who wrote none of the code, on eight cores of a machine with three t
 | P43, P55 | held in these runs, and **broken** by the known issues `two-coordinators-after-power-loss` and `forced-recovery-keeps-space` |
 | P35, P41 | not run, and **broken** by `some-questions-do-not-scale` and `short-joins-wait-beside-abuse` |
 | P48, P57 | held for empty and old disks. Damaged ones were not tried |
-| P49, P50, P52 | not run |
+| P49, P52 | held in one episode each, of run 109 |
+| P50 | not run |
 
 ### What the documents promise beyond that list
 
