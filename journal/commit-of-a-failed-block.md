@@ -24,3 +24,6 @@ without it, rows that others commit during a copy-and-swap are lost. The second 
 They can go when there are table locks, and when that table can be written.
 
 **Tests.** `CommitAnswersTest`, `CursorsTest`, and real QGIS in `ToolsTest.testQgisReportsEditsThatLostARace`.
+
+**A fault test that leaned on the old rule.** `deleted-rows-wedge-a-worker` lets a count time out in a block with writes, and its driver then sends `COMMIT`. That now fails, so the case
+cannot tell whenever the count is slow. Exempting cancels would mend it, but QGIS cancels reads inside its transaction. `faults/timeout-among-deleted-rows` has the same rows, timeout and demands, and ends the failed block with `ROLLBACK`.
