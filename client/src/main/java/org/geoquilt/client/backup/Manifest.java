@@ -27,13 +27,13 @@ import org.geoquilt.data.format.Quoting;
  * <pre>
  * File       := {"format": 3, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
- *                "tables": [Rows*], "labels": [Label*]}
+ *                "tables": [Rows*], "labels": [text*], "loads": [Load*]}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
  * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
- * Label      := {"label": text, "rows": text, "user": text, "digest": text, "tables": text}
+ * Load       := {"label": text, "rows": text, "user": text, "digest": text, "tables": text}
  * </pre>
  *
- * Format 1 has neither types nor numbered files. In formats 1 and 2 a Label is just its text.
+ * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -115,7 +115,8 @@ public record Manifest(
           .put("sha256", each.sha256)
           .put("numbered", each.numbered);
     }
-    ArrayNode loads = backup.putArray("labels");
+    labels.stream().map(SavedLabel::label).forEach(backup.putArray("labels")::add);
+    ArrayNode loads = backup.putArray("loads");
     labels.forEach(each -> each.writeTo(loads.addObject()));
     return backup;
   }
@@ -141,7 +142,7 @@ public record Manifest(
                     each.path("count").asLong(),
                     text(each, "sha256"),
                     each.path("numbered").asBoolean())),
-        list(backup.path("labels"), SavedLabel::of));
+        list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of));
   }
 
   private static String text(JsonNode object, String key) {
