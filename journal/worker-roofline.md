@@ -121,3 +121,56 @@ Selection by exact bitmaps and the directory landed together with the classes, a
 - land_use makes four passes over 3 million rows, at 0.5 to 0.8 ns each: offsets, values, lists, totals. Lists in the order of the copies would make them sequential.
 - recolonisation needs the residual condition and the mixed aggregate evaluated for each run of a shape, with the shape's values as constants.
 - viewport and burned_reserves now spend most of their time outside the loops over rows: in the network, in decoding the plan, and in setting up operators.
+
+## The whole, by turns
+
+`bench/one-worker --seed 7219 --traffic-seed 9043` ran three times for each build on a quiet machine of 32 AMD EPYC cores. Every answer equalled cab2c210's, also after 16 late loads.
+The last changes (pairs shape by shape, and the two mends that the [attack](attack-on-fast-paths.md) brought) came after b3863bdb, and are not in these figures.
+
+| | cab2c210 | b3863bdb | ratio of the medians | target |
+|---|--:|--:|--:|--:|
+| the mix, queries a second | 97.5, 104.8, 105.6 | 259.3, 238.2, 248.1 | **2.4** | 6 |
+| with a late load every 2 s | 78.1, 67.5, 70.8 | 214.9, 199.9, 203.4 | 82 to 84% of the mix | 80% |
+| ten joins that were tuned for, geometric mean in ms | 21.8, 21.6, 22.3 | 7.5, 8.9, 7.5 | 2.9 | |
+| ten that were held out | 17.4, 16.0, 15.8 | 5.6, 6.0, 5.0 | **2.9** | 3 |
+
+| ms of the worker | cab2c210 | b3863bdb | estimated limit |
+|---|--:|--:|--:|
+| viewport | 5.8 to 6.7 | 1.7 to 2.3 | 0.16 |
+| burned_reserves | 6.8 to 7.5 | 1.5 to 1.7 | 0.005 |
+| species_records | 1.8 to 2.7 | 0.7 to 1.0 | 0.01 |
+| recolonisation | 12.7 to 13.0 | 7.7 to 9.2 | 0.2 |
+| unprotected | 11.5 to 13.7 | 6.7 to 8.0 | 0.2 |
+| near_fires | 3.3 to 5.5 | 2.5 to 3.3 | 0.2 |
+| exposed_parcels | 17.5 to 21.0 | 3.3 to 4.8 | 0.03 |
+| reburns | 18.8 to 19.3 | 6.5 to 7.3 | 0.02 |
+| waterside | 6.2 to 6.8 | 4.2 to 5.8 | 0.15 |
+| land_use | 32.5 to 34.0 | 15.5 to 16.0 | 2.1 |
+
+| ms of the worker | | cab2c210 | b3863bdb |
+|---|---|--:|--:|
+| species_list | tuned | 35.7 to 36.8 | 7.0 to 9.0 |
+| years_by_use | tuned | 57.8 to 60.8 | 24.7 to 25.5 |
+| flocks_or_rare | tuned | 11.5 to 12.3 | 4.2 to 5.8 |
+| drawn_triangle | tuned | 46.2 to 46.8 | 39.7 to 44.0 |
+| warm_districts | tuned | 27.0 to 28.5 | 9.2 to 9.8 |
+| models_in_reserves | tuned | 38.8 to 40.3 | 13.7 to 17.5 |
+| richness | tuned | 13.8 to 14.3 | 5.5 to 7.2 |
+| never_burned | tuned | 13.5 to 14.3 | 3.8 to 6.3 |
+| value_at_risk | tuned | 12.3 to 14.7 | 1.2 to 1.8 |
+| every_reserve | tuned | 7.0 to 7.7 | 3.5 to 4.5 |
+| monthly_visits | held-out | 6.2 to 8.0 | 5.2 to 6.3 |
+| busiest_parcels | held-out | 24.5 to 25.2 | 16.2 to 18.0 |
+| before_and_after | held-out | 8.3 to 9.0 | 3.7 to 6.0 |
+| district_totals | held-out | 19.5 to 22.2 | 1.0 to 2.2 |
+| stations_by_use | held-out | 51.2 to 55.3 | 19.8 to 21.8 |
+| weekend_circle | held-out | 11.7 to 16.0 | 8.7 to 10.3 |
+| protected_share | held-out | 233.8 to 243.7 | 15.3 to 18.0 |
+| burned_readings | held-out | 2.3 to 5.5 | 1.2 to 1.8 |
+| taxed_sightings | held-out | 17.5 to 21.3 | 13.7 to 14.0 |
+| reserves_untouched | held-out | 3.3 to 4.2 | 0.5 to 0.7 |
+
+**The estimate from profiles was 5 times, and it was wrong by half.** Shares of samples on an overloaded machine flattered each step. The times above are the whole process's, with the compiler, the collector and the network,
+and even `species_records`, which reads next to nothing, costs 0.7 to 1.0 ms. Weighted by the mix, the largest items are now `recolonisation` (0.9 ms of 4.0), `land_use` (0.8), `viewport` (0.6),
+and `reburns`, `unprotected`, `burned_reserves` and `waterside` (0.3 each). A floor of 0.7 ms is under all of them, and 6 times leaves only 1.6 ms, so the task's fixed cost must fall too.
+Not measured: the memory and build time of all derived data, and four times the share.

@@ -94,7 +94,8 @@ class BackupTest {
   void aClusterOfAnotherSizeGetsOneSnapshotAndGivesTheSameAnswers() throws Exception {
     Manifest manifest = backUp("whole", beforeEachTable("INSERT INTO last VALUES (1)"));
     assertThat(manifest.labels()).extracting(SavedLabel::label).containsExactly("before");
-    assertThat(Files.readString(directory.resolve("whole/manifest.json"))).containsIgnoringWhitespaces("\"labels\":[\"before\"]");
+    assertThat(Files.readString(directory.resolve("whole/manifest.json")))
+        .containsIgnoringWhitespaces("\"labels\":[\"before\"]");
     assertThat(manifest.tables()).filteredOn(file -> file.table().equals("points")).hasSize(2);
     restore("whole");
 
