@@ -237,7 +237,7 @@ class ConsoleTest {
     String sql =
         "SELECT 'a,\"b' AS t, '' AS e, NULL AS n, true AS b, 1.50 AS x, ST_Point(0, 0, 3857) AS g";
     assertThat(text("download?format=csv&" + id(), sql))
-        .isEqualTo("t,e,n,b,x,g\n\"a,\"\"b\",\"\",,true,1.50,POINT(0 0)\n");
+        .isEqualTo("t,e,n,b,x,g\n\"a,\"\"b\",\"\",,true,1.50,SRID=3857;POINT(0 0)\n");
     assertThat(json(text("download?format=geojson&" + id(), sql)).at("/features/0"))
         .isEqualTo(
             json(
