@@ -1,12 +1,13 @@
 package org.geoquilt.tiling;
 
+import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
@@ -17,12 +18,17 @@ import org.geoquilt.tiling.sampling.Sample;
  * Range partitioning along the Hilbert curve: the one tiling that all tables share: tiles in key
  * order that cover every key exactly once.
  */
-public record Layout(List<Tile> tiles) {
+public final class Layout {
   /** The layout of a new cluster, until the controller has workers to place it on. */
   public static final Layout UNPLACED = new Layout(List.of(new Tile(Cell.ROOT, 0, List.of())));
 
-  public Layout {
-    tiles = List.copyOf(tiles);
+  private final List<Tile> tiles;
+  private final Supplier<ReplicaSetIndex> index =
+      Suppliers.memoize(() -> new ReplicaSetIndex(this));
+  private final Supplier<List<Shard>> shards = Suppliers.memoize(this::findShards);
+
+  public Layout(List<Tile> tiles) {
+    this.tiles = List.copyOf(tiles);
     long next = 0;
     for (Tile tile : tiles) {
       if (tile.cell().firstKey() != next) {
@@ -33,6 +39,51 @@ public record Layout(List<Tile> tiles) {
     if (next != Grid.KEY_LIMIT) {
       throw new IllegalArgumentException("the tiles stop at key " + next);
     }
+  }
+
+  public List<Tile> tiles() {
+    return tiles;
+  }
+
+  /** The distinct sets of replicas, in the order of their first keys. They are found once. */
+  public List<ReplicaSet> replicaSets() {
+    return replicaSets(KeyRanges.ALL);
+  }
+
+  /**
+   * The sets that hold any of the keys, each with just those keys and their weight. This walks no
+   * tiles.
+   */
+  public List<ReplicaSet> replicaSets(KeyRanges ranges) {
+    return index.get().within(ranges);
+  }
+
+  /**
+   * The shards, which cover every key once. They are found once. Tiles that are in no shard yet are
+   * listed as one shard for each set of replicas.
+   */
+  public List<Shard> shards() {
+    return shards.get();
+  }
+
+  private List<Shard> findShards() {
+    record Key(int id, List<String> replicas) {}
+    Map<Key, List<Tile>> grouped = new LinkedHashMap<>();
+    for (Tile tile : tiles) {
+      grouped
+          .computeIfAbsent(new Key(tile.shard(), tile.replicas()), _ -> new ArrayList<>())
+          .add(tile);
+    }
+    List<Shard> found = new ArrayList<>();
+    grouped.forEach(
+        (key, members) ->
+            found.add(
+                new Shard(
+                    key.id,
+                    KeyRanges.of(members.stream().map(Tile::cell).toList()),
+                    members.stream().mapToDouble(Tile::weight).sum(),
+                    key.replicas)));
+    return List.copyOf(found);
   }
 
   /** The position of the tile that holds the key. */
@@ -102,15 +153,7 @@ public record Layout(List<Tile> tiles) {
 
   /** For each worker, by name, the keys of which it has any replica. */
   public Map<String, KeyRanges> rangesByWorker() {
-    Map<String, List<Cell>> cells = new TreeMap<>();
-    for (Tile tile : tiles) {
-      for (String worker : tile.replicas()) {
-        cells.computeIfAbsent(worker, _ -> new ArrayList<>()).add(tile.cell());
-      }
-    }
-    Map<String, KeyRanges> ranges = new TreeMap<>();
-    cells.forEach((worker, held) -> ranges.put(worker, KeyRanges.of(held)));
-    return ranges;
+    return index.get().rangesByWorker();
   }
 
   /** The same tiles on the same workers, as dear as before, with the rows of a sample. */
@@ -119,7 +162,7 @@ public record Layout(List<Tile> tiles) {
     List<Tile> weighed = new ArrayList<>();
     for (Tile tile : tiles) {
       double weight = weights[weighed.size()] * tile.dearness();
-      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.replicas()));
+      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas()));
     }
     return new Layout(weighed);
   }
@@ -139,7 +182,7 @@ public record Layout(List<Tile> tiles) {
 
   /** The workers that have any replica. */
   public Set<String> workers() {
-    return tiles.stream().flatMap(tile -> tile.replicas().stream()).collect(Collectors.toSet());
+    return rangesByWorker().keySet();
   }
 
   public double weight() {
@@ -161,5 +204,20 @@ public record Layout(List<Tile> tiles) {
       }
     }
     return copied;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Layout layout && tiles.equals(layout.tiles);
+  }
+
+  @Override
+  public int hashCode() {
+    return tiles.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "Layout" + tiles;
   }
 }

@@ -8,14 +8,20 @@ import org.geoquilt.geometry.Cell;
  *
  * @param weight its estimated work, with one point as the unit
  * @param dearness that work over the weight of its rows alone; above 0
- * @param replicas workers' names, the preferred one first
+ * @param shard the id of the {@link Shard} with which it moves
+ * @param replicas workers' names. Any of them may read the tile
  */
-public record Tile(Cell cell, double weight, double dearness, List<String> replicas) {
+public record Tile(Cell cell, double weight, double dearness, int shard, List<String> replicas) {
   public Tile {
     replicas = List.copyOf(replicas);
   }
 
-  /** A tile whose rows cost what they weigh. */
+  /** A tile that is in no shard. */
+  public Tile(Cell cell, double weight, double dearness, List<String> replicas) {
+    this(cell, weight, dearness, Shard.NONE, replicas);
+  }
+
+  /** A tile that is in no shard, and whose rows cost what they weigh. */
   public Tile(Cell cell, double weight, List<String> replicas) {
     this(cell, weight, 1, replicas);
   }
@@ -26,10 +32,14 @@ public record Tile(Cell cell, double weight, double dearness, List<String> repli
   }
 
   public Tile withReplicas(List<String> others) {
-    return new Tile(cell, weight, dearness, others);
+    return new Tile(cell, weight, dearness, shard, others);
+  }
+
+  public Tile withShard(int other) {
+    return new Tile(cell, weight, dearness, other, replicas);
   }
 
   public Tile withDearness(double other) {
-    return new Tile(cell, rowWeight() * other, other, replicas);
+    return new Tile(cell, rowWeight() * other, other, shard, replicas);
   }
 }
