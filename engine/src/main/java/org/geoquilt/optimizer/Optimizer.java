@@ -20,6 +20,7 @@ import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.CoordinateWindow;
 import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
+import org.geoquilt.optimizer.rule.JoinedValuesFilter;
 import org.geoquilt.optimizer.rule.NearestRows;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
@@ -45,7 +46,9 @@ public final class Optimizer {
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
     Plan pushed =
         new CoordinateWindow(estimates)
-            .rewrite(TransitiveFilters.apply(PredicatePushdown.apply(logical)));
+            .rewrite(
+                JoinedValuesFilter.apply(
+                    TransitiveFilters.apply(PredicatePushdown.apply(logical))));
     Plan filtered =
         new ImpliedConditions(estimates).rewrite(new NearestRows(estimates).rewrite(pushed));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);

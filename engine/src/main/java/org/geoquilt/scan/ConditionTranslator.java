@@ -129,7 +129,7 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
 
   /** The rows at which a number is not NULL, and is among the values, or else is not. */
   private PackedCondition isIn(Expr operand, ValueRanges values, boolean among) {
-    int column = column(operand);
+    int column = storedColumn(scan, operand);
     return packed(column) == null ? null : isIn(column, among ? values : values.complement());
   }
 
@@ -140,7 +140,7 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
   }
 
   private PackedCondition isNull(Expr operand, boolean wanted) {
-    int column = column(operand);
+    int column = storedColumn(scan, operand);
     return packed(column) == null ? null : isNull(column, wanted);
   }
 
@@ -151,12 +151,12 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
   }
 
   /** The table's column whose stored numbers are the operand's, or else {@link Scan#ROW_ID}. */
-  private int column(Expr operand) {
+  static int storedColumn(Scan scan, Expr operand) {
     return switch (operand) {
       case Expr.Input input -> scan.columns().get(input.index());
       case Expr.Call(String function, List<Expr> arguments, Type type)
           when function.equals("cast") && Casts.changesNothing(arguments.getFirst().type(), type) ->
-          column(arguments.getFirst());
+          storedColumn(scan, arguments.getFirst());
       default -> Scan.ROW_ID;
     };
   }

@@ -1,6 +1,7 @@
 package org.geoquilt.scan;
 
 import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.expression.ExpressionCompiler;
@@ -9,7 +10,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Scan;
 
 /** A scan's filter, as what the {@link SegmentFilter}s of one task share. For one thread. */
-record ScanFilter(Scan scan, List<Term> terms, StoredRows storedRows) {
+record ScanFilter(Scan scan, List<Term> terms, List<KeyCondition> keys, StoredRows storedRows) {
   /** A term of the conjunction. It is compiled only if a segment cannot test it on its lanes. */
   record Term(Expr condition, Supplier<Evaluator> evaluator) {}
 
@@ -18,6 +19,8 @@ record ScanFilter(Scan scan, List<Term> terms, StoredRows storedRows) {
         scan.filter().conjuncts().stream()
             .map(term -> new Term(term, Suppliers.memoize(() -> ExpressionCompiler.compile(term))))
             .toList();
-    return new ScanFilter(scan, terms, new StoredRows());
+    List<KeyCondition> keys = new ArrayList<>();
+    terms.forEach(term -> KeyCondition.of(scan, term.condition()).ifPresent(keys::add));
+    return new ScanFilter(scan, terms, keys, new StoredRows());
   }
 }

@@ -181,7 +181,7 @@ public sealed class SegmentScan permits SecondaryScan {
 
   /** The rows whose home is in the ranges, less most of those that any of the filters rules out. */
   public RowRanges atHome(KeyRanges homes, List<? extends BlockFilter> filters) {
-    RowRanges wanted = atHome(homes);
+    RowRanges wanted = candidatesAtHome(homes);
     if (filters.isEmpty()) {
       return wanted;
     }
@@ -194,7 +194,9 @@ public sealed class SegmentScan permits SecondaryScan {
   public RowRanges atHome(KeyRanges homes, Predicate<Box> test) {
     PackedRTree runs = SegmentIndex.of(segment).runs;
     RowRanges kept = new RowRanges();
-    for (RowRanges left = atHome(homes); !left.isEmpty(); left.dropBefore(left.firstEnd())) {
+    for (RowRanges left = candidatesAtHome(homes);
+        !left.isEmpty();
+        left.dropBefore(left.firstEnd())) {
       int from = left.first();
       int to = left.firstEnd();
       runs.search(
@@ -206,6 +208,18 @@ public sealed class SegmentScan permits SecondaryScan {
               kept.add(Math.max(from, run * RUN_ROWS), (int) Math.min(to, (long) end * RUN_ROWS)));
     }
     return kept;
+  }
+
+  /** Returns the rows whose home is in the ranges, less most of those that lack a wanted id. */
+  private RowRanges candidatesAtHome(KeyRanges homes) {
+    if (!terms.keys().isEmpty() && filter().packed().isAlwaysFalse()) {
+      return new RowRanges();
+    }
+    RowRanges rows = atHome(homes);
+    for (KeyCondition key : terms.keys()) {
+      rows = new KeyLookup(segment, key, context).narrow(rows);
+    }
+    return rows;
   }
 
   /** A bit for each group of so many rows that has any whose home is in the ranges. */

@@ -211,6 +211,11 @@ public enum Type {
     return this == SMALLINT || this == INTEGER || this == BIGINT;
   }
 
+  /** Whether columns that identify rows commonly have this type. */
+  public boolean isUsedForIds() {
+    return isInteger() || isString() || this == UUID || this == NUMERIC;
+  }
+
   public boolean isString() {
     return this == TEXT || this == VARCHAR || this == BPCHAR || this == NAME || this == CHAR;
   }

@@ -52,12 +52,10 @@ public final class TransitiveFilters {
       }
     }
     // Only a side whose unmatched rows are dropped may lose them sooner.
-    boolean dropsLeft = kind == JoinKind.INNER || kind == JoinKind.SEMI || kind == JoinKind.RIGHT;
-    boolean dropsRight = kind != JoinKind.RIGHT && kind != JoinKind.FULL;
     return new Join(
         kind,
-        dropsLeft ? filtered(left, forLeft) : left,
-        dropsRight ? filtered(right, forRight) : right,
+        kind.dropsUnmatchedLeft() ? filtered(left, forLeft) : left,
+        kind.dropsUnmatchedRight() ? filtered(right, forRight) : right,
         on);
   }
 

@@ -11,7 +11,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.write.KeySearch.Wanted;
 import org.geoquilt.data.order.ValueOrder;
@@ -40,8 +42,16 @@ final class KeyFilter {
   /** Reading so many keys into the filter costs about as much as one probe of the workers. */
   private static final long KEYS_PER_PROBE = 8192;
 
+  /** Reading more keys than this would hold up one statement for seconds. */
+  private static final long MAX_SUMMARIZED_KEYS = 1 << 24;
+
   /** The values of a key's first column in some stored parts. */
   private record Span(Set<Part> parts, LongSummaryStatistics values) {}
+
+  /** The keys of stored parts that are too large for {@link #hashes}, with those parts' ids. */
+  private record Summary(Set<Long> parts, KeyBloomFilter keys) {
+    static final Summary NONE = new Summary(Set.of(), new KeyBloomFilter(0));
+  }
 
   private final LongPredicate grantsBytes;
   private LongOpenHashSet hashes = new LongOpenHashSet();
@@ -57,6 +67,7 @@ final class KeyFilter {
   private final Set<Long> readParts = new HashSet<>();
 
   private final Map<UniqueKey, Span> spans = new HashMap<>();
+  private Summary summary = Summary.NONE;
   private int generation;
   private long probes;
 
@@ -107,13 +118,19 @@ final class KeyFilter {
   }
 
   private void addHashes(UniqueKey key, Batch values) {
+    forEachHash(key, values, hash -> matched |= !hashes.add(hash));
+  }
+
+  private static void forEachHash(UniqueKey key, Batch values, LongConsumer action) {
     for (int row = 0; row < values.size(); row++) {
-      matched |= !hasNull(values, row) && !hashes.add(hash(key, values, row));
+      if (!hasNull(values, row)) {
+        action.accept(hash(key, values, row));
+      }
     }
   }
 
   /** Equal keys have equal hashes. Short codes would often share the 32 bits of a Java string. */
-  private static long hash(UniqueKey key, Batch values, int row) {
+  static long hash(UniqueKey key, Batch values, int row) {
     long hash = key.positions().hashCode();
     for (int column = 0; column < key.types().size(); column++) {
       long bits =
@@ -127,7 +144,7 @@ final class KeyFilter {
     return hash;
   }
 
-  private static boolean hasNull(Batch values, int row) {
+  static boolean hasNull(Batch values, int row) {
     for (Vector column : values.columns()) {
       if (column.isNull(row)) {
         return true;
@@ -153,7 +170,14 @@ final class KeyFilter {
    * Whether these stored parts may have one of the statement's keys. It probes them until the
    * probes have cost as much as reading their keys would, and then reads those.
    */
-  boolean mayOccurIn(List<Part> parts, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
+  boolean mayOccurIn(List<Part> all, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
+    boolean notInSummary =
+        statementBytes <= MAX_LISTED_BYTES && keys.stream().noneMatch(this::summaryMayHave);
+    List<Part> parts =
+        all.stream().filter(part -> !(notInSummary && summary.parts.contains(part.id()))).toList();
+    if (parts.isEmpty()) {
+      return false;
+    }
     long stored = parts.stream().mapToLong(Part::rows).sum();
     if (stored <= probes * KEYS_PER_PROBE + statementRows && hasRoomFor(stored * keys.size())) {
       keys.forEach(key -> in.apply(key).read(parts, values -> addHashes(key, values.flat())));
@@ -161,8 +185,32 @@ final class KeyFilter {
       probes = 0;
       return matched;
     }
-    return statementBytes > MAX_LISTED_BYTES
-        || keys.stream().anyMatch(key -> probe(in.apply(key), parts));
+    if (statementBytes > MAX_LISTED_BYTES) {
+      return true;
+    }
+    if (notInSummary && stored <= probes * KEYS_PER_PROBE && stored * keys.size() > MAX_HASHES) {
+      summarize(all, keys, in);
+    }
+    return keys.stream().anyMatch(key -> probe(in.apply(key), parts));
+  }
+
+  private boolean summaryMayHave(UniqueKey key) {
+    Batch values = listed(key).keys();
+    return IntStream.range(0, values.size())
+        .anyMatch(row -> !hasNull(values, row) && summary.keys.mayContain(hash(key, values, row)));
+  }
+
+  private void summarize(
+      List<Part> parts, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
+    long count = keys.size() * parts.stream().mapToLong(Part::rows).sum();
+    if (count <= MAX_SUMMARIZED_KEYS && grantsBytes.test(KeyBloomFilter.bytesFor(count))) {
+      KeyBloomFilter filter = new KeyBloomFilter(count);
+      for (UniqueKey key : keys) {
+        in.apply(key).read(parts, values -> forEachHash(key, values.flat(), filter::add));
+      }
+      summary = new Summary(Set.copyOf(parts.stream().map(Part::id).toList()), filter);
+      probes = 0;
+    }
   }
 
   /** New ids mostly lie beyond all that are stored, which needs no query once that is known. */
@@ -215,6 +263,7 @@ final class KeyFilter {
 
   /** Makes the next statement search exactly, and start the filter afresh. */
   void invalidate() {
+    summary = Summary.NONE;
     complete = false;
     generation++;
   }

@@ -26,8 +26,8 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
 
 /**
- * The queries that look for some values of one key in one table. Keys have no index, so each is a
- * scan of the key's columns with a semi-join.
+ * The queries that look for some values of one key in one table. Each is a semi-join on the key's
+ * columns, which the workers' key indexes answer if the values are listed.
  *
  * @param snapshot has the table, with a layout by which all the parts that are given can be read
  */
