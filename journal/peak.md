@@ -59,6 +59,25 @@ from one run on four cores of a busy machine, so they are rough. At Peak's rates
 5. **A grown cluster answers less than half of what it did before**, with a quarter more cores. Three of its 15 workers are new, and a fourth is the killed one, empty. They start with cold JVMs and no join indexes,
    and a wide query waits for its slowest worker. But all 15 cores were full, so the old workers were busy too, probably with the rewriting that follows a move.
 
+## A regression: indexing each small load
+
+At d9f37060, whose quiet queries are 2.4 times as fast, twelve workers answered only 2.5 to 14 queries a second, where cab2c210 answered 11 to 22.
+The suspects were the indexing of small loads before their commit, ordered copies and totals of short-lived segments, and tombstones.
+A worker of three, with 15 queries and 15 loads a second, was profiled for 18 s after two minutes of traffic. It used 666 ms of CPU a second:
+
+| share | where |
+|--:|---|
+| 33% | `JoinIndexPrebuild.inherit`: testing the geometry of a merged part again, for each index that its largest source had |
+| 29% | `LateLoadIndexer`, before each load's acknowledgement. Of that, 19 points went to listing the cache's indexes, and only 7 to building any |
+| 18% | the queries |
+| 10% | the compiler and the collector |
+
+**The cause was `LateLoadIndexer`.** It gave each new segment an index with every segment that a query had joined in the last five seconds, including those that had been merged away since.
+So the number of indexes grew with the square of the feed's rate, and every load listed them all. It also built them for all three replicas' keys and marked them as used, so merges inherited them.
+It had been measured with one load every two seconds. Ordered copies, totals and tombstones did not show in the profile.
+
+It is removed. A query builds the blocks that it needs of a new segment once joining them directly has cost as much.
+
 ## Decisions
 
 **Which snapshot did a sampled query see?** At 200 loads a second, dozens overlap each query.

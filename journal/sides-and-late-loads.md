@@ -57,6 +57,7 @@ pays nearly a whole build each time. So the build had to become cheaper, and the
 - *Before the commit* (`LateLoadIndexer`). A worker that receives a segment of up to 131,072 rows gives it the indexes that queries have used in the last five seconds,
   and only then acknowledges it. The load waits 250 ms at most, and queries build what is left. A table that nobody is joining costs its writers nothing.
   The catalog does not know the part yet, and reading it on every worker for every write would not scale, so segments with the same columns stand for the table.
+  **This was removed again**, because it [swamped a worker under a steady feed](peak.md#a-regression-indexing-each-small-load).
 - *Each small segment of a side* cost the runtime filter three walks over all 2,441 blocks of points. It now works on a bit for each block. With a load every 0.9 s, the filter fell from
   30% to 14% of the tasks of `species_records`.
 

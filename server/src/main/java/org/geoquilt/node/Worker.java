@@ -9,7 +9,6 @@ import org.geoquilt.cluster.replication.Consolidator;
 import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.warmup.IndexPrebuilder;
 import org.geoquilt.cluster.warmup.JitWarmUp;
-import org.geoquilt.cluster.warmup.LateLoadIndexer;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.metadata.Member;
@@ -55,12 +54,7 @@ public final class Worker {
         new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
     node.own(
         new SegmentService(
-            store,
-            node.server(),
-            node.routes(),
-            tasks::isBusy,
-            new LateLoadIndexer(store, memory.cache())::afterReceiving,
-            prebuilder::afterMerging));
+            store, node.server(), node.routes(), tasks::isBusy, _ -> {}, prebuilder::afterMerging));
     node.repeatRarely(
         "join segments", CONSOLIDATION_PAUSE, new Consolidator(store, tasks::isBusy)::step);
     SegmentService.relay(node.server(), node.client());

@@ -52,9 +52,6 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** Whether a query has used it, or the one whose place it took. */
   volatile boolean asked;
 
-  /** When that was last, by {@link System#nanoTime}. */
-  volatile long askedAt;
-
   /** Of the last block that was built; the next will be much like it. */
   private int blockBytes = JoinIndexBlock.NONE.bytes();
 
@@ -84,7 +81,6 @@ public final class JoinIndex extends DerivedDataCache.Index {
   public static Lookup use(StoredColumn probes, Segment shapes, Where where, TaskContext context) {
     JoinIndex index = of(probes.segment, shapes, where, context.memory().cache());
     index.summaries.beginTask();
-    index.askedAt = System.nanoTime();
     index.asked = true;
     return new Lookup(index, probes, shapes, context);
   }

@@ -1,12 +1,7 @@
 package org.geoquilt.join.index;
 
-import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
@@ -16,9 +11,6 @@ import org.geoquilt.storage.Segment;
 
 /** Speculative indexing: builds {@link JoinIndex}es for intersection before a query has asked. */
 public final class JoinIndexPrebuild {
-  /** A join that no query has run for this long may not run again before the next merge. */
-  private static final long IN_USE_NANOS = Duration.ofSeconds(5).toNanos();
-
   private JoinIndexPrebuild() {}
 
   /**
@@ -74,65 +66,11 @@ public final class JoinIndexPrebuild {
           && (shapes.equals(heir) || others.contains(shapes))
           && areAlike(probes, pair.one())
           && areAlike(shapes, pair.other())) {
-        JoinIndex next = successor(index, probes, shapes, cache);
+        JoinIndex next = JoinIndex.of(probes, shapes, index.where, cache);
+        next.asked = true;
         rebuild(next, index.builtKeys(pair.one()), probes, shapes, checkpoint);
       }
     }
-  }
-
-  /** Returns the indexes that queries have used in the last few seconds. */
-  public static List<PairIndex> inUse(DerivedDataCache cache) {
-    long now = System.nanoTime();
-    return cache.indexes().stream()
-        .filter(
-            pair ->
-                pair.index() instanceof JoinIndex index
-                    && index.asked
-                    && now - index.askedAt < IN_USE_NANOS)
-        .toList();
-  }
-
-  /**
-   * Gives a segment that is being loaded the indexes that the other segments of its table have, on
-   * either side of a join.
-   *
-   * @param used some of those {@link #inUse}, whose segments the caller keeps open
-   * @param isSibling whether a segment is likely to be of the same table
-   */
-  public static void anticipate(
-      Segment added,
-      List<PairIndex> used,
-      Predicate<Segment> isSibling,
-      DerivedDataCache cache,
-      Runnable checkpoint) {
-    Function<Segment, List<Segment>> orAdded =
-        segment ->
-            isSibling.test(segment) && areAlike(segment, added)
-                ? List.of(segment, added)
-                : List.of(segment);
-    Set<JoinIndex> done = new HashSet<>();
-    for (PairIndex pair : used) {
-      for (Segment probes : orAdded.apply(pair.one())) {
-        for (Segment shapes : orAdded.apply(pair.other())) {
-          if (probes.equals(added) || shapes.equals(added)) {
-            JoinIndex next = successor((JoinIndex) pair.index(), probes, shapes, cache);
-            if (done.add(next)) {
-              rebuild(next, KeyRanges.ALL, probes, shapes, checkpoint);
-            }
-          }
-        }
-      }
-    }
-  }
-
-  private static JoinIndex successor(
-      JoinIndex index, Segment probes, Segment shapes, DerivedDataCache cache) {
-    JoinIndex next = JoinIndex.of(probes, shapes, index.where, cache);
-    if (!next.asked || index.askedAt - next.askedAt > 0) {
-      next.askedAt = index.askedAt;
-    }
-    next.asked = true;
-    return next;
   }
 
   private static void rebuild(

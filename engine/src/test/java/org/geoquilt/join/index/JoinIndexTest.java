@@ -103,33 +103,6 @@ class JoinIndexTest {
         .isEqualTo(KeyRanges.NONE);
   }
 
-  @Test
-  void testLateLoadIsIndexedOnEitherSideOfJoinsInUse() {
-    JoinIndex.Lookup used = index(PLENTY, 0);
-    DerivedDataCache cache = used.context().memory().cache();
-    JoinIndexBlock expected = used.block(1, points.rows());
-    Segment newPoints = segment(pointTable);
-    Segment newAreas = segment(areaTable);
-    JoinIndexPrebuild.anticipate(
-        newPoints, JoinIndexPrebuild.inUse(cache), points::equals, cache, () -> {});
-    JoinIndexPrebuild.anticipate(
-        newAreas, JoinIndexPrebuild.inUse(cache), areas::equals, cache, () -> {});
-
-    for (List<Segment> pair :
-        List.of(
-            List.of(newPoints, areas), List.of(points, newAreas), List.of(newPoints, newAreas))) {
-      JoinIndex index = JoinIndex.of(pair.getFirst(), pair.getLast(), Where.ANYWHERE, cache);
-      assertThat(index.onHeap(1).encode()).isEqualTo(expected.encode());
-    }
-  }
-
-  @Test
-  void testIndexThatNoQueryAskedForIsNotInUse() {
-    DerivedDataCache cache = new DerivedDataCache(PLENTY, 0, Duration.ofMinutes(1));
-    JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
-    assertThat(JoinIndexPrebuild.inUse(cache)).isEmpty();
-  }
-
   private long prebuild(long heapBytes) {
     DerivedDataCache cache = new DerivedDataCache(heapBytes, PLENTY, Duration.ZERO);
     JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
