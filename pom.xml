@@ -97,10 +97,13 @@
         <artifactId>snappy-java</artifactId>
         <version>1.1.10.7</version>
       </dependency>
+      <!-- ZooKeeper's version, so that a node loads and compiles one Netty. -->
       <dependency>
-        <groupId>io.grpc</groupId>
-        <artifactId>grpc-netty-shaded</artifactId>
-        <version>1.85.1</version>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>4.1.137.Final</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>com.google.guava</groupId>

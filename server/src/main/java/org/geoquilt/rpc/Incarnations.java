@@ -9,14 +9,4 @@ package org.geoquilt.rpc;
  */
 public record Incarnations(long caller, long called) {
   public static final long NOT_JOINED = 0;
-
-  String text() {
-    return caller + " " + called;
-  }
-
-  static Incarnations parse(String text) {
-    int space = text.indexOf(' ');
-    return new Incarnations(
-        Long.parseLong(text.substring(0, space)), Long.parseLong(text.substring(space + 1)));
-  }
 }

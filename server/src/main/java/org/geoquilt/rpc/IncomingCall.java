@@ -1,9 +1,7 @@
 package org.geoquilt.rpc;
 
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.Status;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
@@ -25,103 +23,92 @@ public final class IncomingCall<Q, A> {
   private static final RpcException ENDED = new RpcException(CALLER, "it has ended");
 
   private final RpcMethod<Q, A> method;
-  private final ServerCall<byte[], byte[]> call;
-  private final Mailbox mailbox = new Mailbox(CALLER);
+  private final Connection connection;
+  private final CallStream stream;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
-  private boolean answering;
+  /** It belongs to the event loop, and runs once. */
+  private Runnable whenRequestsEnd = () -> {};
 
-  IncomingCall(RpcMethod<Q, A> method, ServerCall<byte[], byte[]> call) {
+  /** Joins the connection. It is called on the event loop. */
+  IncomingCall(RpcMethod<Q, A> method, Connection connection, int id) {
     this.method = method;
-    this.call = call;
+    this.connection = connection;
+    stream = new CallStream(connection, id, CALLER, new Events());
+    connection.add(stream);
   }
 
-  ServerCall.Listener<byte[]> listen(Runnable whenRequestsEnd) {
-    call.request(Mailbox.CAPACITY);
-    return new ServerCall.Listener<>() {
-      @Override
-      public void onMessage(byte[] chunk) {
-        if (mailbox.deliver(chunk) == Mailbox.UNFINISHED) {
-          call.request(1);
-        }
-      }
+  /** Runs the handler on the event loop, as soon as {@link #next} will not wait. */
+  void beginWhenRequestsEnd(Consumer<IncomingCall<Q, A>> handler) {
+    whenRequestsEnd = () -> begin(handler);
+  }
 
-      @Override
-      public void onComplete() {
-        // A thread that the handler gave up waiting for may still want to send.
-        mailbox.fail(ENDED);
-      }
+  private final class Events implements CallStream.Listener {
+    @Override
+    public void onMessage() {}
 
-      @Override
-      public void onHalfClose() {
-        mailbox.endInput();
-        whenRequestsEnd.run();
+    @Override
+    public void onSignal(Frame frame) {
+      switch (frame.kind()) {
+        case END -> endRequests();
+        case CANCEL -> stream.abort("cancelled");
+        default -> throw new IllegalStateException("a caller sent " + frame.kind());
       }
+    }
 
-      @Override
-      public void onReady() {
-        mailbox.wake();
-      }
+    @Override
+    public void onNoRoom() {
+      endRequests();
+    }
 
-      @Override
-      public void onCancel() {
-        mailbox.fail(new RpcException(CALLER, "cancelled", null));
-        cancellation.complete(null);
-      }
-    };
+    private void endRequests() {
+      stream.mailbox.endInput();
+      Runnable waiting = whenRequestsEnd;
+      whenRequestsEnd = () -> {};
+      waiting.run();
+    }
+
+    @Override
+    public void onOutputEnded() {
+      stream.close();
+      // A thread that the handler gave up waiting for may still want to send.
+      stream.mailbox.fail(ENDED);
+    }
+
+    @Override
+    public void onConnectionLost(String reason) {
+      stream.mailbox.fail(new RpcException(CALLER, reason, null));
+      cancellation.complete(null);
+    }
   }
 
   /** The next request of a client-streaming call, or null once the caller has finished. */
   public Q next() {
-    byte[] message = mailbox.take();
-    if (message == null) {
-      return null;
-    }
-    call.request(1);
-    return RecordCodec.of(method.request()).decode(message);
+    byte[] message = stream.take();
+    return message == null ? null : RecordCodec.of(method.request()).decode(message);
   }
 
-  /** Sends the next answer of a server-streaming call, once the caller has room for it. */
+  /** Sends the next answer of a server-streaming call, and waits until the caller has room. */
   public void send(A answer) {
-    byte[] message = RecordCodec.of(method.answer()).encode(answer);
-    acknowledge();
-    for (int at = 0; at < Chunks.count(message); at++) {
-      byte[] chunk = Chunks.get(message, at);
-      mailbox.awaitRoom(call::isReady, chunk);
-      if (at == 0) {
-        NetworkBuffers.awaitRoom(chunk.length);
-      }
-      synchronized (this) {
-        call.sendMessage(chunk);
-      }
-    }
+    stream.send(RecordCodec.of(method.answer()).encode(answer));
   }
 
   /**
    * Sends the last answer of a call that is {@linkplain RpcServer#serveDetached detached}, and ends
-   * it. It does not wait, so the answer should be small. The event loop does the sending, and so
-   * needs only one write.
+   * it, in one write. It does not wait, so the answer stays on the heap until the caller has room.
    */
   public void finish(A answer) {
     byte[] message = RecordCodec.of(method.answer()).encode(answer);
-    WireFormat.EVENT_LOOPS.execute(
-        () ->
-            run(
-                _ -> {
-                  acknowledge();
-                  mailbox.awaitRoom(() -> true, message);
-                  for (int at = 0; at < Chunks.count(message); at++) {
-                    call.sendMessage(Chunks.get(message, at));
-                  }
-                }));
+    connection.execute(
+        () -> {
+          stream.enqueue(Frame.Kind.MESSAGE, message);
+          stream.enqueue(Frame.Kind.END, Frame.EMPTY);
+        });
   }
 
   /** Tells the caller that the handler is at work, as its first answer would. It does not wait. */
-  public synchronized void acknowledge() {
-    if (!answering) {
-      answering = true;
-      call.sendHeaders(new Metadata());
-    }
+  public void acknowledge() {
+    signal(Frame.Kind.ACKNOWLEDGE, Frame.EMPTY);
   }
 
   /** Runs the action on a thread of its own when the call is cancelled, or now if it was. */
@@ -130,11 +117,11 @@ public final class IncomingCall<Q, A> {
   }
 
   public long bytesSent() {
-    return mailbox.bytesSent.get();
+    return stream.mailbox.bytesSent();
   }
 
   public long bytesReceived() {
-    return mailbox.bytesReceived.get();
+    return stream.mailbox.bytesReceived();
   }
 
   /** Runs the handler, and tells the caller how it ended. */
@@ -142,7 +129,7 @@ public final class IncomingCall<Q, A> {
     begin(
         _ -> {
           handler.accept(this);
-          close(Status.OK, new Metadata());
+          signal(Frame.Kind.END, Frame.EMPTY);
         });
   }
 
@@ -151,15 +138,14 @@ public final class IncomingCall<Q, A> {
     try {
       handler.accept(this);
     } catch (RpcException e) {
-      close(Status.ABORTED.withDescription(e.getMessage()), new Metadata());
+      signal(Frame.Kind.ABORT, WireFormat.cut(e.getMessage()).getBytes(StandardCharsets.UTF_8));
     } catch (RuntimeException | Error e) {
-      close(Status.ABORTED, WireFormat.trailersOf(explain(e)));
+      signal(Frame.Kind.FAILURE, WireFormat.encodeFailure(explain(e)));
     }
   }
 
-  /** A thread that the handler gave up waiting for may be sending just now. */
-  private synchronized void close(Status status, Metadata trailers) {
-    call.close(status, trailers);
+  private void signal(Frame.Kind kind, byte[] payload) {
+    connection.execute(() -> stream.enqueue(kind, payload));
   }
 
   private SqlException explain(Throwable failure) {

@@ -9,8 +9,8 @@ import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 
 /**
- * Pacing: a request of many {@link Chunks}, such as a task that carries a broadcast, stays on the
- * caller's heap until the last has gone. So only so many bytes of them are on their way at once.
+ * Pacing: a request of a mebibyte or more, such as a task that carries a broadcast, stays on the
+ * caller's heap until all of it has gone. So only so many bytes of them are on their way at once.
  */
 final class LargeRequests {
   private static final int MOST_MEBIBYTES = (int) ((Runtime.getRuntime().maxMemory() / 8) >> 20);
@@ -36,6 +36,9 @@ final class LargeRequests {
    */
   static Runnable admit(int bytes) {
     int wanted = Math.min(bytes >> 20, MOST_MEBIBYTES);
+    if (wanted == 0) {
+      return () -> {};
+    }
     long start = System.nanoTime();
     for (long seen = DEPARTURES.get();
         !Uninterruptibles.tryAcquireUninterruptibly(ROOM, wanted, STANDSTILL);

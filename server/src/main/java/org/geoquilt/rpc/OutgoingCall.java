@@ -1,9 +1,11 @@
 package org.geoquilt.rpc;
 
-import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.Status;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
 
@@ -12,175 +14,170 @@ import org.geoquilt.data.codec.RecordCodec;
  * methods throw the handler's {@code SqlException}, or an {@link RpcException}.
  */
 public final class OutgoingCall<Q, A> implements AutoCloseable {
-  private final String peer;
+  private final OutgoingConnection connection;
   private final RpcMethod<Q, A> method;
-  private final ClientCall<byte[], byte[]> call;
+  private final Consumer<OutgoingCall<Q, A>> onArrival;
+  private final CallStream stream;
   private final Mailbox mailbox;
+  private final UnreadCalls.Call backlog = this::giveUp;
+
   private volatile boolean ended;
   private volatile boolean acknowledged;
-  private boolean closed;
+  private volatile boolean lostAfterSending;
+  private volatile boolean hasHadBacklog;
+  private volatile boolean closed;
 
-  private final UnreadCalls.Call backlog = this::giveUp;
-  private volatile boolean hasHadLargeAnswer;
+  // These belong to the event loop once the call has started.
+  private Runnable whenSent = () -> {};
+  private boolean sent;
+  private Future<?> deadline;
 
-  /** A request of many chunks, until the last of them has been sent. */
-  private volatile byte[] unsent;
-
-  private int chunksSent;
-  private boolean sending;
-  private volatile Runnable whenSent = () -> {};
-
-  OutgoingCall(String peer, RpcMethod<Q, A> method, ClientCall<byte[], byte[]> call) {
-    this.peer = peer;
-    this.method = method;
-    this.call = call;
-    mailbox = new Mailbox(peer);
-  }
-
-  void start(
-      Optional<Incarnations> incarnations,
-      int requestBytes,
-      Consumer<Status> onEnd,
+  OutgoingCall(
+      OutgoingConnection connection,
+      RpcMethod<Q, A> method,
       Consumer<OutgoingCall<Q, A>> onArrival) {
-    Metadata headers = new Metadata();
-    headers.put(WireFormat.ADDRESSEE, peer);
-    headers.put(WireFormat.VERSION, WireFormat.versionOf(method));
-    incarnations.ifPresent(known -> headers.put(WireFormat.INCARNATIONS, known.text()));
-    if (requestBytes >= Chunks.BYTES) {
-      whenSent = LargeRequests.admit(requestBytes);
-    }
-    call.start(
-        new ClientCall.Listener<>() {
-          @Override
-          public void onHeaders(Metadata headers) {
-            acknowledged = true;
-          }
-
-          @Override
-          public void onMessage(byte[] chunk) {
-            int bytes = mailbox.deliver(chunk);
-            if (bytes != Mailbox.UNFINISHED) {
-              noteUnread(bytes);
-              onArrival.accept(OutgoingCall.this);
-            } else if (mailbox.hasFailed()) {
-              close();
-            } else {
-              call.request(1);
-            }
-          }
-
-          @Override
-          public void onReady() {
-            mailbox.wake();
-            if (unsent != null) {
-              sendChunks();
-            }
-          }
-
-          @Override
-          public void onClose(Status status, Metadata trailers) {
-            unsent = null;
-            whenSent.run();
-            onEnd.accept(status);
-            if (!status.isOk()) {
-              mailbox.fail(WireFormat.failureOf(peer, status, trailers));
-            }
-            ended = true;
-            mailbox.endInput();
-            onArrival.accept(OutgoingCall.this);
-          }
-        },
-        headers);
-    call.request(Mailbox.CAPACITY);
+    this.connection = connection;
+    this.method = method;
+    this.onArrival = onArrival;
+    stream = new CallStream(connection, connection.nextCallId(), connection.peer, new Events());
+    mailbox = stream.mailbox;
   }
 
-  /** Sends the only request, without waiting for the connection. */
-  synchronized void sendOnly(byte[] request) {
-    mailbox.bytesSent.addAndGet(request.length);
-    if (request.length < Chunks.BYTES) {
-      call.sendMessage(request);
-      call.halfClose();
-    } else if (!ended) {
-      unsent = request;
-      sendChunks();
+  /**
+   * Begins the call, without waiting for the connection.
+   *
+   * @param request the only one, or null if the caller streams them
+   * @param limit null for none
+   */
+  void start(Optional<Incarnations> incarnations, byte[] request, Duration limit) {
+    if (request != null) {
+      mailbox.addUnsent(request.length);
+      whenSent = LargeRequests.admit(request.length);
     }
+    connection.execute(
+        () -> {
+          if (limit != null) {
+            deadline =
+                connection.loop.schedule(
+                    () -> cancel("no answer within " + limit.toMillis() + " ms"),
+                    limit.toNanos(),
+                    TimeUnit.NANOSECONDS);
+          }
+          connection.open(stream, method, incarnations);
+          if (request != null) {
+            stream.enqueue(Frame.Kind.MESSAGE, request);
+            stream.enqueue(Frame.Kind.END, Frame.EMPTY);
+          }
+        });
   }
 
-  /** As many as the connection takes now. Sending one may call this again. */
-  private synchronized void sendChunks() {
-    if (sending) {
-      return;
-    }
-    sending = true;
-    try {
-      for (byte[] request = unsent;
-          request != null && !closed && call.isReady();
-          request = unsent) {
-        call.sendMessage(Chunks.get(request, chunksSent++));
-        if (chunksSent == Chunks.count(request)) {
-          unsent = null;
-          call.halfClose();
-          whenSent.run();
-        }
+  private final class Events implements CallStream.Listener {
+    @Override
+    public void onMessage() {
+      acknowledged = true;
+      if (mailbox.heldBytes() >= UnreadCalls.LEAST_BYTES) {
+        // This comes before the call is listed, so that a single answer of any size can be read.
+        UnreadCalls.OF_PROCESS.shed();
+        hasHadBacklog = true;
+        updateBacklog(false);
       }
-    } finally {
-      sending = false;
+      onArrival.accept(OutgoingCall.this);
+    }
+
+    @Override
+    public void onSignal(Frame frame) {
+      switch (frame.kind()) {
+        case ACKNOWLEDGE -> acknowledged = true;
+        case END -> end(null);
+        case FAILURE -> end(WireFormat.decodeFailure(frame.payload()));
+        case ABORT -> end(failure(new String(frame.payload(), UTF_8)));
+        default -> throw new IllegalStateException("a handler sent " + frame.kind());
+      }
+    }
+
+    @Override
+    public void onNoRoom() {
+      cancel("cancelled");
+    }
+
+    @Override
+    public void onOutputEnded() {
+      sent = true;
+      whenSent.run();
+    }
+
+    @Override
+    public void onConnectionLost(String reason) {
+      lostAfterSending = sent;
+      end(failure(reason));
     }
   }
 
-  private void noteUnread(int bytes) {
-    if (bytes >= NetworkBuffers.LARGE_BYTES) {
-      // Before this one is listed, so that a single answer of any size can be read.
-      NetworkBuffers.shed();
-      hasHadLargeAnswer = true;
-      updateBacklog(false);
+  private RpcException failure(String reason) {
+    return new RpcException(connection.peer, reason, null);
+  }
+
+  private void cancel(String reason) {
+    if (!ended) {
+      connection.sendControl(Frame.Kind.CANCEL, stream.id, Frame.EMPTY);
+      end(failure(reason));
     }
+  }
+
+  /** Ends the call on the event loop; well, if the failure is null. */
+  private void end(RuntimeException failure) {
+    stream.close();
+    whenSent.run();
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+    if (failure != null) {
+      mailbox.fail(failure);
+    }
+    ended = true;
+    mailbox.end();
+    onArrival.accept(this);
   }
 
   private synchronized void updateBacklog(boolean justRead) {
-    NetworkBuffers.UNREAD.update(backlog, closed ? 0 : mailbox.heldBytes(), justRead);
+    UnreadCalls.OF_PROCESS.update(backlog, closed ? 0 : mailbox.heldBytes(), justRead);
   }
 
   private void giveUp() {
-    mailbox.abandon(NetworkBuffers.full());
+    mailbox.abandon(UnreadCalls.full());
     close();
   }
 
-  /** Sends the next request of a client-streaming call, once the peer has room for it. */
+  /**
+   * Sends the next request of a client-streaming call, and waits until the peer has room for it.
+   */
   public void send(Q request) {
-    byte[] message = RecordCodec.of(method.request()).encode(request);
-    for (int at = 0; at < Chunks.count(message); at++) {
-      byte[] chunk = Chunks.get(message, at);
-      mailbox.awaitRoom(() -> ended || call.isReady(), chunk);
-      unlessClosed(() -> call.sendMessage(chunk));
-    }
+    stream.send(RecordCodec.of(method.request()).encode(request));
   }
 
   /** Ends the requests of a client-streaming call, and waits for its answer. */
   public A finish() {
-    unlessClosed(call::halfClose);
+    mailbox.throwIfFailed();
+    connection.execute(() -> stream.enqueue(Frame.Kind.END, Frame.EMPTY));
     return onlyAnswer();
   }
 
   A onlyAnswer() {
     A answer = next();
     if (answer == null || next() != null) {
-      throw new RpcException(peer, "it did not give exactly one answer", null);
+      throw failure("it did not give exactly one answer");
     }
     return answer;
   }
 
   /** The next answer of a server-streaming call, or null once the handler has returned. */
   public A next() {
-    byte[] message = mailbox.take();
+    byte[] message = stream.take();
     if (message == null) {
       return null;
     }
-    if (hasHadLargeAnswer) {
+    if (hasHadBacklog) {
       updateBacklog(true);
-    }
-    if (!ended) {
-      call.request(1);
     }
     return RecordCodec.of(method.answer()).decode(message);
   }
@@ -190,34 +187,38 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
     return ended;
   }
 
+  /** Whether so much is unread that no more may arrive until {@link #next} is called. */
+  public boolean isFull() {
+    return mailbox.isFull();
+  }
+
   /** Whether the handler has answered, or has said that it is at work. */
   public boolean wasAcknowledged() {
     return acknowledged;
   }
 
+  /** Whether the connection broke after the whole request had left, so the handler may have run. */
+  public boolean wasLostAfterSending() {
+    return lostAfterSending;
+  }
+
   public long bytesSent() {
-    return mailbox.bytesSent.get();
+    return mailbox.bytesSent();
   }
 
   public long bytesReceived() {
-    return mailbox.bytesReceived.get();
-  }
-
-  private synchronized void unlessClosed(Runnable action) {
-    if (!closed) {
-      action.run();
-    }
+    return mailbox.bytesReceived();
   }
 
   /** Cancels the call, unless it has ended. */
   @Override
-  public synchronized void close() {
+  public void close() {
     if (!closed && !ended) {
-      mailbox.fail(new RpcException(peer, "cancelled", null));
-      call.cancel("cancelled by the caller", null);
+      mailbox.fail(failure("cancelled"));
+      connection.execute(() -> cancel("cancelled"));
     }
     closed = true;
-    if (hasHadLargeAnswer) {
+    if (hasHadBacklog) {
       updateBacklog(true);
     }
   }

@@ -1,17 +1,17 @@
 package org.geoquilt.rpc;
 
-import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
-import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
-import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
-import io.grpc.netty.shaded.io.netty.channel.ChannelFactory;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
-import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
-import io.grpc.netty.shaded.io.netty.channel.PendingWriteQueue;
-import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.PendingWriteQueue;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -24,9 +24,8 @@ import java.util.concurrent.TimeUnit;
 import org.geoquilt.security.Secrets;
 
 /**
- * Mutual challenge and response with a shared secret (as SKID3), before the first byte of HTTP/2 in
- * either direction. The secret never crosses the wire, and afterwards the connection costs nothing
- * more.
+ * Mutual challenge and response with a shared secret (as SKID3), before the first frame in either
+ * direction. The secret never crosses the wire, and afterwards the connection costs nothing more.
  *
  * <pre>
  * caller: nonce
@@ -42,7 +41,7 @@ final class PeerHandshake extends ChannelDuplexHandler {
   private static final int PROOF_BYTES = 32;
 
   /** As long as a silent peer gets once it is connected. */
-  private static final Duration LIMIT = WireFormat.PING_INTERVAL.plus(WireFormat.PING_TIMEOUT);
+  private static final Duration LIMIT = WireFormat.PING_INTERVAL.multipliedBy(3).dividedBy(2);
 
   private final String secret;
   private final String called;

@@ -1,20 +1,6 @@
 package org.geoquilt.rpc;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import com.google.common.net.HostAndPort;
-import io.grpc.CallOptions;
-import io.grpc.ManagedChannel;
-import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.SocketException;
+import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -36,18 +22,19 @@ import org.geoquilt.security.Certificates;
  * peer.
  */
 public final class RpcClient implements AutoCloseable {
-  /** By then an idle link's pings have cost about as much as connecting again would. */
-  private static final int IDLE_MINUTES = 1;
-
-  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   private final Function<String, Optional<String>> addresses;
   private final Function<String, Optional<Incarnations>> incarnations;
   private final Optional<SslContext> tls;
   private final Optional<String> secret;
-  private final Map<String, PeerChannel> connections = new ConcurrentHashMap<>();
 
-  private record PeerChannel(String address, InetSocketAddress resolved, ManagedChannel channel) {}
+  /** For each peer, the connection that new calls take. */
+  private final Map<String, OutgoingConnection> current = new ConcurrentHashMap<>();
+
+  /** These include the connections that were replaced, and still carry their last calls. */
+  private final Set<OutgoingConnection> open = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean closed;
 
   /** The function gives a node's {@code host:port}. It is asked on every call, so it caches. */
   public RpcClient(
@@ -69,9 +56,7 @@ public final class RpcClient implements AutoCloseable {
   /** Waits for the answer, at most for the time limit. */
   public <Q, A> A call(String peer, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
     byte[] message = RecordCodec.of(method.request()).encode(request);
-    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), NANOSECONDS);
-    try (OutgoingCall<Q, A> call = start(peer, method, options, message.length, _ -> {})) {
-      call.sendOnly(message);
+    try (OutgoingCall<Q, A> call = start(peer, method, message, limit, _ -> {})) {
       return call.onlyAnswer();
     }
   }
@@ -122,122 +107,71 @@ public final class RpcClient implements AutoCloseable {
       RpcMethod.ServerStreaming<Q, A> method,
       Q request,
       Consumer<OutgoingCall<Q, A>> onArrival) {
-    byte[] message = RecordCodec.of(method.request()).encode(request);
-    OutgoingCall<Q, A> call = start(peer, method, CallOptions.DEFAULT, message.length, onArrival);
-    call.sendOnly(message);
-    return call;
+    return start(peer, method, RecordCodec.of(method.request()).encode(request), null, onArrival);
   }
 
   /** Starts a call that goes on with {@link OutgoingCall#send} and {@link OutgoingCall#finish}. */
   public <Q, A> OutgoingCall<Q, A> open(String peer, RpcMethod.ClientStreaming<Q, A> method) {
-    return start(peer, method, CallOptions.DEFAULT, 0, _ -> {});
+    return start(peer, method, null, null, _ -> {});
   }
 
   private <Q, A> OutgoingCall<Q, A> start(
       String peer,
       RpcMethod<Q, A> method,
-      CallOptions options,
-      int requestBytes,
+      byte[] request,
+      Duration limit,
       Consumer<OutgoingCall<Q, A>> onArrival) {
-    NetworkBuffers.awaitRoom(requestBytes);
-    PeerChannel connection = connectionTo(peer);
+    OutgoingCall<Q, A> call = new OutgoingCall<>(connectionTo(peer), method, onArrival);
     // After the address, so that a peer that has just moved is not called as its former self.
-    Optional<Incarnations> between = incarnations.apply(peer);
-    OutgoingCall<Q, A> call =
-        new OutgoingCall<>(
-            peer,
-            method,
-            connection.channel.newCall(WireFormat.describe(method, requestBytes), options));
-    call.start(between, requestBytes, status -> reconsider(peer, connection, status), onArrival);
+    call.start(incarnations.apply(peer), request, limit);
     return call;
   }
 
-  private PeerChannel connectionTo(String peer) {
+  private OutgoingConnection connectionTo(String peer) {
     String address =
         addresses.apply(peer).orElseThrow(() -> new RpcException(peer, "no known address", null));
-    PeerChannel known = connections.get(peer);
-    if (known != null && known.address.equals(address)) {
-      return known;
-    } else if (known != null) {
-      drop(peer, known);
+    while (true) {
+      OutgoingConnection known = current.get(peer);
+      if (known != null && known.address.equals(address) && known.tryUse()) {
+        return known;
+      }
+      OutgoingConnection fresh = new OutgoingConnection(peer, address, this::forget);
+      if (known == null
+          ? current.putIfAbsent(peer, fresh) == null
+          : current.replace(peer, known, fresh)) {
+        connect(fresh);
+        return fresh;
+      }
     }
-    return connections.computeIfAbsent(
-        peer,
-        _ -> {
-          InetSocketAddress resolved = resolve(address);
-          return new PeerChannel(address, resolved, connect(peer, resolved));
-        });
   }
 
-  /**
-   * gRPC fails calls at once while it backs off, for up to two minutes. A refusal is quick to
-   * repeat, so the next call tries afresh and reaches a peer that has just restarted. A silent peer
-   * would make every such call wait, so there the calls keep failing while the channel tries again.
-   */
-  private void reconsider(String peer, PeerChannel connection, Status status) {
-    if (status.getCode() != Status.Code.UNAVAILABLE) {
-      return;
-    }
-    if (isRefusal(status.getCause())) {
-      drop(peer, connection);
+  private void connect(OutgoingConnection connection) {
+    open.add(connection);
+    if (closed) {
+      hangUp(connection);
     } else {
-      connection.channel.resetConnectBackoff();
-      Thread.startVirtualThread(() -> dropIfMoved(peer, connection));
+      connection.connect(tls, secret);
     }
   }
 
-  /** A port that is closing resets a connection that it would refuse a moment later. */
-  private static boolean isRefusal(Throwable cause) {
-    return cause instanceof ConnectException
-        ? !(cause instanceof ConnectTimeoutException)
-        : cause instanceof SocketException
-            && String.valueOf(cause.getMessage()).startsWith("Connection reset");
-  }
-
-  /** A machine that is replaced may pass on its name, and leave its old address silent. */
-  private void dropIfMoved(String peer, PeerChannel connection) {
-    InetSocketAddress now = resolve(connection.address);
-    if (!now.isUnresolved() && !now.equals(connection.resolved)) {
-      drop(peer, connection);
+  private void forget(OutgoingConnection ended) {
+    open.remove(ended);
+    Optional<OutgoingConnection> successor = closed ? Optional.empty() : ended.successor();
+    if (successor.isEmpty()) {
+      current.remove(ended.peer, ended);
+    } else if (current.replace(ended.peer, ended, successor.get())) {
+      Thread.startVirtualThread(() -> connect(successor.get()));
     }
   }
 
-  private static InetSocketAddress resolve(String address) {
-    HostAndPort target = HostAndPort.fromString(address);
-    return new InetSocketAddress(target.getHost(), target.getPort());
-  }
-
-  private void drop(String peer, PeerChannel connection) {
-    if (connections.remove(peer, connection)) {
-      connection.channel.shutdown();
-    }
-  }
-
-  private ManagedChannel connect(String peer, InetSocketAddress address) {
-    NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address);
-    tls.ifPresentOrElse(
-        context -> builder.sslContext(context).overrideAuthority(Certificates.MEMBER_NAME),
-        builder::usePlaintext);
-    return builder
-        .channelFactory(PeerHandshake.connections(secret, peer))
-        .eventLoopGroup(WireFormat.EVENT_LOOPS)
-        .directExecutor()
-        .disableRetry()
-        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .flowControlWindow(WireFormat.WINDOW_BYTES)
-        .maxInboundMessageSize(Chunks.BYTES)
-        .withOption(ChannelOption.ALLOCATOR, NetworkBuffers.ALLOCATOR)
-        .idleTimeout(IDLE_MINUTES, MINUTES)
-        .keepAliveTime(WireFormat.PING_INTERVAL.toSeconds(), SECONDS)
-        .keepAliveTimeout(WireFormat.PING_TIMEOUT.toSeconds(), SECONDS)
-        // A paused peer's kernel still accepts connections; only a ping ends that handshake.
-        .keepAliveWithoutCalls(true)
-        .build();
+  private static void hangUp(OutgoingConnection connection) {
+    connection.execute(() -> connection.close("this node is stopping"));
   }
 
   /** Cancels the calls in progress. */
   @Override
   public void close() {
-    connections.values().forEach(connection -> connection.channel.shutdownNow());
+    closed = true;
+    open.forEach(RpcClient::hangUp);
   }
 }

@@ -1,24 +1,20 @@
 package org.geoquilt.rpc;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import io.grpc.HandlerRegistry;
-import io.grpc.Metadata;
-import io.grpc.Server;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerMethodDefinition;
-import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,62 +25,61 @@ import org.slf4j.LoggerFactory;
 
 /** Serves one node's methods, which may be added before or after it starts. */
 public final class RpcServer implements AutoCloseable {
-  /** It would print a stack trace for each call that is cancelled while its answer waits. */
-  private static final java.util.logging.Logger STREAMS =
-      java.util.logging.Logger.getLogger("io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler");
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
-  static {
-    STREAMS.setFilter(entry -> !"Stream Error".equals(entry.getMessage()));
+  /** A method as it is served: who may call it, and what starts its handler. */
+  private record Service<Q, A>(
+      RpcMethod<Q, A> method,
+      String version,
+      Predicate<Incarnations> admitted,
+      Consumer<IncomingCall<Q, A>> starter) {
+    void start(Connection connection, int call) {
+      starter.accept(new IncomingCall<>(method, connection, call));
+    }
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
-  private static final int MAX_CALLS_PER_CONNECTION = 10_000;
-
-  private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Set<String> complainedOf = ConcurrentHashMap.newKeySet();
   private final String name;
-  private final Server server;
+  private final Set<IncomingConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Channel listener;
+  private final int port;
+  private volatile boolean stopping;
   private volatile Predicate<Incarnations> admission = _ -> true;
 
   /** Listens at once, on any free port if the address has port 0. */
   public RpcServer(String name, InetSocketAddress address, Optional<Certificates> certificates) {
     this.name = name;
-    HandlerRegistry registry =
-        new HandlerRegistry() {
-          @Override
-          public ServerMethodDefinition<?, ?> lookupMethod(String method, String authority) {
-            return methods.get(method);
-          }
-        };
-    server =
-        NettyServerBuilder.forAddress(address)
-            .sslContext(
-                certificates.filter(own -> !own.plain()).map(RpcTls::forServer).orElse(null))
-            .channelFactory(
-                PeerHandshake.listeners(
-                    certificates.filter(Certificates::plain).map(Certificates::secret), name))
-            .bossEventLoopGroup(WireFormat.EVENT_LOOPS)
-            .workerEventLoopGroup(WireFormat.EVENT_LOOPS)
-            .directExecutor()
-            .fallbackHandlerRegistry(registry)
-            .flowControlWindow(WireFormat.WINDOW_BYTES)
-            .maxInboundMessageSize(Chunks.BYTES)
-            .withChildOption(ChannelOption.ALLOCATOR, NetworkBuffers.ALLOCATOR)
-            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
-            .keepAliveTime(2 * WireFormat.PING_INTERVAL.toSeconds(), SECONDS)
-            .keepAliveTimeout(2 * WireFormat.PING_TIMEOUT.toSeconds(), SECONDS)
-            .permitKeepAliveTime(1, SECONDS)
-            .permitKeepAliveWithoutCalls(true)
-            .build();
-    try {
-      server.start();
-    } catch (IOException e) {
-      throw new UncheckedIOException(name + " cannot listen on " + address, e);
+    Optional<SslContext> tls = certificates.filter(own -> !own.plain()).map(RpcTls::forServer);
+    Optional<String> secret = certificates.filter(Certificates::plain).map(Certificates::secret);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(WireFormat.EVENT_LOOPS)
+            .channelFactory(PeerHandshake.listeners(secret, name))
+            .childHandler(WireFormat.pipeline(tls, this::accept))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          name + " cannot listen on " + address,
+          new IOException(bound.cause().getMessage(), bound.cause()));
     }
+    listener = bound.channel();
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  private Connection accept(Channel channel) {
+    IncomingConnection connection = new IncomingConnection(channel.eventLoop(), this);
+    connections.add(connection);
+    var _ = connection.closed.thenRun(() -> connections.remove(connection));
+    if (stopping) {
+      connection.close("stopped");
+    }
+    return connection;
   }
 
   public int port() {
-    return server.getPort();
+    return port;
   }
 
   /**
@@ -96,19 +91,19 @@ public final class RpcServer implements AutoCloseable {
   }
 
   public <Q, A> void serve(RpcMethod.Unary<Q, A> method, Function<Q, A> handler) {
-    add(method, call -> call.send(handler.apply(call.next())));
+    add(method, call -> call.begin(_ -> call.finish(handler.apply(call.next()))));
   }
 
   /** The handler gets the request, and sends its answers through the call. */
   public <Q, A> void serve(
       RpcMethod.ServerStreaming<Q, A> method, BiConsumer<Q, IncomingCall<Q, A>> handler) {
-    add(method, call -> handler.accept(call.next(), call));
+    add(method, call -> call.run(_ -> handler.accept(call.next(), call)));
   }
 
   /** The handler takes the requests from the call, and returns the answer. */
   public <Q, A> void serve(
       RpcMethod.ClientStreaming<Q, A> method, Function<IncomingCall<Q, A>, A> handler) {
-    add(method, call -> call.send(handler.apply(call)));
+    add(method, call -> call.begin(_ -> call.finish(handler.apply(call))));
   }
 
   /**
@@ -117,52 +112,41 @@ public final class RpcServer implements AutoCloseable {
    */
   public <Q, A> void serveDetached(
       RpcMethod.ServerStreaming<Q, A> method, BiConsumer<Q, IncomingCall<Q, A>> handler) {
-    register(method, call -> call.listen(() -> call.begin(_ -> handler.accept(call.next(), call))));
+    register(method, call -> call.beginWhenRequestsEnd(_ -> handler.accept(call.next(), call)));
   }
 
   private <Q, A> void add(RpcMethod<Q, A> method, Consumer<IncomingCall<Q, A>> handler) {
     register(
-        method,
-        call -> {
-          ServerCall.Listener<byte[]> listener = call.listen(() -> {});
-          Thread.ofVirtual().name(method.name()).start(() -> call.run(handler));
-          return listener;
-        });
+        method, call -> Thread.ofVirtual().name(method.name()).start(() -> handler.accept(call)));
   }
 
-  private <Q, A> void register(
-      RpcMethod<Q, A> method, Function<IncomingCall<Q, A>, ServerCall.Listener<byte[]>> start) {
-    Predicate<Incarnations> admitted = admission;
-    ServerCallHandler<byte[], byte[]> starter =
-        (call, headers) -> {
-          String refusal = refusal(method, headers, admitted);
-          if (refusal != null) {
-            call.close(Status.UNAVAILABLE.withDescription(refusal), new Metadata());
-            return new ServerCall.Listener<>() {};
-          }
-          return start.apply(new IncomingCall<>(method, call));
-        };
-    methods.put(
-        method.name(),
-        ServerMethodDefinition.create(WireFormat.describe(method, Integer.MAX_VALUE), starter));
+  private <Q, A> void register(RpcMethod<Q, A> method, Consumer<IncomingCall<Q, A>> starter) {
+    services.put(
+        method.name(), new Service<>(method, WireFormat.versionOf(method), admission, starter));
   }
 
-  /** Null if the call is meant for this node, and in a version that it speaks. */
-  private String refusal(
-      RpcMethod<?, ?> method, Metadata headers, Predicate<Incarnations> admitted) {
-    String between = headers.get(WireFormat.INCARNATIONS);
-    String theirs = headers.get(WireFormat.VERSION);
-    String ours = WireFormat.versionOf(method);
-    if (!name.equals(headers.get(WireFormat.ADDRESSEE))) {
+  /** Starts a call for which there is no {@link #refusal}. */
+  void start(MethodDeclaration method, Connection connection, int call) {
+    services.get(method.name()).start(connection, call);
+  }
+
+  /** Returns null if the call is meant for this node, and in a version that it speaks. */
+  String refusal(MethodDeclaration method, Optional<Incarnations> between) {
+    Service<?, ?> service = services.get(method.name());
+    if (!name.equals(method.addressee())) {
       return "this is " + name;
-    } else if (between != null && !admitted.test(Incarnations.parse(between))) {
+    } else if (stopping) {
+      return name + " is stopping";
+    } else if (service == null) {
+      return name + " does not serve " + method.name();
+    } else if (between.isPresent() && !service.admitted.test(between.get())) {
       return name + " has just restarted, or belongs to another copy of the cluster";
-    } else if (ours.equals(theirs)) {
+    } else if (service.version.equals(method.version())) {
       return null;
     }
     String refusal =
         "%s runs another release: it speaks version %s of %s, and the caller %s"
-            .formatted(name, ours, method.name(), theirs);
+            .formatted(name, service.version, method.name(), method.version());
     if (complainedOf.add(method.name())) {
       LOG.error(refusal);
     }
@@ -171,19 +155,27 @@ public final class RpcServer implements AutoCloseable {
 
   /** Refuses new calls, which go to other replicas, and waits so long at most for the others. */
   public void finish(Duration limit) {
-    try {
-      server.shutdown().awaitTermination(limit.toSeconds(), SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    stop(IncomingConnection::drain, limit);
   }
 
   /** Cancels the calls in progress, and frees the port. */
   @Override
   public void close() {
+    stop(connection -> connection.close("stopped"), WireFormat.CLOSE_LIMIT);
+    WireFormat.awaitClosedSockets();
+  }
+
+  private void stop(Consumer<IncomingConnection> ending, Duration limit) {
+    stopping = true;
+    listener.close().awaitUninterruptibly(WireFormat.CLOSE_LIMIT.toMillis());
+    List<IncomingConnection> left = List.copyOf(connections);
+    CountDownLatch ended = new CountDownLatch(left.size());
+    for (IncomingConnection connection : left) {
+      var _ = connection.closed.thenRun(ended::countDown);
+      connection.execute(() -> ending.accept(connection));
+    }
     try {
-      server.shutdownNow().awaitTermination(WireFormat.PING_TIMEOUT.toSeconds(), SECONDS);
-      WireFormat.awaitClosedSockets();
+      var _ = ended.await(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -1,32 +1,38 @@
 package org.geoquilt.rpc;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
- * The calls that hold large answers which their callers have not taken, least recently read first.
- * Behind each, a window's worth may lie in the network buffers. Thread-safe.
+ * Load shedding: the calls that hold large answers which their callers have not taken, least
+ * recently read first. When together they take too much of the heap, the first fails with 53200.
+ * Thread-safe.
  */
 final class UnreadCalls {
+  /** A call that holds less is not listed. */
+  static final int LEAST_BYTES = 32 << 10;
+
+  static final UnreadCalls OF_PROCESS = new UnreadCalls();
+
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   /** A call that can free all that it holds. */
   interface Call {
     void giveUp();
   }
 
-  private record Backlog(long since, long bytes) {}
-
-  private final SequencedMap<Call, Backlog> backlogs = new LinkedHashMap<>();
+  private final SequencedMap<Call, Long> backlogs = new LinkedHashMap<>();
   private long bytes;
 
   /** Says how much a call holds now. One that was just read goes to the back. */
   synchronized void update(Call call, long held, boolean justRead) {
-    Backlog before = justRead || held == 0 ? backlogs.remove(call) : backlogs.get(call);
-    bytes += held - (before == null ? 0 : before.bytes);
+    Long before = justRead || held == 0 ? backlogs.remove(call) : backlogs.get(call);
+    bytes += held - (before == null ? 0 : before);
     if (held > 0) {
-      long since = before == null || justRead ? System.nanoTime() : before.since;
-      backlogs.put(call, new Backlog(since, held));
+      backlogs.put(call, held);
     }
   }
 
@@ -35,11 +41,27 @@ final class UnreadCalls {
     return bytes;
   }
 
-  void giveUpOldest(Duration unreadFor) {
-    Map.Entry<Call, Backlog> oldest;
+  /** Gives up the call that has gone unread for longest, if its memory is needed. */
+  void shed() {
+    if (bytes() > MOST_BYTES) {
+      giveUpOldest();
+    }
+  }
+
+  static SqlException full() {
+    return new SqlException(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: the %d MiB of a node's network buffers are full"
+            .formatted(MOST_BYTES >> 20),
+        "Read results without pausing, close the cursors that you do not need, or try again later.",
+        null);
+  }
+
+  void giveUpOldest() {
+    Map.Entry<Call, Long> oldest;
     synchronized (this) {
       oldest = backlogs.firstEntry();
-      if (oldest == null || System.nanoTime() - oldest.getValue().since < unreadFor.toNanos()) {
+      if (oldest == null) {
         return;
       }
       update(oldest.getKey(), 0, true);

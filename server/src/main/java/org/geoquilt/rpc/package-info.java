@@ -1,5 +1,5 @@
 /**
- * Calls between nodes, over gRPC, with records as messages.
+ * Calls between nodes, with records as messages. All calls to a peer share one {@link Connection}.
  *
  * <p>A call ends in one of three ways: with all that the handler sent; with the {@code
  * SqlException} that the handler threw; or with an {@link RpcException}, after which the handler

@@ -2,6 +2,7 @@ package org.geoquilt.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.geoquilt.node.TestCluster.await;
 
 import java.io.IOException;
@@ -9,12 +10,22 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.node.FreePorts;
@@ -97,9 +108,9 @@ class RpcTest {
                   call.finish(block);
                 }));
     server.serve(UPLOAD, call -> new Count(call.next().bytes.length + call.next().bytes.length));
-    // One of these is encoded as exactly a chunk.
-    for (int size : new int[] {-5, -4, -3, -2, -1, 0, 6 * Chunks.BYTES}) {
-      byte[] bytes = new byte[Chunks.BYTES + size];
+    // One of these is encoded as exactly a window.
+    for (int size : new int[] {-5, -4, -3, -2, -1, 0, 13 * WireFormat.WINDOW_BYTES}) {
+      byte[] bytes = new byte[WireFormat.WINDOW_BYTES + size];
       new Random(size).nextBytes(bytes);
       try (OutgoingCall<Block, Block> call = client.open("peer", echo, new Block(bytes));
           OutgoingCall<Block, Count> upload = client.open("peer", UPLOAD)) {
@@ -120,8 +131,8 @@ class RpcTest {
     try (OutgoingCall<Count, Block> call =
         client.open("peer", DOWNLOAD, new Count(0), _ -> arrivals.release())) {
       arrivals.acquireUninterruptibly(2);
-      while (NetworkBuffers.UNREAD.bytes() > 0) {
-        NetworkBuffers.UNREAD.giveUpOldest(Duration.ZERO);
+      while (UnreadCalls.OF_PROCESS.bytes() > 0) {
+        UnreadCalls.OF_PROCESS.giveUpOldest();
       }
       assertThatThrownBy(call::next).hasMessageContaining("network buffers are full");
     }
@@ -148,6 +159,70 @@ class RpcTest {
       arrivals.acquireUninterruptibly();
       assertThat(call.next()).isNull();
       assertThat(call.bytesReceived()).isBetween(50_000_000L, 50_010_000L);
+    }
+  }
+
+  @Test
+  void testUnreadCallsHoldUpNoOther() {
+    server.serve(NEXT, count -> new Count(count.value + 1));
+    server.serve(
+        DOWNLOAD, (count, call) -> IntStream.range(0, count.value).forEach(_ -> call.send(BLOCK)));
+    List<OutgoingCall<Count, Block>> unread =
+        Stream.generate(() -> client.open("peer", DOWNLOAD, new Count(100))).limit(40).toList();
+    await(() -> unread.stream().allMatch(OutgoingCall::isFull));
+    assertThat(next("peer")).isEqualTo(new Count(2));
+    assertThat(Stream.generate(unread.getLast()::next).takeWhile(Objects::nonNull).count())
+        .isEqualTo(100);
+    assertThat(unread.getFirst().bytesReceived()).isLessThanOrEqualTo(2L * WireFormat.WINDOW_BYTES);
+    unread.forEach(OutgoingCall::close);
+  }
+
+  @Test
+  void testInterleavedCallsKeepTheirOwnBytes() throws Exception {
+    var echo = new RpcMethod.ServerStreaming<>("test/Echo", Block.class, Block.class);
+    server.serve(echo, (block, call) -> IntStream.range(0, 3).forEach(_ -> call.send(block)));
+    List<Callable<Void>> callers = new ArrayList<>();
+    for (int seed = 0; seed < 600; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      callers.add(
+          () -> {
+            byte[] bytes = new byte[random.nextInt(1 << random.nextInt(21))];
+            random.nextBytes(bytes);
+            try (OutgoingCall<Block, Block> call = client.open("peer", echo, new Block(bytes))) {
+              // Most callers hang up before the last answer.
+              for (int left = random.nextInt(4); left > 0; left--) {
+                assertThat(Arrays.mismatch(call.next().bytes, bytes)).isEqualTo(-1);
+              }
+            }
+            return null;
+          });
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(16)) {
+      for (Future<Void> caller : threads.invokeAll(callers)) {
+        caller.get();
+      }
+    }
+  }
+
+  @Test
+  void testStoppingServerAnswersTheCallsThatItHas() throws InterruptedException {
+    CompletableFuture<Void> refusedAnother = new CompletableFuture<>();
+    server.serve(NEXT, count -> count);
+    server.serve(
+        DOWNLOAD,
+        (_, call) -> {
+          call.acknowledge();
+          refusedAnother.join();
+          call.send(BLOCK);
+        });
+    try (OutgoingCall<Count, Block> call = client.open("peer", DOWNLOAD, new Count(0))) {
+      await(call::wasAcknowledged);
+      Thread stopping = Thread.ofPlatform().start(() -> server.finish(LONG));
+      await(() -> catchThrowable(() -> next("peer")) instanceof RpcException);
+      refusedAnother.complete(null);
+      assertThat(call.next()).isNotNull();
+      assertThat(call.next()).isNull();
+      stopping.join();
     }
   }
 
@@ -205,7 +280,7 @@ class RpcTest {
     server.serve(NEXT, _ -> never.join());
 
     assertThatThrownBy(() -> client.call("peer", NEXT, new Count(1), Duration.ofMillis(50)))
-        .hasMessageContaining("DEADLINE_EXCEEDED");
+        .hasMessageContaining("no answer within 50 ms");
     never.complete(new Count(0));
   }
 

@@ -32,6 +32,10 @@ final class TaskAttempt implements AutoCloseable {
   private final QueryProgress.Share share;
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
+
+  /** Whether a thread of its own receives the replies. It belongs to the event loop. */
+  private boolean hasThread;
+
   private volatile OutgoingCall<Task, TaskReply> call;
   private volatile long lastArrival = started;
   private volatile boolean cancelled;
@@ -85,9 +89,13 @@ final class TaskAttempt implements AutoCloseable {
     lastArrival = System.nanoTime();
 
     call = own;
-    if (count <= 2 && own.hasEnded()) {
+    if (hasThread) {
+      return;
+    }
+    if (own.hasEnded()) {
       announceEnd();
-    } else if (count == 2) {
+    } else if (count == 2 || own.isFull()) {
+      hasThread = true;
       Thread.startVirtualThread(
           () -> {
             outcome = receive();

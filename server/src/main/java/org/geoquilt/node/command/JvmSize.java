@@ -32,8 +32,7 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=800",
           "-XX:MaxInlineLevel=8",
-          "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
-          "-Dio.grpc.netty.shaded.io.netty.jfr.enabled=false");
+          "-Dio.netty.leakDetection.level=disabled");
 
   /** With the user's choices, either of which may be null. */
   public JvmSize overridden(MemorySize otherHeap, Integer otherThreads) {

@@ -133,9 +133,9 @@ class TlsTest {
 
   @Test
   void onlyMembersCallAWorker() {
-    assertThatThrownBy(() -> call(Optional.of(member))).hasMessageContaining("UNIMPLEMENTED");
-    assertThatThrownBy(() -> call(Optional.of(stranger))).hasMessageNotContaining("UNIMPLEMENTED");
-    assertThatThrownBy(() -> call(Optional.empty())).hasMessageNotContaining("UNIMPLEMENTED");
+    assertThatThrownBy(() -> call(Optional.of(member))).hasMessageContaining("does not serve");
+    assertThatThrownBy(() -> call(Optional.of(stranger))).hasMessageNotContaining("does not serve");
+    assertThatThrownBy(() -> call(Optional.empty())).hasMessageNotContaining("does not serve");
   }
 
   /** Only a caller that was let in learns that there is no such method. */
