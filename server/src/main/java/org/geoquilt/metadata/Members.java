@@ -67,6 +67,13 @@ public final class Members {
     }
   }
 
+  /** The same as {@link #all}, if that needs no call to the catalog. */
+  public Optional<List<Member>> cached() {
+    return listed && stale.isEmpty() && !reading.isLocked()
+        ? Optional.ofNullable(all)
+        : Optional.empty();
+  }
+
   public List<Member> workers() {
     return all().stream().filter(member -> member.role() == Member.Role.WORKER).toList();
   }

@@ -17,7 +17,10 @@ import org.geoquilt.tiling.Layout;
  * unlucky, so the rule suits both. After one loss a key goes straight to another replica. After two
  * it is <em>suspect</em>, and waits until its tile has a replica to spare. If none comes, it is
  * computed in a sandbox, where it cannot take its worker along. After {@link #MOST_LOSSES} the
- * query fails. Not thread-safe.
+ * query fails.
+ *
+ * <p>The first loss counts even if the task may only have been queued, since nothing follows from
+ * it. Only later attempts therefore pay for a message that says they have begun. Not thread-safe.
  */
 final class CrashLimit {
   static final int MOST_LOSSES = 5;
@@ -50,6 +53,11 @@ final class CrashLimit {
       attempt.close();
       throw e;
     }
+  }
+
+  /** Whether a worker has been lost with a task for any of these keys. */
+  boolean hasSeenLoss(KeyRanges ranges) {
+    return !byLosses.isEmpty() && byLosses.getFirst().intersects(ranges);
   }
 
   /** How a task for these keys is to be run. */

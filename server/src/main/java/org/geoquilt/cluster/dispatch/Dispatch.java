@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.dispatch;
 
-import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -8,9 +7,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.geoquilt.cluster.health.ClusterHealth;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -32,7 +28,11 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Division;
  * stops its rivals. If it is not accepted in the end, the {@link ResultStream} makes up for it.
  */
 final class Dispatch implements BatchSource {
-  private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+  /** It looks for stragglers this often at first, and less often the longer it has run. */
+  private static final long LEAST_TICK_NANOS = Duration.ofMillis(25).toNanos();
+
+  private static final long MOST_TICK_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int TICKS_PER_AGE = 40;
 
   /** How often all replicas of a key are tried again, after a pause, before the query fails. */
   private static final int SECOND_CHANCES = 2;
@@ -48,6 +48,7 @@ final class Dispatch implements BatchSource {
   private final Dispatcher dispatcher;
   private final TaskTemplate template;
   private final KeyRouting routing;
+  private final Hedger hedger;
   private final CrashLimit crashLimit;
   private final ResourceUsage.Meter meter;
   private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
@@ -56,14 +57,12 @@ final class Dispatch implements BatchSource {
   private final ResultStream result;
   private final MemoryReservation planMemory;
   private boolean hasHedged;
-  private boolean readsMemo;
-  private int completed;
-  private long slowestAcceptedNanos;
 
   private int chancesLeft = SECOND_CHANCES;
   private int busyPausesLeft = BUSY_PAUSES;
   private boolean metBusyReplica;
-  private long lastTick = System.nanoTime();
+  private final long started = System.nanoTime();
+  private long lastTick = started;
 
   /**
    * The last error of a task, for when no replica is left. A 58000 names the tile that is really
@@ -80,6 +79,7 @@ final class Dispatch implements BatchSource {
     this.crashLimit = new CrashLimit(scope);
     this.meter = scope.dispatchMeter();
     this.routing = scope.newRouting(template.narrow());
+    this.hedger = new Hedger(dispatcher, routing, template.narrow(), running, this::hedge);
   }
 
   /** Sends the keys to their replicas. */
@@ -106,7 +106,7 @@ final class Dispatch implements BatchSource {
    * again. So it is asked even if suspect, and hedged only when it has long been silent.
    */
   void startAtMemo(KeyRanges ranges, String worker) {
-    readsMemo = true;
+    hedger.readsMemo();
     routing.ignoreLoad();
     launch(worker, ranges);
   }
@@ -146,16 +146,17 @@ final class Dispatch implements BatchSource {
   }
 
   private void awaitNews() {
+    long tick = Math.clamp((lastTick - started) / TICKS_PER_AGE, LEAST_TICK_NANOS, MOST_TICK_NANOS);
     backpressure.readerWaits(true);
-    TaskAttempt attempt = scope.await(() -> news.poll(TICK_NANOS, TimeUnit.NANOSECONDS));
+    TaskAttempt attempt = scope.await(() -> news.poll(tick, TimeUnit.NANOSECONDS));
     backpressure.readerWaits(false);
     if (attempt != null) {
       settle(attempt);
     }
     long now = System.nanoTime();
-    if (now - lastTick >= TICK_NANOS) {
+    if (now - lastTick >= tick) {
       lastTick = now;
-      hedgeStragglers();
+      hedger.hedgeStragglers();
     }
   }
 
@@ -200,8 +201,7 @@ final class Dispatch implements BatchSource {
 
   private void accept(TaskAttempt winner) {
     result.accept(winner.rows);
-    completed++;
-    slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
+    hedger.accepted(winner);
 
     stopRivals(winner);
   }
@@ -286,69 +286,10 @@ final class Dispatch implements BatchSource {
     routing.clearFailures();
   }
 
-  private void hedgeStragglers() {
-    ClusterHealth health = dispatcher.peers().health();
-    running.forEach(each -> dispatcher.peers().watch(each.worker));
-    if (readsMemo
-        && running.stream()
-            .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
-      return;
-    }
-    Set<String> awaited = workersOf(running.stream());
-    HedgingPolicy policy =
-        new HedgingPolicy(
-            health,
-            awaited.size(),
-            awaited.stream().noneMatch(health::isHealthy),
-            completed,
-            slowestAcceptedNanos);
-    List<TaskAttempt> overdue =
-        running.stream()
-            .filter(each -> policy.isOverdue(each.worker, each.elapsedNanos(), each.quietNanos()))
-            .toList();
-    // Without all of them, or two that share a tile would each count on the other.
-    Set<String> behind = workersOf(overdue.stream());
-    Set<String> hung =
-        workersOf(
-            overdue.stream()
-                .filter(each -> policy.needsLastResort(each.worker, each.quietNanos())));
-    for (TaskAttempt attempt : overdue) {
-      if (!hedge(attempt, Sets.difference(health.usable(), behind))
-          && !health.usable().contains(attempt.worker)) {
-        hedge(
-            attempt,
-            hung.contains(attempt.worker)
-                ? Sets.difference(routing.everyReplica(), hung)
-                : health.usable());
-      }
-    }
-  }
-
-  /** So that one silence is not waited out again at each level of an exchange. */
-  private long silentNanos(TaskAttempt attempt) {
-    return Math.max(attempt.quietNanos(), dispatcher.peers().suspectNanos(attempt.worker));
-  }
-
-  private static Set<String> workersOf(Stream<TaskAttempt> attempts) {
-    return attempts.map(each -> each.worker).collect(Collectors.toSet());
-  }
-
-  /**
-   * Gives the attempt's keys to better workers as well, if they can take all of them, and says
-   * whether they can. The slow one has not failed, so it remains a replica to fall back on.
-   */
-  private boolean hedge(TaskAttempt attempt, Set<String> better) {
-    KeyRanges late = attempt.ranges;
-    for (TaskAttempt other : running) {
-      late = better.contains(other.worker) ? late.minus(other.ranges) : late;
-    }
-    Division division = routing.divideAmong(better, late);
-    if (division.stranded().isEmpty()) {
-      hasHedged = true;
-      division.shares().forEach(this::launch);
-      meter.addRetries(division.shares().size());
-    }
-    return division.stranded().isEmpty();
+  private void hedge(Division division) {
+    hasHedged = true;
+    division.shares().forEach(this::launch);
+    meter.addRetries(division.shares().size());
   }
 
   /** Starts the division's shares, and returns the keys that are in none. */
@@ -360,7 +301,8 @@ final class Dispatch implements BatchSource {
   private TaskAttempt launch(String worker, KeyRanges ranges) {
     TaskAttempt attempt =
         new TaskAttempt(scope, meter, backpressure, template.streams(), worker, ranges, news::add);
-    attempt.start(crashLimit.methodFor(ranges), scope.task(template, ranges));
+    attempt.start(
+        crashLimit.methodFor(ranges), scope.task(template, ranges, crashLimit.hasSeenLoss(ranges)));
     running.add(attempt);
     meter.addTask();
     scope.throwIfCancelled();

@@ -21,7 +21,8 @@ public record Dispatcher(
     ClusterDirectory directory,
     PeerMonitor peers,
     ShuffleFiles shuffleFiles,
-    SharedPlans sharedPlans) {
+    SharedPlans sharedPlans,
+    HedgeBudget hedges) {
   private record Ended(long query) {}
 
   private static final RpcMethod.Unary<Ended, EmptyMessage> RELEASE =
@@ -34,7 +35,14 @@ public record Dispatcher(
   }
 
   private Dispatcher(String node, RpcClient rpc, ClusterDirectory directory, PeerMonitor peers) {
-    this(node, rpc, directory, peers, new ShuffleFiles(), new SharedPlans(node, rpc, peers));
+    this(
+        node,
+        rpc,
+        directory,
+        peers,
+        new ShuffleFiles(),
+        new SharedPlans(node, rpc, peers),
+        new HedgeBudget());
   }
 
   /** Lets other nodes fetch shared plans, and say that a query has ended. */

@@ -6,8 +6,9 @@ import org.geoquilt.cluster.health.ClusterHealth;
 /**
  * Hedged requests: which attempts of a dispatch are <em>overdue</em>, and so are given to other
  * replicas as well. Being long is not enough, since a large task is as large elsewhere, and nor is
- * a queue, which routing evens out. The worker must be silent, or else be far behind and all that
- * the query still waits for.
+ * a queue, which routing evens out. The worker must be silent or cut from its peers, or else be far
+ * behind and all that the query still waits for. An attempt that is only <em>late</em> is hedged as
+ * far as the {@link HedgeBudget} allows.
  *
  * @param awaited how many workers have attempts running
  * @param healthyAreDone whether none of those is healthy
@@ -22,7 +23,8 @@ record HedgingPolicy(
   /** The last few workers are at most one for so many attempts that have completed. */
   private static final int FEW = 16;
 
-  private static final long SILENT_GRACE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long SILENT_GRACE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long LATE_GRACE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long BEHIND_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LAST_RESORT_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -36,12 +38,18 @@ record HedgingPolicy(
 
   /** A worker that looks well from here may yet be waiting for peers that it alone cannot reach. */
   boolean isOverdue(String worker, long elapsedNanos, long quietNanos) {
-    if (!health.usable().contains(worker)) {
+    if (!health.usable().contains(worker) || health.isolated().contains(worker)) {
       return elapsedNanos > SILENT_GRACE_NANOS;
     }
     long patience = BEHIND_GRACE_NANOS + 2 * slowestAcceptedNanos;
     return (healthyAreDone && elapsedNanos > patience)
         || (awaited * FEW <= completed && quietNanos > patience);
+  }
+
+  /** When an attempt is late, given the time within which most tasks of its kind complete. */
+  long lateAfterNanos(long usualNanos) {
+    long expected = Math.max(usualNanos, slowestAcceptedNanos);
+    return expected + Math.max(LATE_GRACE_NANOS, expected / 2);
   }
 
   /** Whether even a replica that is not usable, as one with a full disk, had better be asked. */

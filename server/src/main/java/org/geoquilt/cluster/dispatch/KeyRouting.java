@@ -43,6 +43,11 @@ final class KeyRouting {
     steady = true;
   }
 
+  /** Whether a gateway picks the mirrors by their load, so that one is as good as another. */
+  boolean choosesFreely() {
+    return !steady && compactWeight < Double.POSITIVE_INFINITY;
+  }
+
   void exclude(String worker, KeyRanges ranges, String reason) {
     failed.merge(worker, ranges, KeyRanges::union);
     reasons.put(worker, reason);

@@ -274,7 +274,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
   }
 
-  final Task task(TaskTemplate template, KeyRanges ranges) {
+  final Task task(TaskTemplate template, KeyRanges ranges, boolean acknowledge) {
     long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
@@ -287,7 +287,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         template.tables(),
         template.plan(),
         ranges,
-        LEAST_SHARES + (origin.depth > 0 ? 0 : ReplicaSelector.sharesIn(layout(), ranges)));
+        LEAST_SHARES + (origin.depth > 0 ? 0 : ReplicaSelector.sharesIn(layout(), ranges)),
+        acknowledge,
+        origin.depth > 0 ? Set.of() : dispatcher.peers().unreached());
   }
 
   /** For an error message. */

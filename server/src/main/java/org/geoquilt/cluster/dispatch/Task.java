@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
 import java.util.Map;
+import java.util.Set;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcMethod;
 
@@ -16,6 +17,9 @@ import org.geoquilt.rpc.RpcMethod;
  * @param snapshot the version that the tables are from
  * @param tables each {@code Table} that the plan reads, by id
  * @param shares how much it adds to its worker's backlog: 1 for an even share of all keys
+ * @param acknowledge whether the worker must say when it begins, so that its death counts against
+ *     the task however soon it comes
+ * @param unreached the workers that the query's gateway cannot reach
  */
 public record Task(
     long query,
@@ -28,7 +32,9 @@ public record Task(
     Map<Long, byte[]> tables,
     byte[] plan,
     KeyRanges ranges,
-    double shares) {
+    double shares,
+    boolean acknowledge,
+    Set<String> unreached) {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
 

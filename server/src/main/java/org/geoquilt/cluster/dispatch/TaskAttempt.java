@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ final class TaskAttempt implements AutoCloseable {
   private final QueryProgress.Share share;
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
+  private final AtomicBoolean outstanding = new AtomicBoolean();
+  private double shares;
+  private boolean mustAcknowledge;
 
   /** Whether a thread of its own receives the replies. It belongs to the event loop. */
   private boolean hasThread;
@@ -68,10 +72,14 @@ final class TaskAttempt implements AutoCloseable {
 
   /** Sends the task. Whatever happens, the attempt then ends. */
   void start(RpcMethod.ServerStreaming<Task, TaskReply> method, Task task) {
-    scope.dispatcher().peers().sent(worker, task.shares());
+    mustAcknowledge = task.acknowledge();
+    shares = task.shares();
+    scope.dispatcher().peers().sent(worker, shares);
+    outstanding.set(true);
     try {
       call = scope.dispatcher().rpc().open(worker, method, task, this::arrived);
     } catch (RpcException | SqlException e) {
+      leaveBacklog();
       scope.throwIfCancelled();
       // Unless this node has no room for it, the worker's address is unknown, or the catalog could
       // not be asked for it.
@@ -89,6 +97,9 @@ final class TaskAttempt implements AutoCloseable {
     lastArrival = System.nanoTime();
 
     call = own;
+    if (own.hasEnded()) {
+      leaveBacklog();
+    }
     if (hasThread) {
       return;
     }
@@ -101,6 +112,12 @@ final class TaskAttempt implements AutoCloseable {
             outcome = receive();
             announceEnd();
           });
+    }
+  }
+
+  private void leaveBacklog() {
+    if (outstanding.getAndSet(false)) {
+      scope.dispatcher().peers().ended(worker, shares);
     }
   }
 
@@ -119,6 +136,20 @@ final class TaskAttempt implements AutoCloseable {
 
   long elapsedNanos() {
     return System.nanoTime() - started;
+  }
+
+  /** How long it took until its last message. */
+  long durationNanos() {
+    return lastArrival - started;
+  }
+
+  boolean hasReported() {
+    return arrivals.get() > 0;
+  }
+
+  /** Whether its rows may be handed on before it has ended. */
+  boolean streams() {
+    return streams;
   }
 
   /** A task that has its core sends something every quarter of a second. */
@@ -150,7 +181,9 @@ final class TaskAttempt implements AutoCloseable {
       }
       return new TaskReply.Unable("it stopped without saying why");
     } catch (RpcException e) {
-      lostWhileRunning = !cancelled && call.wasAcknowledged();
+      lostWhileRunning =
+          !cancelled
+              && (call.wasAcknowledged() || (!mustAcknowledge && call.wasLostAfterSending()));
       return unreachable(e);
     } catch (SqlException e) {
       return new TaskReply.Failed(e.state(), e.getMessage(), e.hint());
@@ -194,7 +227,7 @@ final class TaskAttempt implements AutoCloseable {
     }
   }
 
-  /** Whether its worker went away after showing that it had begun. */
+  /** Whether its worker went away when it may have begun; see {@link CrashLimit}. */
   boolean wasLostWhileRunning() {
     return lostWhileRunning;
   }

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
  * node is overloaded, and suspecting them would add hedges and new connections to that load.
  */
 final class AdaptiveTimeout {
-  static final Duration LEAST = Duration.ofSeconds(1);
+  static final Duration LEAST = Duration.ofMillis(200);
   static final Duration MOST = Duration.ofSeconds(8);
 
   private static final int TIMES_THE_MEDIAN = 4;

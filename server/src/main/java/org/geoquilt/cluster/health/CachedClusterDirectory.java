@@ -2,6 +2,7 @@ package org.geoquilt.cluster.health;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -12,7 +13,6 @@ import java.util.stream.Collectors;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /**
  * A stale-while-revalidate cache: the directory that the catalog gives. A query that has its
@@ -110,7 +110,7 @@ public final class CachedClusterDirectory implements ClusterDirectory {
 
   @Override
   public Set<String> liveWorkers() {
-    return readsMembers ? live(Member.Role.WORKER) : ReplicaSelector.workersOf(layout());
+    return readsMembers ? live(Member.Role.WORKER) : layout().workers();
   }
 
   @Override
@@ -119,7 +119,9 @@ public final class CachedClusterDirectory implements ClusterDirectory {
   }
 
   private Set<String> live(Member.Role role) {
-    return members.within(MEMBERS_WAIT).stream()
+    Optional<List<Member>> current = catalog.members().cached();
+    current.ifPresent(all -> members.value = all);
+    return current.orElseGet(() -> members.within(MEMBERS_WAIT)).stream()
         .filter(member -> member.up() && member.role() == role)
         .map(Member::name)
         .collect(Collectors.toSet());

@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.health;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
@@ -11,9 +13,17 @@ import java.util.stream.DoubleStream;
  * equally slow none lags, so hedging adds no load at peak.
  *
  * @param usable those that are alive and not suspect
- * @param lagging for the usable ones whose cores are far slower than the median's, how many times
+ * @param lagging for the usable ones that are far slower or colder than the median, how many times
+ *     slower their cores are
+ * @param isolated the usable ones that cannot reach several other usable ones
  */
-public record ClusterHealth(Set<String> usable, Map<String, Double> lagging) {
+public record ClusterHealth(Set<String> usable, Map<String, Double> lagging, Set<String> isolated) {
+  /** A worker gets round one dead link by itself, and the far end of that link reports it too. */
+  private static final int DEAD_LINKS = 2;
+
+  /** A worker's {@link SlowStart} handicap is then about three times another's. */
+  private static final long MUCH_COLDER_NANOS = SlowStart.RAMP_NANOS * 2 / 5;
+
   /** Workers that share a machine differ by less than this from moment to moment. */
   private static final double LAGGING_FACTOR = 3;
 
@@ -28,14 +38,22 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> lagging) {
                 DoubleStream.concat(
                     loads.values().stream().mapToDouble(WorkerLoad::slowness),
                     DoubleStream.generate(assumed::slowness).limit(others)));
+    double medianCold =
+        loads.isEmpty() ? 0 : median(loads.values().stream().mapToDouble(WorkerLoad::coldNanos));
     Map<String, Double> lagging = new HashMap<>();
+    Set<String> isolated = new HashSet<>();
     loads.forEach(
         (worker, load) -> {
           if (load.slowness() > LAGGING_FACTOR * median) {
             lagging.put(worker, load.slowness() / median);
+          } else if (load.coldNanos() > medianCold + MUCH_COLDER_NANOS) {
+            lagging.put(worker, 1.0);
+          }
+          if (Sets.intersection(load.unreached(), usable).size() >= DEAD_LINKS) {
+            isolated.add(worker);
           }
         });
-    return new ClusterHealth(usable, lagging);
+    return new ClusterHealth(usable, lagging, isolated);
   }
 
   private static double median(DoubleStream values) {
@@ -45,6 +63,6 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> lagging) {
   }
 
   public boolean isHealthy(String worker) {
-    return usable.contains(worker) && !lagging.containsKey(worker);
+    return usable.contains(worker) && !lagging.containsKey(worker) && !isolated.contains(worker);
   }
 }

@@ -20,18 +20,33 @@ import org.geoquilt.rpc.RpcException;
  * from this node alone. So a worker is asked for a sign of life when it has been quiet while
  * somebody waits for it, or is being avoided. A busy cluster sends no such requests, and nor does
  * an idle one. Its costs grow with the workers that this node deals with, not with the cluster.
- * Thread-safe.
+ *
+ * <p>A fault is found once. A gateway names the workers that it cannot reach in every task, and a
+ * worker names those that it cannot reach in every answer. Thread-safe.
  */
 public final class PeerMonitor {
-  private static final long HEALTH_LIFETIME_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long HEALTH_LIFETIME_NANOS = Duration.ofMillis(20).toNanos();
 
-  private record CachedHealth(ClusterHealth health, long made) {}
+  /** How long another node's word counts. It says so again with each task. */
+  private static final long HEARSAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The handicap of a worker that is to be chosen only if there is no other. */
+  private static final double SHUNNED = 1000;
+
+  /** A busy worker is asked this often, or so that all workers' probes are this far apart. */
+  private static final long BUSY_QUIET_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long PROBE_SPACING_NANOS = Duration.ofMillis(2).toNanos();
+
+  private record CachedHealth(ClusterHealth health, Set<String> unreached, long made) {}
 
   private final RpcClient rpc;
   private final ClusterDirectory directory;
   private final Supplier<WorkerLoad> assumed;
   private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
+  private final Map<String, Long> lastDenounced = new ConcurrentHashMap<>();
   private volatile CachedHealth latest;
+  private volatile int liveCount;
 
   /** The last parameter gives the load to assume for a worker of which there is no news. */
   public PeerMonitor(RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> assumed) {
@@ -44,19 +59,44 @@ public final class PeerMonitor {
     invalidateIf(peer(worker).endedTask(load, System.nanoTime()));
   }
 
-  /** A task is on its way, which adds so much to the worker's backlog. */
+  /** A task is on its way, and adds so much to the worker's backlog until it has {@link #ended}. */
   public void sent(String worker, double shares) {
-    peer(worker).sent(shares);
+    peer(worker).addOutstanding(shares);
+  }
+
+  public void ended(String worker, double shares) {
+    peer(worker).addOutstanding(-shares);
   }
 
   /** How long a task would wait at each worker, in even shares of all keys on a usual core. */
   public ToDoubleFunction<String> backlogs() {
-    Map<String, Double> lagging = health().lagging();
+    ClusterHealth health = health();
     long now = System.nanoTime();
     return worker -> {
       PeerState peer = peers.get(worker);
-      return peer == null ? 0 : (peer.backlog(now) + 1) * lagging.getOrDefault(worker, 1.0) - 1;
+      return ((peer == null ? 0 : peer.backlog(now)) + 1) * handicap(worker, health, now) - 1;
     };
+  }
+
+  private double handicap(String worker, ClusterHealth health, long now) {
+    Long denounced = lastDenounced.get(worker);
+    boolean shunned =
+        health.isolated().contains(worker)
+            || (denounced != null && now - denounced < HEARSAY_NANOS);
+    return shunned ? SHUNNED : health.lagging().getOrDefault(worker, 1.0);
+  }
+
+  /** Hears of workers that another node cannot reach. They stay usable, but are chosen last. */
+  public void heardOf(Set<String> unreached) {
+    unreached.forEach(worker -> lastDenounced.put(worker, System.nanoTime()));
+  }
+
+  /** The workers that this node has itself found silent or dead, though they are listed as up. */
+  public Set<String> unreached() {
+    CachedHealth cached = latest;
+    return peers.isEmpty() || (cached != null && cached.unreached.isEmpty())
+        ? Set.of()
+        : current().unreached;
   }
 
   public void couldNotReach(String worker) {
@@ -81,7 +121,8 @@ public final class PeerMonitor {
     try {
       WorkerStatus status =
           rpc.call(worker, WorkerStatus.ASK, new EmptyMessage(), AdaptiveTimeout.MOST);
-      invalidateIf(peer.answered(status.load(), System.nanoTime()));
+      long mostQuiet = Math.max(BUSY_QUIET_NANOS, PROBE_SPACING_NANOS * liveCount);
+      invalidateIf(peer.answered(status.load(), System.nanoTime(), mostQuiet));
     } catch (RpcException | SqlException _) {
       couldNotReach(worker);
     } finally {
@@ -95,16 +136,21 @@ public final class PeerMonitor {
   }
 
   public ClusterHealth health() {
+    return current().health;
+  }
+
+  private CachedHealth current() {
     CachedHealth cached = latest;
     long now = System.nanoTime();
     if (cached == null || now - cached.made > HEALTH_LIFETIME_NANOS) {
-      cached = new CachedHealth(assess(directory.liveWorkers()), now);
+      cached = assess(directory.liveWorkers());
       latest = cached;
     }
-    return cached.health;
+    return cached;
   }
 
-  private ClusterHealth assess(Set<String> live) {
+  private CachedHealth assess(Set<String> live) {
+    liveCount = live.size();
     long now = System.nanoTime();
     long timeout =
         AdaptiveTimeout.nanos(peers.values().stream().flatMapToLong(peer -> peer.delay(now)));
@@ -122,7 +168,9 @@ public final class PeerMonitor {
     ClusterHealth health = ClusterHealth.of(usable, news, assumed.get());
     suspects.forEach(this::watch);
     health.lagging().keySet().forEach(this::watch);
-    return health;
+    health.isolated().forEach(this::watch);
+    return new CachedHealth(
+        health, Set.copyOf(Sets.filter(suspects, worker -> peer(worker).isUnreached())), now);
   }
 
   private PeerState peer(String worker) {

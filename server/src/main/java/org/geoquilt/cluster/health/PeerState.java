@@ -10,32 +10,50 @@ import java.util.stream.LongStream;
  */
 final class PeerState {
   /** It is asked after this long, and after twice as long each time that it was only busy. */
-  private static final long LEAST_QUIET_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long LEAST_QUIET_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long MOST_QUIET_NANOS = Duration.ofMillis(1500).toNanos();
+  /** Nobody waits for a worker that has failed, so it is asked less often. */
+  private static final long FAILED_QUIET_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** Silence must be seen twice, this far apart. At first it may be this node that was paused. */
+  static final long CONFIRMATION_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The first answer of a worker may need a new connection, and code that is not loaded yet. */
+  private static final long FIRST_ANSWER_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** What a worker said longer ago than this no longer counts. */
   private static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A backlog that others caused fades at this pace, or an avoided worker would stay avoided. */
+  private static final double FADING_NANOS = (double) Duration.ofMillis(200).toNanos();
+
+  /** An ended task still counts this much and fades, so that idle mirrors take turns. */
+  private static final double AFTERGLOW = 0.05;
 
   private long lastContact;
   private long quietNanos = LEAST_QUIET_NANOS;
   private boolean beingAsked;
   private long askedAt;
   private long answerNanos;
+  private boolean seenOverdue;
+  private long seenOverdueAt;
   private WorkerLoad load;
-  private double sentSinceLoad;
+  private long warmAt;
+  private double outstanding;
+  private double othersBacklog;
   private boolean suspect;
+  private boolean unreached;
   private long lastTrusted;
 
   PeerState(long now) {
-    lastContact = now;
+    lastContact = now - LEAST_QUIET_NANOS;
     askedAt = now;
     lastTrusted = now;
   }
 
   /** Whether it is time to ask for a sign of life. If so, {@link #endAsking} must follow. */
   synchronized boolean beginAsking(long now) {
-    if (beingAsked || now - lastContact <= quietNanos) {
+    if (beingAsked || now - lastContact < quietNanos) {
       return false;
     }
     beingAsked = true;
@@ -47,9 +65,9 @@ final class PeerState {
     beingAsked = false;
   }
 
-  synchronized boolean answered(WorkerLoad latest, long now) {
+  synchronized boolean answered(WorkerLoad latest, long now, long mostQuietNanos) {
     answerNanos = now - askedAt;
-    quietNanos = Math.min(2 * quietNanos, MOST_QUIET_NANOS);
+    quietNanos = Math.min(2 * quietNanos, mostQuietNanos);
     return note(latest, now);
   }
 
@@ -60,38 +78,80 @@ final class PeerState {
   }
 
   synchronized boolean failed(long now) {
-    quietNanos = LEAST_QUIET_NANOS;
+    quietNanos = FAILED_QUIET_NANOS;
+    unreached = true;
+    load = null;
     return note(true, now);
   }
 
   private boolean note(WorkerLoad latest, long now) {
     load = latest;
-    sentSinceLoad = 0;
+    warmAt = now + latest.coldNanos();
+    othersBacklog =
+        Math.max(0, latest.backlog() - outstanding) + (latest.contended() ? AFTERGLOW : 0);
+    unreached = false;
     return note(latest.degraded(), now);
-  }
-
-  synchronized void sent(double shares) {
-    sentSinceLoad += shares;
-  }
-
-  /** What it last said, and what it has been sent since. So that of a silent one keeps growing. */
-  synchronized double backlog(long now) {
-    return sentSinceLoad + (load != null && isRecent(now) ? load.backlog() : 0);
   }
 
   private boolean note(boolean failed, long now) {
     boolean changed = suspect != failed;
     lastTrusted = suspect ? lastTrusted : now;
     suspect = failed;
+    seenOverdue = false;
     lastContact = now;
     return changed;
+  }
+
+  /** Counts a task that is sent, or with a negative number one that has ended. */
+  synchronized void addOutstanding(double shares) {
+    // An idle worker's is exactly 0, whatever has been rounded meanwhile.
+    outstanding = outstanding + shares < 1e-6 ? 0 : outstanding + shares;
+  }
+
+  /** This node's tasks that have not ended, and what is likely left of other nodes' tasks. */
+  synchronized double backlog(long now) {
+    return outstanding
+        + (isRecent(now) && othersBacklog > 1e-6
+            ? othersBacklog * Math.exp((lastContact - now) / FADING_NANOS)
+            : 0);
+  }
+
+  /** Whether it has answered since it last failed. */
+  synchronized boolean isKnown() {
+    return load != null;
+  }
+
+  /** A worker that has not answered yet may just have started. */
+  synchronized long coldNanos(long now) {
+    return load == null ? SlowStart.RAMP_NANOS : Math.max(0, warmAt - now);
+  }
+
+  synchronized boolean isContended(long now) {
+    return load != null && isRecent(now) && load.contended();
   }
 
   /** It stays so until it is heard from, with a sound disk. */
   synchronized boolean isSuspect(long now, long timeoutNanos) {
     lastTrusted = suspect ? lastTrusted : now;
-    suspect |= beingAsked && Math.min(now - askedAt, now - lastContact) > timeoutNanos;
+    // A worker that is far away, or short of processors, was slow to answer the last time too.
+    long ownPace =
+        load == null ? FIRST_ANSWER_NANOS : Math.min(2 * answerNanos, FIRST_ANSWER_NANOS);
+    if (!beingAsked
+        || Math.min(now - askedAt, now - lastContact) <= Math.max(timeoutNanos, ownPace)) {
+      seenOverdue = false;
+    } else if (!seenOverdue) {
+      seenOverdue = true;
+      seenOverdueAt = now;
+    } else if (now - seenOverdueAt >= CONFIRMATION_NANOS) {
+      suspect = true;
+      unreached = true;
+    }
     return suspect;
+  }
+
+  /** Whether it is suspect for being silent or dead, and not for its disk. */
+  synchronized boolean isUnreached() {
+    return unreached;
   }
 
   synchronized long suspectNanos(long now) {
@@ -100,7 +160,7 @@ final class PeerState {
 
   /** How long it takes to answer, if there is news of that. A suspect sets no standard. */
   synchronized LongStream delay(long now) {
-    if (suspect || (!beingAsked && !isRecent(now))) {
+    if (suspect || (!beingAsked && (load == null || !isRecent(now)))) {
       return LongStream.empty();
     }
     return LongStream.of(Math.max(answerNanos, beingAsked ? now - askedAt : 0));

@@ -26,7 +26,8 @@ import org.geoquilt.runtime.AllocationMeter;
  *   <li>Among short queries the oldest goes first. That gives the shortest worst wait, and has all
  *       workers busy with the same query at about the same time. A task that may still prove small
  *       passes the others once it has waited noticeably. A user who has had a full turn goes to the
- *       back, with all that user's queries.
+ *       back, with all that user's queries. The first milliseconds of a narrow query, such as a
+ *       map's window, pass all others at once, in an express lane that gets at most half the time.
  *   <li>Among long queries, users get equal time, by start-time fair queueing. A user's time goes
  *       to each query in inverse proportion to what it has had.
  * </ul>
@@ -80,6 +81,11 @@ final class FairQueue<T> {
   /** Less than the head start, or the late tasks of an old query would hold up small ones. */
   private static final long MAX_AGE = Duration.ofSeconds(15).toNanos();
 
+  /** A narrow query's task has the express lane for so much CPU time. */
+  private static final long EXPRESS_TASK = Duration.ofMillis(10).toNanos();
+
+  private static final long MOST_EXPRESS_CREDIT = Duration.ofMillis(20).toNanos();
+
   private static final class User {
     int tasks;
 
@@ -128,6 +134,7 @@ final class FairQueue<T> {
     private boolean started;
     private boolean cancelled;
     private boolean isPaced;
+    private boolean isExpress;
 
     private Entry(T task, TaskClaim claim, User user, Query query, long now) {
       this.task = task;
@@ -154,6 +161,7 @@ final class FairQueue<T> {
   private int tasks;
   private long meanCpuNanos = LEAST_LONG;
   private long longCredit;
+  private long expressCredit;
   private long userClock;
 
   /** A queue for so many cores, on a node with this budget. */
@@ -252,6 +260,11 @@ final class FairQueue<T> {
     if (!entry.isPaced) {
       threads.ran(entry, now);
     }
+    expressCredit =
+        Math.clamp(
+            expressCredit + (entry.isExpress ? -wallNanos : wallNanos),
+            -MOST_LONG,
+            MOST_EXPRESS_CREDIT);
     longCredit = Math.min(SLICE, longCredit + wallNanos / SHORT_PER_LONG);
     query.isLong = query.cpuNanos > longAfter();
     // A step that took this long has made the node wait: for the collector, say, or for a disk.
@@ -271,8 +284,10 @@ final class FairQueue<T> {
   Entry<T> poll(long now) {
     lacksThreads = threads.isReached(now);
     canResume = lacksThreads && ready.stream().anyMatch(each -> each.started && !each.query.isLong);
-    Entry<T> next = ready.size() == 1 && !lacksThreads ? ready.getFirst() : choose(now);
+    Entry<T> inTurn = ready.size() == 1 && !lacksThreads ? ready.getFirst() : choose(now);
+    Entry<T> next = inTurn == null ? null : expressOr(inTurn);
     if (next != null) {
+      next.isExpress = !next.equals(inTurn);
       ready.remove(next);
       next.user.hungry -= next.hungry ? 1 : 0;
       next.started = true;
@@ -309,6 +324,29 @@ final class FairQueue<T> {
       return nextLong(firstLong);
     }
     return firstShort == null ? null : nextShort(firstShort.user, now);
+  }
+
+  /**
+   * Returns the task that passes the one whose turn it is in the express lane, or else that one.
+   */
+  private Entry<T> expressOr(Entry<T> inTurn) {
+    if (expressCredit <= 0 || inTurn.cancelled || inTurn.query.isLong || fitsExpressLane(inTurn)) {
+      return inTurn;
+    }
+    Entry<T> first = inTurn;
+    long firstSince = inTurn.since + HEAD_START;
+    for (Entry<T> each : ready) {
+      long since = Math.max(each.since, each.user.lastTurnEnded);
+      if (since < firstSince && fitsExpressLane(each) && !isHeldBack(each)) {
+        first = each;
+        firstSince = since;
+      }
+    }
+    return first;
+  }
+
+  private boolean fitsExpressLane(Entry<T> entry) {
+    return entry.claim.narrow() && entry.query.cpuNanos < EXPRESS_TASK;
   }
 
   /** A full user's only behind tasks that are ready, so something can always run. */

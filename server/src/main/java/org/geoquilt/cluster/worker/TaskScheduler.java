@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -46,6 +47,7 @@ final class TaskScheduler {
   // Guarded by this. While a core is free, nothing is ready.
   private final FairQueue<TaskHandle> ready;
   private final List<TaskHandle> running = new ArrayList<>();
+  private final Contention contention = new Contention(System.nanoTime());
   private int overrunning;
   private double backlog;
   private DiskHealth disk = DiskHealth.SOUND;
@@ -73,7 +75,7 @@ final class TaskScheduler {
   /** One task's dealings with the scheduler. Any thread may {@link #expedite} it. */
   final class TaskHandle {
     private final Semaphore core = new Semaphore(0);
-    private final double shares;
+    private double shares;
     private Runnable body;
     private long cpuNanos;
     private long cpuMark;
@@ -98,6 +100,9 @@ final class TaskScheduler {
         entry = ready.enter(this, claim, System.nanoTime());
         if (entry == null) {
           return false;
+        }
+        if (!claim.delegated()) {
+          contention.arrive(claim.query(), running.size() >= cores, System.nanoTime());
         }
         backlog += shares;
         next = fillFreeCore();
@@ -153,6 +158,14 @@ final class TaskScheduler {
       wake(next);
       core.acquireUninterruptibly();
       wallMark = System.nanoTime();
+    }
+
+    /** Says that its work is done, so that its last answer does not count it as waiting. */
+    void leaveBacklog() {
+      synchronized (TaskScheduler.this) {
+        backlog -= shares;
+        shares = 0;
+      }
     }
 
     /** Lets a cancelled task run next, so that it notices and frees what it holds. */
@@ -276,9 +289,16 @@ final class TaskScheduler {
   }
 
   WorkerLoad load() {
-    double slowness = cpuSpeed.slowness(System.nanoTime());
+    long now = System.nanoTime();
+    double slowness = cpuSpeed.slowness(now);
     synchronized (this) {
-      return new WorkerLoad(Math.max(0, backlog) / cores, slowness, disk.isDegraded());
+      return new WorkerLoad(
+          Math.max(0, backlog) / cores,
+          slowness,
+          disk.isDegraded(),
+          contention.isHigh(now),
+          0,
+          Set.of());
     }
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -12,6 +13,8 @@ import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.cluster.health.SlowStart;
+import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -52,6 +55,7 @@ public final class TaskService {
   private final TaskScheduler scheduler;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
 
+  private final SlowStart slowStart = new SlowStart();
   private volatile Environment warmUp;
   private volatile boolean keepsSpools = true;
 
@@ -67,6 +71,13 @@ public final class TaskService {
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores, memory);
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
+    slowStart.observe(store.bytes(), System.nanoTime());
+  }
+
+  private WorkerLoad load() {
+    return scheduler
+        .load()
+        .with(slowStart.remainingNanos(System.nanoTime()), dispatcher.peers().unreached());
   }
 
   /** Of all tasks since the worker started. */
@@ -82,7 +93,7 @@ public final class TaskService {
   public void serveOn(RpcServer server) {
     dispatcher.serveOn(server);
     server.serveDetached(Task.RUN, this::queue);
-    server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
+    server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(load(), scheduler.cpuNanos()));
   }
 
   /** For a process that ends with its task: a write's rows go to the gateway, which stores them. */
@@ -100,6 +111,7 @@ public final class TaskService {
    * and says whether one has been wedged for seconds.
    */
   public boolean inspect() {
+    slowStart.observe(store.bytes(), System.nanoTime());
     return scheduler.inspect() >= WEDGED_INSPECTIONS;
   }
 
@@ -138,7 +150,9 @@ public final class TaskService {
             tables,
             encoded,
             ranges,
-            0);
+            0,
+            false,
+            Set.of());
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
@@ -151,6 +165,7 @@ public final class TaskService {
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
+    dispatcher.peers().heardOf(task.unreached());
     Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler);
     TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.shares());
     WorkerScope scope =
@@ -211,8 +226,9 @@ public final class TaskService {
       WorkerScope scope,
       IncomingCall<Task, TaskReply> call,
       MemoryReservation plan) {
-    // So that the caller counts this worker's death against the task, however soon it comes.
-    call.acknowledge();
+    if (task.acknowledge()) {
+      call.acknowledge();
+    }
     TaskRunner run = new TaskRunner(scope);
     TaskReply.Outcome outcome;
     Runnable unregister = scope.memory().whenPreempted(reason -> stop(scope, handle, reason));
@@ -222,6 +238,7 @@ public final class TaskService {
       unregister.run();
     }
     handle.account();
+    handle.leaveBacklog();
     SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
     if (failure == SqlState.DISK_FULL) {
       // They can be computed again, and those of this query would keep the room for minutes.
@@ -239,7 +256,7 @@ public final class TaskService {
       List<byte[]> batches,
       TaskReply.Outcome outcome) {
     releaseMemory(task.query());
-    TaskReply.Ending ending = new TaskReply.Ending(outcome, scheduler.load());
+    TaskReply.Ending ending = new TaskReply.Ending(outcome, load());
     call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
   }
 

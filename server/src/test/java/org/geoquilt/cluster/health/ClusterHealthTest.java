@@ -43,6 +43,27 @@ class ClusterHealthTest {
     assertThat(ClusterHealth.of(usable, news, new WorkerLoad(0, 10)).lagging()).isEmpty();
   }
 
+  @Test
+  void testOnlyTheWorkerWithSeveralDeadLinksIsIsolated() {
+    WorkerLoad neighbour = WorkerLoad.NONE.with(0, Set.of("cut", "dead"));
+    WorkerLoad cut = WorkerLoad.NONE.with(0, Set.of("a", "b"));
+    assertThat(knowingAll(Map.of("a", neighbour, "b", neighbour, "cut", cut)).isolated())
+        .containsExactly("cut");
+  }
+
+  @Test
+  void testSlowStartBeginsWithNewRowsAndNotWithAFeed() {
+    SlowStart start = new SlowStart();
+    long ramp = SlowStart.RAMP_NANOS;
+    start.observe(1 << 20, 0);
+    assertThat(start.remainingNanos(0)).isZero();
+    start.observe(100 << 20, ramp);
+    assertThat(SlowStart.handicap(start.remainingNanos(ramp))).isEqualTo(16);
+    assertThat(SlowStart.handicap(start.remainingNanos(ramp + ramp / 2))).isEqualTo(4);
+    start.observe(120 << 20, 2 * ramp);
+    assertThat(SlowStart.handicap(start.remainingNanos(2 * ramp))).isEqualTo(1);
+  }
+
   private static ClusterHealth knowingAll(Map<String, WorkerLoad> loads) {
     return ClusterHealth.of(loads.keySet(), loads, WorkerLoad.NONE);
   }

@@ -10,10 +10,11 @@ class PeerStateTest {
   private static final long SECOND = 1000 * MILLISECOND;
 
   @Test
-  void aFewSilentWorkersGetASecondAndAnEvenlySlowClusterLonger() {
-    assertThat(AdaptiveTimeout.nanos(LongStream.of(5 * SECOND, 5 * SECOND))).isEqualTo(SECOND);
+  void testTimeoutGrowsOnlyWhenMostWorkersAreSlow() {
+    long least = 200 * MILLISECOND;
+    assertThat(AdaptiveTimeout.nanos(LongStream.of(5 * SECOND, 5 * SECOND))).isEqualTo(least);
     assertThat(AdaptiveTimeout.nanos(LongStream.of(0, 0, 5 * SECOND, 5 * SECOND, 5 * SECOND)))
-        .isEqualTo(SECOND);
+        .isEqualTo(least);
     assertThat(AdaptiveTimeout.nanos(LongStream.generate(() -> SECOND).limit(4)))
         .isEqualTo(4 * SECOND);
     assertThat(AdaptiveTimeout.nanos(LongStream.generate(() -> 60 * SECOND).limit(4)))
@@ -26,11 +27,25 @@ class PeerStateTest {
     assertThat(peer.beginAsking(SECOND)).isTrue();
     assertThat(peer.isSuspect(2 * SECOND, SECOND)).isFalse();
     assertThat(peer.delay(2 * SECOND)).containsExactly(SECOND);
+    assertThat(peer.isSuspect(3 * SECOND - PeerState.CONFIRMATION_NANOS, SECOND))
+        .as("this node may have been paused")
+        .isFalse();
     assertThat(peer.isSuspect(3 * SECOND, SECOND)).isTrue();
     assertThat(peer.isSuspect(3 * SECOND, 8 * SECOND)).isTrue();
     assertThat(peer.delay(3 * SECOND)).isEmpty();
     assertThat(peer.endedTask(WorkerLoad.NONE, 4 * SECOND)).isTrue();
     assertThat(peer.isSuspect(4 * SECOND, SECOND)).isFalse();
+  }
+
+  @Test
+  void testBacklogOfOtherNodesFadesAndOwnTasksDoNot() {
+    PeerState peer = new PeerState(0);
+    peer.addOutstanding(3);
+    peer.endedTask(new WorkerLoad(30, 1), 0);
+    assertThat(peer.backlog(0)).isEqualTo(30);
+    assertThat(peer.backlog(SECOND)).isBetween(3.0, 3.5);
+    peer.addOutstanding(-3);
+    assertThat(peer.backlog(10 * SECOND)).isZero();
   }
 
   @Test
@@ -40,11 +55,11 @@ class PeerStateTest {
     for (long now = 0; now < 10 * SECOND; now += 100 * MILLISECOND) {
       if (peer.beginAsking(now)) {
         asked++;
-        peer.answered(WorkerLoad.NONE, now);
+        peer.answered(WorkerLoad.NONE, now, 1500 * MILLISECOND);
         peer.endAsking();
       }
     }
-    assertThat(asked).isBetween(6, 8);
+    assertThat(asked).isBetween(8, 10);
     peer.endedTask(WorkerLoad.NONE, 10 * SECOND);
     assertThat(peer.beginAsking(10 * SECOND + 400 * MILLISECOND)).isTrue();
   }

@@ -122,6 +122,20 @@ class FairQueueTest {
   }
 
   @Test
+  void testWindowPassesQueuedWideQueries() {
+    IntStream.range(0, 30).forEach(_ -> submit("a", 5));
+    run(10);
+    assertThat(millisUntilDone(submit("a", 3, true, 0))).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void testWindowsLeaveWideQueriesHalfTheTime() {
+    Job wide = submit("a", 20);
+    IntStream.range(0, 8).forEach(_ -> loop("a", _ -> 2, true, new ArrayList<>()));
+    assertThat(millisUntilDone(wide)).isBetween(30, 42);
+  }
+
+  @Test
   void passingIsOnlyAHeadStart() {
     Job older = submit("a", 20);
     run(3);

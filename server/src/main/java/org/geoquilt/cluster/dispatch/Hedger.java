@@ -1,0 +1,158 @@
+package org.geoquilt.cluster.dispatch;
+
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.cluster.health.ClusterHealth;
+import org.geoquilt.cluster.health.PeerMonitor;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+
+/**
+ * Finds second workers for the attempts of one {@link Dispatch} that its {@link HedgingPolicy}
+ * calls overdue or late. It belongs to the dispatch's thread.
+ */
+final class Hedger {
+  /** A worker is not asked for a sign of life on account of a task that is younger than this. */
+  private static final long UNREMARKABLE_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final PeerMonitor peers;
+  private final HedgeBudget budget;
+  private final KeyRouting routing;
+  private final boolean narrow;
+  private final Set<TaskAttempt> running;
+  private final Consumer<Division> launcher;
+
+  private boolean readsMemo;
+  private int completed;
+  private long slowestAcceptedNanos;
+
+  /** The launcher starts a division's tasks, and adds them to the running ones. */
+  Hedger(
+      Dispatcher dispatcher,
+      KeyRouting routing,
+      boolean narrow,
+      Set<TaskAttempt> running,
+      Consumer<Division> launcher) {
+    this.peers = dispatcher.peers();
+    this.budget = dispatcher.hedges();
+    this.routing = routing;
+    this.narrow = narrow;
+    this.running = running;
+    this.launcher = launcher;
+  }
+
+  /** Says that any other worker would have to compute again what the first one has stored. */
+  void readsMemo() {
+    readsMemo = true;
+  }
+
+  void accepted(TaskAttempt attempt) {
+    completed++;
+    slowestAcceptedNanos = Math.max(slowestAcceptedNanos, attempt.durationNanos());
+    if (routing.choosesFreely()) {
+      budget.record(narrow, attempt.durationNanos());
+    }
+  }
+
+  void hedgeStragglers() {
+    for (TaskAttempt attempt : running) {
+      if (attempt.quietNanos() > UNREMARKABLE_NANOS) {
+        peers.watch(attempt.worker);
+      }
+    }
+    ClusterHealth health = peers.health();
+    if (readsMemo
+        && running.stream()
+            .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
+      return;
+    }
+    Set<String> awaited = workersOf(running.stream());
+    HedgingPolicy policy =
+        new HedgingPolicy(
+            health,
+            awaited.size(),
+            awaited.stream().noneMatch(health::isHealthy),
+            completed,
+            slowestAcceptedNanos);
+    List<TaskAttempt> overdue =
+        select(each -> policy.isOverdue(each.worker, each.elapsedNanos(), each.quietNanos()));
+    List<TaskAttempt> late = routing.choosesFreely() ? select(isLate(policy)) : List.of();
+    // A hedge avoids all of them, or two that share a tile would each count on the other.
+    Set<String> timely = Sets.difference(health.usable(), workersOf(overdue.stream()));
+    replace(overdue, timely, policy);
+    Set<String> prompt =
+        Sets.filter(Sets.difference(timely, workersOf(late.stream())), health::isHealthy);
+    late.forEach(attempt -> hedge(attempt, prompt, budget::tryTake));
+  }
+
+  /** A task that reports is at work, and as large elsewhere, unless its worker is slow or cold. */
+  private Predicate<TaskAttempt> isLate(HedgingPolicy policy) {
+    long limit = policy.lateAfterNanos(budget.usualNanos(narrow));
+    return each ->
+        each.elapsedNanos() > limit
+            && (!each.hasReported()
+                || (!each.streams() && !policy.health().isHealthy(each.worker)));
+  }
+
+  private List<TaskAttempt> select(Predicate<TaskAttempt> test) {
+    return running.stream().filter(each -> !each.hasEnded() && test.test(each)).toList();
+  }
+
+  private void replace(List<TaskAttempt> overdue, Set<String> timely, HedgingPolicy policy) {
+    ClusterHealth health = policy.health();
+    Set<String> hung =
+        workersOf(
+            overdue.stream()
+                .filter(each -> policy.needsLastResort(each.worker, each.quietNanos())));
+    for (TaskAttempt attempt : overdue) {
+      // When all mirrors are cut from some peers, one of them is no better than another.
+      Set<String> better =
+          health.isolated().contains(attempt.worker)
+              ? Sets.difference(timely, health.isolated())
+              : timely;
+      if (!hedge(attempt, better, _ -> true) && !health.usable().contains(attempt.worker)) {
+        hedge(
+            attempt,
+            hung.contains(attempt.worker)
+                ? Sets.difference(routing.everyReplica(), hung)
+                : health.usable(),
+            _ -> true);
+      }
+    }
+  }
+
+  /** So that one silence is not waited out again at each level of an exchange. */
+  private long silentNanos(TaskAttempt attempt) {
+    return Math.max(attempt.quietNanos(), peers.suspectNanos(attempt.worker));
+  }
+
+  private static Set<String> workersOf(Stream<TaskAttempt> attempts) {
+    return attempts.map(each -> each.worker).collect(Collectors.toSet());
+  }
+
+  /**
+   * Gives the attempt's keys to better workers as well, if they can take all of them, and says
+   * whether they can. The slow one has not failed, so it remains a replica to fall back on.
+   */
+  private boolean hedge(TaskAttempt attempt, Set<String> better, IntPredicate affordable) {
+    KeyRanges uncovered = attempt.ranges;
+    for (TaskAttempt other : running) {
+      if (other.ranges.intersects(uncovered) && better.contains(other.worker)) {
+        uncovered = uncovered.minus(other.ranges);
+      }
+    }
+    Division division = routing.divideAmong(better, uncovered);
+    boolean covered = division.stranded().isEmpty();
+    if (covered && !uncovered.isEmpty() && affordable.test(division.shares().size())) {
+      launcher.accept(division);
+    }
+    return covered;
+  }
+}

@@ -1,0 +1,107 @@
+package org.geoquilt.cluster.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.CELLS;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.PLAN;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.name;
+
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.geoquilt.cluster.gateway.GatewayScope;
+import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.geometry.KeyRanges;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The worker that hangs here answers every probe, and is one of too few to be "the last few". */
+class HedgerTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private ScriptedWorkers workers;
+  private GatewayScope query;
+
+  @BeforeEach
+  void start(@TempDir Path directory) {
+    workers = new ScriptedWorkers(directory);
+    query = workers.newQuery();
+  }
+
+  @AfterEach
+  void stop() {
+    query.close();
+    workers.close();
+    assertThat(workers.memory.reserved()).isZero();
+  }
+
+  private void hangWithoutAWord(String worker) {
+    workers.scripts.put(
+        worker,
+        (_, call) -> {
+          Semaphore cancelled = new Semaphore(0);
+          call.onCancel(cancelled::release);
+          cancelled.acquireUninterruptibly();
+        });
+  }
+
+  private void assertEveryTileOnce() {
+    assertThat(DispatchTest.rows(query.delegate(KeyRanges.ALL, PLAN)))
+        .isEqualTo(LongStream.range(0, CELLS.size()).boxed().toList());
+  }
+
+  @Test
+  void testTaskThatTakesMuchLongerThanItsLikeIsHedged() {
+    IntStream.range(0, 1000).forEach(_ -> query.dispatcher().hedges().record(false, MILLISECOND));
+    hangWithoutAWord(name(3));
+    assertEveryTileOnce();
+    assertThat(query.meter().read().retries()).isPositive();
+  }
+
+  @Test
+  void testWorkerThatIsCutFromItsPeersIsHedgedWithoutABudget() {
+    workers.loads.put(name(3), WorkerLoad.NONE.with(0, Set.of(name(0), name(1))));
+    hangWithoutAWord(name(3));
+    assertEveryTileOnce();
+    assertThat(query.meter().read().retries()).isPositive();
+  }
+
+  @Test
+  void testTasksNameTheWorkersThatTheGatewayCannotReach() {
+    workers.kill(name(0));
+    assertEveryTileOnce();
+    Set<String> named = ConcurrentHashMap.newKeySet();
+    for (int worker = 1; worker < ScriptedWorkers.WORKERS; worker++) {
+      workers.scripts.put(
+          name(worker),
+          (task, call) -> {
+            named.addAll(task.unreached());
+            workers.answer(task, call);
+          });
+    }
+    assertEveryTileOnce();
+    assertThat(named).contains(name(0));
+  }
+
+  @Test
+  void testOverloadCausesNoStormOfHedges() {
+    HedgeBudget budget = new HedgeBudget();
+    Random random = new Random(1);
+    random.longs(5000, 0, 100 * MILLISECOND).forEach(nanos -> budget.record(false, nanos));
+    assertThat(budget.usualNanos(false)).isBetween(70 * MILLISECOND, 130 * MILLISECOND);
+
+    int hedges = 0;
+    for (int task = 0; task < 1000; task++) {
+      hedges += budget.tryTake(1) ? 1 : 0;
+      budget.record(false, 3000 * MILLISECOND);
+      assertThat(task < 30 || budget.usualNanos(false) > 2900 * MILLISECOND).isTrue();
+    }
+    assertThat(hedges)
+        .isLessThanOrEqualTo(HedgeBudget.MOST_SAVED + 1000 / HedgeBudget.TASKS_PER_HEDGE);
+  }
+}
