@@ -7,6 +7,13 @@ public sealed interface CatalogObject permits Schema, Relation {
 
   String name();
 
-  /** The user who made it. It is empty if the release that made it recorded no owners. */
+  /** The role that owns it. It is empty if the release that made it recorded no owners. */
   String owner();
+
+  /** Returns the role that owns it. What has no recorded owner belongs to all loaders. */
+  default String owningRole() {
+    return owner().isEmpty() ? Role.LOADER.sqlName() : owner();
+  }
+
+  Protection protection();
 }

@@ -70,6 +70,8 @@ public final class Namespace {
   private final TreePSet<Dependency> dependencies;
   private final History history;
 
+  private final Object definitionStamp;
+
   /** The values of {@link #byStorage}, once somebody has asked for them. */
   private volatile List<Table> tables;
 
@@ -81,6 +83,15 @@ public final class Namespace {
     byStorage = built.byStorage;
     dependencies = built.dependencies;
     history = built.history;
+    definitionStamp = built.definitionStamp;
+  }
+
+  /**
+   * Returns a value that two namespaces share only if they differ in nothing but the rows of their
+   * tables. Every change of a definition, an owner, a grant or a policy replaces it.
+   */
+  public Object definitionStamp() {
+    return definitionStamp;
   }
 
   public Optional<Schema> schema(long oid) {
@@ -202,7 +213,7 @@ public final class Namespace {
     removed.forEach(next::remove);
     List<CatalogObject> redefined = new ArrayList<>();
     for (CatalogObject object : added) {
-      if (!(object instanceof Table table && next.tryToUpdateRows(table))) {
+      if (!(object instanceof Table table ? next.tryToUpdateRows(table) : next.has(object))) {
         next.remove(object);
         redefined.add(object);
       }
@@ -280,6 +291,7 @@ public final class Namespace {
     private TreePMap<Long, Table> byStorage = TreePMap.empty();
     private TreePSet<Dependency> dependencies = TreePSet.empty();
     private History history;
+private Object definitionStamp;
 
     Builder() {}
 
@@ -291,6 +303,11 @@ public final class Namespace {
       byStorage = from.byStorage;
       dependencies = from.dependencies;
       history = from.history;
+definitionStamp = from.definitionStamp;
+    }
+
+    boolean has(CatalogObject object) {
+      return object.equals(schemas.get(object.oid())) || object.equals(relations.get(object.oid()));
     }
 
     /** Most commits change a table's parts and nothing that the other maps depend on. */
@@ -308,6 +325,7 @@ public final class Namespace {
     }
 
     Builder add(CatalogObject object) {
+definitionStamp = new Object();
       history = new History(object.oid(), history);
       switch (object) {
         case Schema schema -> {
@@ -330,6 +348,7 @@ public final class Namespace {
 
     /** Removes whatever has the object's oid now. */
     void remove(CatalogObject object) {
+definitionStamp = new Object();
       history = new History(object.oid(), history);
       switch (object instanceof Schema ? schemas.get(object.oid()) : relations.get(object.oid())) {
         case Schema schema -> {

@@ -33,6 +33,11 @@ public sealed interface Relation extends CatalogObject permits Table, Sequence, 
     return identity().owner();
   }
 
+  @Override
+  default Protection protection() {
+    return identity().protection();
+  }
+
   /** The error for a name that another relation of the schema has. */
   static SqlException duplicate(String name) {
     return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");

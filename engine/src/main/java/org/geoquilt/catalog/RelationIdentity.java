@@ -6,25 +6,42 @@ package org.geoquilt.catalog;
  * @param oid see {@link CatalogObject#oid}
  * @param schema the oid of its schema
  */
-public record RelationIdentity(long oid, long schema, String name, String owner) {
+public record RelationIdentity(long oid, long schema, String name, String owner, Protection protection) {
+  /** The identity of a relation on which nothing has been granted. */
+  public RelationIdentity(long oid, long schema, String name, String owner) {
+    this(oid, schema, name, owner, Protection.INITIAL);
+  }
   /** A relation of the schema public that has no owner. */
   public static RelationIdentity inPublic(long oid, String name) {
     return new RelationIdentity(oid, Schema.PUBLIC.oid(), name, "");
   }
 
   public RelationIdentity withOid(long other) {
-    return new RelationIdentity(other, schema, name, owner);
+    return new RelationIdentity(other, schema, name, owner, protection);
   }
 
   public RelationIdentity named(String other) {
-    return new RelationIdentity(oid, schema, other, owner);
+    return new RelationIdentity(oid, schema, other, owner, protection);
   }
 
   public RelationIdentity inSchema(long other) {
-    return new RelationIdentity(oid, other, name, owner);
+    return new RelationIdentity(oid, other, name, owner, protection);
   }
 
   public RelationIdentity ownedBy(String other) {
-    return new RelationIdentity(oid, schema, name, other);
+    return new RelationIdentity(oid, schema, name, other, protection);
+  }
+
+  public RelationIdentity withProtection(Protection other) {
+    return new RelationIdentity(oid, schema, name, owner, other);
+  }
+
+  /** Whether both have the same owner and the same protection. */
+  public boolean hasRightsOf(RelationIdentity other) {
+    return owner.equals(other.owner) && protection.equals(other.protection);
+  }
+
+  public RelationIdentity withRightsOf(RelationIdentity other) {
+    return new RelationIdentity(oid, schema, name, other.owner, other.protection);
   }
 }

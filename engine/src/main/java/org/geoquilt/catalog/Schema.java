@@ -11,10 +11,9 @@ import org.geoquilt.error.SqlState;
  * @param gateway present if the schema holds one session's temporary relations. It names the
  *     gateway that runs the session, and so knows when the session has ended
  */
-public record Schema(long oid, String name, String owner, Optional<String> gateway)
-    implements CatalogObject {
-  /** Every catalog has this schema. */
-  public static final Schema PUBLIC = new Schema(0, "public", "", Optional.empty());
+public record Schema(long oid, String name, String owner, Optional<String> gateway, Protection protection) implements CatalogObject {
+  /** Every catalog has this schema. At first every role may use it. */
+  public static final Schema PUBLIC = new Schema(0, "public", "", Optional.empty(), Protection.INITIAL.withGrants(List.of(new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.USAGE, Grant.WHOLE, false))));
 
   /** By this name a session means its own temporary schema. */
   public static final String OWN_TEMPORARY = "pg_temp";
@@ -23,6 +22,11 @@ public record Schema(long oid, String name, String owner, Optional<String> gatew
 
   /** The schemas whose tables are computed. They are not stored, and hold nothing that is. */
   public static final List<String> SYSTEM = List.of(PG_CATALOG, "information_schema", "system");
+
+  /** A schema on which nothing has been granted. */
+  public Schema(long oid, String name, String owner, Optional<String> gateway) {
+    this(oid, name, owner, gateway, Protection.INITIAL);
+  }
 
   public static Schema temporary(long oid, String owner, String gateway) {
     return new Schema(oid, OWN_TEMPORARY + "_" + oid, owner, Optional.of(gateway));
@@ -33,7 +37,10 @@ public record Schema(long oid, String name, String owner, Optional<String> gatew
   }
 
   public Schema named(String other) {
-    return new Schema(oid, other, owner, gateway);
+    return new Schema(oid, other, owner, gateway, protection); }
+
+  public Schema withRights(String otherOwner, Protection other) {
+    return new Schema(oid, name, otherOwner, gateway, other);
   }
 
   public static SqlException missing(String name) {

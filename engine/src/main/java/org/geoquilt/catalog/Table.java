@@ -1,5 +1,6 @@
 package org.geoquilt.catalog;
 
+import com.google.common.collect.Streams;
 import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Optional;
@@ -61,8 +62,9 @@ public record Table(
 
   @Override
   public Set<Long> dependencies() {
-    return Stream.concat(
-            view().stream().flatMap(view -> view.sources().stream()).map(ViewSource::oid),
+    return Streams.concat(
+   protection().policies().stream().flatMap(policy -> policy.sources().stream()).map(ViewSource::oid).filter(used -> used != oid()),
+   view().stream().flatMap(view -> view.sources().stream()).map(ViewSource::oid),
             rules(TableRule.Default.class).stream().flatMap(rule -> rule.sequences().stream()))
         .collect(Collectors.toSet());
   }

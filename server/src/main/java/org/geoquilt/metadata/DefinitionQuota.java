@@ -101,9 +101,9 @@ final class DefinitionQuota {
     return switch (object) {
       case null -> 0;
       case Index _ -> 0;
-      case Table table -> sizeOfTable(table);
+      case Table table -> sizeOfTable(table) + table.protection().size();
       case Schema _, Sequence _ ->
-          object.equals(Schema.PUBLIC) ? 0 : PER_TABLE + object.name().length();
+          object.equals(Schema.PUBLIC) ? 0 : PER_TABLE + object.name().length() + object.protection().size();
     };
   }
 

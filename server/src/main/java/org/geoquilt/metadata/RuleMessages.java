@@ -129,7 +129,7 @@ final class RuleMessages {
         index.getOid());
   }
 
-  private static CatalogProto.Rule.View.Source message(ViewSource source) {
+  static CatalogProto.Rule.View.Source message(ViewSource source) {
     CatalogProto.Rule.View.Source.Builder message =
         CatalogProto.Rule.View.Source.newBuilder()
             .setName(source.name())
@@ -142,7 +142,7 @@ final class RuleMessages {
     return message.build();
   }
 
-  private static ViewSource source(CatalogProto.Rule.View.Source source) {
+  static ViewSource source(CatalogProto.Rule.View.Source source) {
     return new ViewSource(
         source.hasSchema() ? source.getSchema() : null,
         source.getName(),

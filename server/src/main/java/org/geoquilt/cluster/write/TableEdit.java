@@ -111,6 +111,11 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
         || (redefines && !current.annotations().equals(table.annotations()))) {
       throw conflict("altered");
     }
+    // A GRANT is in the way only of another one, and of a copy that would not have it.
+    boolean changesRights = !defined.identity().hasRightsOf(table.identity());
+    if ((changesRights || kind == Kind.REPLACE) && !current.identity().hasRightsOf(table.identity())) {
+      throw conflict("altered");
+    }
     if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
       throw conflict("wrote to");
     }
@@ -130,9 +135,8 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
                 ? current.parts()
                 : appendedTo(current).orElseThrow(() -> conflict("appended to")));
     parts.addAll(added);
-    return Optional.of(
-        current
-            .definedAs(redefines ? defined : withOwnIndexes(current))
+    Table next = current.definedAs(redefines ? defined : withOwnIndexes(current));
+    return Optional.of(next.withIdentity(next.identity().withRightsOf((changesRights ? defined : current).identity()))
             .withParts(parts)
             .counting(deletes ? 1 : 0, 0));
   }

@@ -1,0 +1,51 @@
+package org.geoquilt.catalog;
+
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import java.util.List;
+import static java.util.stream.Collectors.joining;
+/**
+ * A row security policy of a table. Its conditions are SQL. They always have the present names of
+ * the table and its columns, and name other relations as a view does.
+ *
+ * @param permissive false if it is restrictive
+ * @param roles those to which it applies, or {@link Grant#PUBLIC}
+ * @param using the condition for stored rows, or empty
+ * @param check the condition for new rows, or empty
+ * @param sources what the subqueries of both conditions read
+ */
+public record Policy(String name, Command command, boolean permissive, List<String> roles, String using, String check, List<ViewSource> sources) {
+  /** The statements to which a policy applies. */
+  public enum Command {
+    ALL,
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE
+  }
+
+  public Policy {
+    roles = List.copyOf(roles);
+    sources = List.copyOf(sources);
+  }
+
+  /** Returns the condition for new rows, which is USING unless there is a WITH CHECK. */
+  public String conditionOfNewRows() {
+    return check.isEmpty() ? using : check;
+  }
+
+  /** Returns a view that reads all that the conditions read, for finding what they depend on. */
+  public TableRule.View asView() {
+    return viewOf(Stream.of(using, check).filter(each -> !each.isEmpty()).collect(joining(", ")));
+  }
+
+  /** Returns a view whose select list is this text, with the policy's meaning of names. */
+  public TableRule.View viewOf(String conditions) {
+    return new TableRule.View("select " + conditions, sources, false, true);
+  }
+
+  /** Returns the policy with each of the conditions that it has rewritten. */
+  public Policy mapConditions(UnaryOperator<String> rewrite) {
+    return new Policy(name, command, permissive, roles, using.isEmpty() ? "" : rewrite.apply(using), check.isEmpty() ? "" : rewrite.apply(check), sources);
+  }
+}
