@@ -1,5 +1,7 @@
 package org.geoquilt.catalog;
 
+import java.util.function.UnaryOperator;
+
 /** Anything that has a name and an owner in the catalog. */
 public sealed interface CatalogObject permits Schema, Relation {
   /** Its lasting id. No rename, ALTER or TRUNCATE changes it, and no other object ever gets it. */
@@ -16,4 +18,16 @@ public sealed interface CatalogObject permits Schema, Relation {
   }
 
   Protection protection();
+
+  /** Returns it with another owner and protection. An index has those of its table. */
+  default CatalogObject withRights(String owner, Protection protection) {
+    UnaryOperator<RelationIdentity> changed =
+        identity -> identity.ownedBy(owner).withProtection(protection);
+    return switch (this) {
+      case Schema schema -> new Schema(oid(), name(), owner, schema.gateway(), protection);
+      case Table table -> table.withIdentity(changed.apply(table.identity()));
+      case Sequence sequence -> sequence.withIdentity(changed.apply(sequence.identity()));
+      case Index index -> new Index(changed.apply(index.identity()), index.table(), index.rule());
+    };
+  }
 }

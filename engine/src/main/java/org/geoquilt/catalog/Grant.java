@@ -8,7 +8,8 @@ package org.geoquilt.catalog;
  * @param column the id of a column, or {@link #WHOLE}
  * @param grantable whether it was given WITH GRANT OPTION
  */
-public record Grant(String grantee, String grantor, Privilege privilege, int column, boolean grantable) {
+public record Grant(
+    String grantee, String grantor, Privilege privilege, int column, boolean grantable) {
   /** Every role is a member of this one. No role can have its name. */
   public static final String PUBLIC = "public";
 

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
@@ -114,6 +115,11 @@ public final class Namespace {
     return schema(relation.schema()).filter(Schema::isTemporary).isPresent();
   }
 
+  /** Returns the schema or the relation with this oid. */
+  public Optional<CatalogObject> object(long oid) {
+    return Optional.ofNullable(schemas.containsKey(oid) ? schemas.get(oid) : relations.get(oid));
+  }
+
   public Optional<Relation> relation(long oid) {
     return Optional.ofNullable(relations.get(oid));
   }
@@ -125,6 +131,13 @@ public final class Namespace {
   /** Those of all schemas, in the order of their oids. */
   public Collection<Relation> relations() {
     return relations.values();
+  }
+
+  /** Returns the schemas, tables, views and sequences that are not temporary. */
+  public Stream<CatalogObject> lastingObjects() {
+    return Stream.concat(
+        schemas().stream().filter(schema -> !schema.isTemporary()),
+        relations().stream().filter(each -> !(each instanceof Index) && !isTemporary(each)));
   }
 
   /** In the order of their names. */
@@ -291,7 +304,7 @@ public final class Namespace {
     private TreePMap<Long, Table> byStorage = TreePMap.empty();
     private TreePSet<Dependency> dependencies = TreePSet.empty();
     private History history;
-private Object definitionStamp;
+    private Object definitionStamp;
 
     Builder() {}
 
@@ -303,7 +316,7 @@ private Object definitionStamp;
       byStorage = from.byStorage;
       dependencies = from.dependencies;
       history = from.history;
-definitionStamp = from.definitionStamp;
+      definitionStamp = from.definitionStamp;
     }
 
     boolean has(CatalogObject object) {
@@ -325,7 +338,7 @@ definitionStamp = from.definitionStamp;
     }
 
     Builder add(CatalogObject object) {
-definitionStamp = new Object();
+      definitionStamp = new Object();
       history = new History(object.oid(), history);
       switch (object) {
         case Schema schema -> {
@@ -348,7 +361,7 @@ definitionStamp = new Object();
 
     /** Removes whatever has the object's oid now. */
     void remove(CatalogObject object) {
-definitionStamp = new Object();
+      definitionStamp = new Object();
       history = new History(object.oid(), history);
       switch (object instanceof Schema ? schemas.get(object.oid()) : relations.get(object.oid())) {
         case Schema schema -> {

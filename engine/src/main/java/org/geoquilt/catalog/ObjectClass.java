@@ -2,6 +2,7 @@ package org.geoquilt.catalog;
 
 import java.util.EnumSet;
 import java.util.List;
+
 /** The classes of objects that GRANT tells apart. Views count as tables. */
 public enum ObjectClass {
   TABLE,

@@ -1,9 +1,12 @@
 package org.geoquilt.catalog;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import java.util.List;
-import static java.util.stream.Collectors.joining;
+
 /**
  * A row security policy of a table. Its conditions are SQL. They always have the present names of
  * the table and its columns, and name other relations as a view does.
@@ -14,7 +17,14 @@ import static java.util.stream.Collectors.joining;
  * @param check the condition for new rows, or empty
  * @param sources what the subqueries of both conditions read
  */
-public record Policy(String name, Command command, boolean permissive, List<String> roles, String using, String check, List<ViewSource> sources) {
+public record Policy(
+    String name,
+    Command command,
+    boolean permissive,
+    List<String> roles,
+    String using,
+    String check,
+    List<ViewSource> sources) {
   /** The statements to which a policy applies. */
   public enum Command {
     ALL,
@@ -46,6 +56,23 @@ public record Policy(String name, Command command, boolean permissive, List<Stri
 
   /** Returns the policy with each of the conditions that it has rewritten. */
   public Policy mapConditions(UnaryOperator<String> rewrite) {
-    return new Policy(name, command, permissive, roles, using.isEmpty() ? "" : rewrite.apply(using), check.isEmpty() ? "" : rewrite.apply(check), sources);
+    return new Policy(
+        name,
+        command,
+        permissive,
+        roles,
+        using.isEmpty() ? "" : rewrite.apply(using),
+        check.isEmpty() ? "" : rewrite.apply(check),
+        sources);
+  }
+
+  /** Returns the policy for only some of its roles. */
+  public Policy forRoles(Predicate<String> kept) {
+    return new Policy(
+        name, command, permissive, roles.stream().filter(kept).toList(), using, check, sources);
+  }
+
+  public boolean reads(long relation) {
+    return sources.stream().anyMatch(source -> source.oid() == relation);
   }
 }

@@ -1,7 +1,10 @@
 package org.geoquilt.catalog;
 
 import java.util.List;
-/** What can be granted on a schema, relation or column, in the order in which PostgreSQL lists it. */
+
+/**
+ * What can be granted on a schema, relation or column, in the order in which PostgreSQL lists it.
+ */
 public enum Privilege {
   INSERT('a'),
   SELECT('r'),

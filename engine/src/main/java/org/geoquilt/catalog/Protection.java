@@ -1,10 +1,11 @@
 package org.geoquilt.catalog;
 
-import com.google.common.collect.Streams;
-import java.util.stream.Stream;
-import java.util.Set;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * All that decides, beside its owner, who may use a schema or a relation.
  *
@@ -13,9 +14,15 @@ import java.util.List;
  * @param policies only a table has any
  * @param defaults only a schema has any
  */
-public record Protection(List<Grant> grants, Set<Privilege> waived, List<Policy> policies, Set<Option> options, List<DefaultGrant> defaults) {
+public record Protection(
+    List<Grant> grants,
+    Set<Privilege> waived,
+    List<Policy> policies,
+    Set<Option> options,
+    List<DefaultGrant> defaults) {
   /** That of a new object, which only its owner can use. */
-  public static final Protection INITIAL = new Protection(List.of(), Set.of(), List.of(), Set.of(), List.of());
+  public static final Protection INITIAL =
+      new Protection(List.of(), Set.of(), List.of(), Set.of(), List.of());
 
   private static final int PER_ENTRY = 8;
 
@@ -42,7 +49,12 @@ public record Protection(List<Grant> grants, Set<Privilege> waived, List<Policy>
 
   public Protection with(Option option, boolean on) {
     Set<Option> one = Set.of(option);
-    return new Protection(grants, waived, policies, on ? Sets.union(options, one) : Sets.difference(options, one), defaults);
+    return new Protection(
+        grants,
+        waived,
+        policies,
+        on ? Sets.union(options, one) : Sets.difference(options, one),
+        defaults);
   }
 
   public Protection withGrants(List<Grant> others) {
@@ -63,20 +75,28 @@ public record Protection(List<Grant> grants, Set<Privilege> waived, List<Policy>
 
   /** Returns about how many characters it takes to store. */
   public int size() {
-    int size = Stream.concat(grants.stream(), defaults.stream().map(DefaultGrant::grant))
-        .mapToInt(each -> PER_ENTRY + each.grantee().length() + each.grantor().length()).sum();
+    int size =
+        Stream.concat(grants.stream(), defaults.stream().map(DefaultGrant::grant))
+            .mapToInt(each -> PER_ENTRY + each.grantee().length() + each.grantor().length())
+            .sum();
     for (Policy policy : policies) {
-      size += Streams.concat(Stream.of(policy.name(), policy.using(), policy.check()), policy.roles().stream(),
-            policy.sources().stream().flatMap(source -> source.columnNames().stream()))
-        .mapToInt(text -> PER_ENTRY + text.length()).sum();
+      size +=
+          Streams.concat(
+                  Stream.of(policy.name(), policy.using(), policy.check()),
+                  policy.roles().stream(),
+                  policy.sources().stream().flatMap(source -> source.columnNames().stream()))
+              .mapToInt(text -> PER_ENTRY + text.length())
+              .sum();
     }
     return size;
   }
 
   /** Whether a grant, a policy or a default names the role. */
   public boolean mentions(String role) {
-    return grants.stream().anyMatch(each -> each.grantee().equals(role) || each.grantor().equals(role))
+    return grants.stream()
+            .anyMatch(each -> each.grantee().equals(role) || each.grantor().equals(role))
         || policies.stream().anyMatch(each -> each.roles().contains(role))
-        || defaults.stream().anyMatch(each -> each.creator().equals(role) || each.grant().grantee().equals(role));
+        || defaults.stream()
+            .anyMatch(each -> each.creator().equals(role) || each.grant().grantee().equals(role));
   }
 }

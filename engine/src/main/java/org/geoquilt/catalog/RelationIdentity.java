@@ -6,11 +6,13 @@ package org.geoquilt.catalog;
  * @param oid see {@link CatalogObject#oid}
  * @param schema the oid of its schema
  */
-public record RelationIdentity(long oid, long schema, String name, String owner, Protection protection) {
+public record RelationIdentity(
+    long oid, long schema, String name, String owner, Protection protection) {
   /** The identity of a relation on which nothing has been granted. */
   public RelationIdentity(long oid, long schema, String name, String owner) {
     this(oid, schema, name, owner, Protection.INITIAL);
   }
+
   /** A relation of the schema public that has no owner. */
   public static RelationIdentity inPublic(long oid, String name) {
     return new RelationIdentity(oid, Schema.PUBLIC.oid(), name, "");

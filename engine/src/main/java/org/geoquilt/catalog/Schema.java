@@ -11,9 +11,18 @@ import org.geoquilt.error.SqlState;
  * @param gateway present if the schema holds one session's temporary relations. It names the
  *     gateway that runs the session, and so knows when the session has ended
  */
-public record Schema(long oid, String name, String owner, Optional<String> gateway, Protection protection) implements CatalogObject {
+public record Schema(
+    long oid, String name, String owner, Optional<String> gateway, Protection protection)
+    implements CatalogObject {
   /** Every catalog has this schema. At first every role may use it. */
-  public static final Schema PUBLIC = new Schema(0, "public", "", Optional.empty(), Protection.INITIAL.withGrants(List.of(new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.USAGE, Grant.WHOLE, false))));
+  public static final Schema PUBLIC =
+      new Schema(
+          0,
+          "public",
+          "",
+          Optional.empty(),
+          Protection.INITIAL.withGrants(
+              List.of(new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.USAGE, Grant.WHOLE, false))));
 
   /** By this name a session means its own temporary schema. */
   public static final String OWN_TEMPORARY = "pg_temp";
@@ -37,10 +46,7 @@ public record Schema(long oid, String name, String owner, Optional<String> gatew
   }
 
   public Schema named(String other) {
-    return new Schema(oid, other, owner, gateway, protection); }
-
-  public Schema withRights(String otherOwner, Protection other) {
-    return new Schema(oid, name, otherOwner, gateway, other);
+    return new Schema(oid, other, owner, gateway, protection);
   }
 
   public static SqlException missing(String name) {

@@ -1,12 +1,11 @@
 package org.geoquilt.catalog;
 
-import com.google.common.collect.Streams;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.geometry.GeometrySummary;
@@ -63,8 +62,11 @@ public record Table(
   @Override
   public Set<Long> dependencies() {
     return Streams.concat(
-   protection().policies().stream().flatMap(policy -> policy.sources().stream()).map(ViewSource::oid).filter(used -> used != oid()),
-   view().stream().flatMap(view -> view.sources().stream()).map(ViewSource::oid),
+            protection().policies().stream()
+                .flatMap(policy -> policy.sources().stream())
+                .map(ViewSource::oid)
+                .filter(used -> used != oid()),
+            view().stream().flatMap(view -> view.sources().stream()).map(ViewSource::oid),
             rules(TableRule.Default.class).stream().flatMap(rule -> rule.sequences().stream()))
         .collect(Collectors.toSet());
   }

@@ -7,8 +7,19 @@ import org.geoquilt.data.type.Type;
 /**
  * An optimisation fence, as OFFSET 0 and MATERIALIZED make one: no condition that may fail is asked
  * of a row that the input would drop. It changes no row, and never runs.
+ *
+ * @param secures whether it is a security barrier, which no join may cross either
  */
-public record Fence(Plan input) implements Plan {
+public record Fence(Plan input, boolean secures) implements Plan {
+  public Fence(Plan input) {
+    this(input, false);
+  }
+
+  /** Returns a security barrier over the rows, which are first sorted if there are any keys. */
+  public static Fence securityBarrier(Plan rows, List<SortKey> order) {
+    return new Fence(order.isEmpty() ? rows : new Sort(rows, order, Long.MAX_VALUE), true);
+  }
+
   @Override
   public List<Type> types() {
     return input.types();
@@ -21,6 +32,6 @@ public record Fence(Plan input) implements Plan {
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new Fence(rewrite.apply(input));
+    return new Fence(rewrite.apply(input), secures);
   }
 }

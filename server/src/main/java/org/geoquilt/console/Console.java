@@ -133,13 +133,13 @@ public final class Console implements AutoCloseable {
   }
 
   private Overview overview(AccessControl access) {
-    access.require(Optional.of(Role.READER));
     try (SnapshotPin pin = access.pin()) {
       Namespace namespace = pin.snapshot().namespace();
       List<MapLayer> tables =
           namespace.tables().stream()
               .filter(table -> table.storesRows() && !namespace.isTemporary(table))
-              .map(table -> MapLayer.of(table, namespace))
+              .filter(table -> MapLayer.isShown(table, namespace, access.authority()))
+              .map(table -> MapLayer.of(table, namespace, access.authority()))
               .toList();
       return new Overview(tables, ExampleQuery.over(tables));
     }
@@ -150,7 +150,7 @@ public final class Console implements AutoCloseable {
     access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     VirtualTable table =
-        new SystemTables(services, access)
+        new SystemTables(services, access, access::authority)
             .views().stream()
                 .filter(view -> view.name().equals(name))
                 .findFirst()
@@ -162,12 +162,11 @@ public final class Console implements AutoCloseable {
 
   private void tile(ConsoleRequest request, AccessControl access, ConsoleSession session)
       throws IOException {
-    access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     MapLayer layer;
     try (SnapshotPin pin = access.pin()) {
-      layer = MapLayer.named(name, pin.snapshot().namespace());
+      layer = MapLayer.named(name, pin.snapshot().namespace(), access.authority());
     }
     request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(session, layer, tile).draw());
   }

@@ -1,7 +1,9 @@
 package org.geoquilt.console;
 
 import java.util.List;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
@@ -15,6 +17,7 @@ import org.geoquilt.geometry.GeometrySummary;
  * A table as the console shows it.
  *
  * @param name a {@link ListedName}
+ * @param rows -1 if a policy hides some of them
  * @param place null if the table cannot be drawn
  */
 record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place place) {
@@ -38,14 +41,14 @@ record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place pl
   }
 
   /** Fails with 42P01 unless a lasting table or view has this {@link ListedName}. */
-  static MapLayer named(String text, Namespace namespace) {
+  static MapLayer named(String text, Namespace namespace, Authority viewer) {
     ListedName name = ListedName.parse(text);
     return namespace
         .schema(name.schemaOrPublic())
         .filter(schema -> !schema.isTemporary())
         .flatMap(schema -> namespace.relation(schema.oid(), name.name()))
         .flatMap(relation -> namespace.table(relation.oid()))
-        .map(table -> of(table, namespace))
+        .map(table -> of(table, namespace, viewer))
         .orElseThrow(() -> SqlException.noSuchTable(text));
   }
 
@@ -55,15 +58,43 @@ record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place pl
     return parts.schema() == null ? Quoting.nameIfNeeded(name) : parts.sql();
   }
 
-  static MapLayer of(Table table, Namespace namespace) {
+  static boolean isShown(Table table, Namespace namespace, Authority viewer) {
+    return viewer.has(Privilege.SELECT, table) && viewer.canUse(namespace.schemaOf(table));
+  }
+
+  /** Fails with 42501 unless the table {@link #isShown}. */
+  static MapLayer of(Table table, Namespace namespace, Authority viewer) {
+    if (!isShown(table, namespace, viewer)) {
+      throw Authority.denied(table);
+    }
+    boolean hidesRows = viewer.isSubjectToPolicies(table);
     List<RunEvent.Heading> columns = table.columns().stream().map(JsonRows::heading).toList();
     int tiled = Column.tiledAmong(table.columns());
-    Place place = tiled < 0 ? null : place(columns.get(tiled), table.geometry());
+    Place place =
+        tiled < 0
+            ? null
+            : hidesRows
+                ? anywhere(columns.get(tiled), table.geometry())
+                : place(columns.get(tiled), table.geometry());
     return new MapLayer(
         new ListedName(namespace.schemaOf(table).name(), table.name()).text(),
-        table.rows(),
+        hidesRows ? -1 : table.rows(),
         columns,
         place);
+  }
+
+  /** The extent of a table with hidden rows is not shown, since one of them may lie on its edge. */
+  private static Place anywhere(RunEvent.Heading column, GeometrySummary summary) {
+    Box world = MapTile.WORLD;
+    double[] extent = {world.minX(), world.minY(), world.maxX(), world.maxY()};
+    return summary.srids().size() != 1
+        ? null
+        : new Place(
+            column,
+            summary.srids().iterator().next(),
+            extent,
+            summary.shapes() == 0,
+            summary.area() > 0);
   }
 
   private static Place place(RunEvent.Heading column, GeometrySummary summary) {

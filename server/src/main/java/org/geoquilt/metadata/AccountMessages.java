@@ -8,6 +8,7 @@ import java.util.Map;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Inheritance;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.User;
@@ -71,6 +72,9 @@ final class AccountMessages {
                 .setServerKey(verifier.serverKey()))
         .setLoginStamp(user.loginStamp())
         .setMayLogIn(user.mayLogIn())
+        .addAllGroups(user.inheritance().groups())
+        .setNoInherit(!user.inheritance().inherits())
+        .setBypassesRowSecurity(user.inheritance().bypassesRowSecurity())
         .addAllRoles(Lists.transform(user.roles(), AccountMessages::message))
         .build();
   }
@@ -87,7 +91,8 @@ final class AccountMessages {
         user.getMayLogIn(),
         Lists.transform(user.getRolesList(), AccountMessages::role),
         user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT,
-        user.getLoginStamp());
+        user.getLoginStamp(),
+        new Inheritance(user.getGroupsList(), !user.getNoInherit(), user.getBypassesRowSecurity()));
   }
 
   private static CatalogProto.User.Role message(Role role) {

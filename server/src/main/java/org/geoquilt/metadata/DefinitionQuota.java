@@ -103,7 +103,9 @@ final class DefinitionQuota {
       case Index _ -> 0;
       case Table table -> sizeOfTable(table) + table.protection().size();
       case Schema _, Sequence _ ->
-          object.equals(Schema.PUBLIC) ? 0 : PER_TABLE + object.name().length() + object.protection().size();
+          object.equals(Schema.PUBLIC)
+              ? 0
+              : PER_TABLE + object.name().length() + object.protection().size();
     };
   }
 

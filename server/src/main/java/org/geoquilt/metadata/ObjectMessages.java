@@ -19,18 +19,28 @@ final class ObjectMessages {
         .setOid(identity.oid())
         .setSchema(identity.schema())
         .setName(identity.name())
-        .setOwner(identity.owner()).setProtection(ProtectionMessages.message(identity.protection()))
+        .setOwner(identity.owner())
+        .setProtection(ProtectionMessages.message(identity.protection()))
         .build();
   }
 
   static RelationIdentity identity(CatalogProto.ObjectHeader header) {
     return new RelationIdentity(
-        header.getOid(), header.getSchema(), header.getName(), header.getOwner(), ProtectionMessages.protection(header.getProtection()));
+        header.getOid(),
+        header.getSchema(),
+        header.getName(),
+        header.getOwner(),
+        ProtectionMessages.protection(header.getProtection()));
   }
 
   static CatalogProto.Definition definition(Schema schema) {
     CatalogProto.Definition.Builder message = CatalogProto.Definition.newBuilder();
-    message.getHeaderBuilder().setOid(schema.oid()).setName(schema.name()).setOwner(schema.owner()).setProtection(ProtectionMessages.message(schema.protection()));
+    message
+        .getHeaderBuilder()
+        .setOid(schema.oid())
+        .setName(schema.name())
+        .setOwner(schema.owner())
+        .setProtection(ProtectionMessages.message(schema.protection()));
     CatalogProto.Schema.Builder own = message.getSchemaBuilder();
     schema.gateway().ifPresent(own::setGateway);
     return message.build();
@@ -75,7 +85,8 @@ final class ObjectMessages {
               header.getOwner(),
               Optional.of(message.getSchema())
                   .filter(CatalogProto.Schema::hasGateway)
-                  .map(CatalogProto.Schema::getGateway), ProtectionMessages.protection(header.getProtection()));
+                  .map(CatalogProto.Schema::getGateway),
+              ProtectionMessages.protection(header.getProtection()));
       case SEQUENCE -> sequence(identity(header), message.getSequence());
       case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
     };

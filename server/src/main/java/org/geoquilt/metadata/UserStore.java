@@ -19,6 +19,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.Secrets;
 
@@ -40,9 +41,9 @@ public final class UserStore {
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
   private volatile long lastRoundDone;
-  private volatile Stamped copy = new Stamped("", Accounts.none());
+  private volatile Stamped copy = new Stamped("", new RoleGraph(Accounts.none()));
 
-  private record Stamped(String stamp, Accounts accounts) {}
+  private record Stamped(String stamp, RoleGraph roles) {}
 
   UserStore(CatalogEntries entries, VersionReader versions) {
     this.entries = entries;
@@ -51,7 +52,12 @@ public final class UserStore {
 
   /** As this node last read them. It never waits. */
   public Accounts known() {
-    return copy.accounts;
+    return copy.roles.accounts();
+  }
+
+  /** Returns the memberships among those. It is another object whenever they have changed. */
+  public RoleGraph roles() {
+    return copy.roles;
   }
 
   /** Reads them again. After a pin, that shows every change that ended before the pin began. */
@@ -113,7 +119,9 @@ public final class UserStore {
   private synchronized void reread() {
     entries
         .value(ACCOUNTS, CatalogProto.Accounts.parser())
-        .ifPresent(read -> copy = new Stamped(read.getStamp(), AccountMessages.accounts(read)));
+        .ifPresent(
+            read ->
+                copy = new Stamped(read.getStamp(), new RoleGraph(AccountMessages.accounts(read))));
   }
 
   /** Runs the listener, which must not block, whenever the copy changes. Returns its removal. */

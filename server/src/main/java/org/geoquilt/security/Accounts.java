@@ -24,6 +24,9 @@ public record Accounts(String secret, List<User> users, RoleSettings settings) {
 
   private static final int MAX_NAME_BYTES = 63;
 
+  /** The memberships of all users in groups, which are stored in that entry too. */
+  private static final int MAX_MEMBERSHIPS = 10_000;
+
   public Accounts {
     users = List.copyOf(users);
   }
@@ -81,8 +84,35 @@ public record Accounts(String secret, List<User> users, RoleSettings settings) {
     User old = named(name);
     return new Accounts(
         secret,
-        users.stream().filter(user -> !user.equals(old)).toList(),
+        users.stream().filter(user -> !user.equals(old)).map(user -> user.without(name)).toList(),
         settings.without(name, _ -> true));
+  }
+
+  /** Makes a user or a group a member of a role. */
+  public Accounts grant(String role, String member) {
+    RoleGraph graph = new RoleGraph(this);
+    graph.checkExists(role);
+    if (graph.rolesOf(role).contains(member)) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION,
+          "role \"%s\" is a member of role \"%s\"".formatted(role, member));
+    } else if (Role.named(role).isEmpty()
+        && users.stream().mapToInt(user -> user.inheritance().groups().size()).sum()
+            >= MAX_MEMBERSHIPS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "groups have " + MAX_MEMBERSHIPS + " members in all already");
+    }
+    return change(
+        member,
+        user ->
+            user.withMemberships(
+                Stream.concat(user.memberships().stream(), Stream.of(role)).toList()));
+  }
+
+  public Accounts revoke(String role, String member) {
+    new RoleGraph(this).checkExists(role);
+    return change(member, user -> user.without(role));
   }
 
   public Accounts withSettings(RoleSettings changed) {
@@ -103,7 +133,8 @@ public record Accounts(String secret, List<User> users, RoleSettings settings) {
                     true,
                     List.of(Role.ADMINISTRATOR),
                     User.NO_LIMIT,
-                    Secrets.random()));
+                    Secrets.random(),
+                    Inheritance.INITIAL));
   }
 
   public boolean hasAdministrator() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -77,7 +78,7 @@ public record RoleSettings(Map<String, Map<String, String>> byRole) {
    * The user's own, else that of the highest role held that has one, else that of all. An
    * administrator has none but its own, so that one is always left who can undo a mistake.
    */
-  public String valueOf(Ceiling ceiling, User user) {
+  public String valueOf(Ceiling ceiling, Authority user) {
     List<String> roles = new ArrayList<>(List.of(user.name()));
     if (!user.holds(Role.ADMINISTRATOR)) {
       Stream.of(Role.LOADER, Role.READER)

@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
 
 /**
- * A person or a program.
+ * A person, a program, or a group of them. As in PostgreSQL, a group is a user who may not log in.
  *
  * @param roles those that were granted, without those that they include
  * @param connectionLimit at all gateways together
@@ -18,7 +18,8 @@ public record User(
     boolean mayLogIn,
     List<Role> roles,
     int connectionLimit,
-    String loginStamp) {
+    String loginStamp,
+    Inheritance inheritance) {
   public static final int NO_LIMIT = -1;
 
   public User {
@@ -26,11 +27,15 @@ public record User(
   }
 
   public User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
-    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random());
+    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random(), Inheritance.INITIAL);
   }
 
   public User withConnectionLimit(int limit) {
-    return new User(name, verifier, mayLogIn, roles, limit, loginStamp);
+    return new User(name, verifier, mayLogIn, roles, limit, loginStamp, inheritance);
+  }
+
+  public User withInheritance(Inheritance other) {
+    return new User(name, verifier, mayLogIn, roles, connectionLimit, loginStamp, other);
   }
 
   public boolean holds(Role role) {
@@ -40,31 +45,38 @@ public record User(
   public User withVerifier(ScramVerifier other) {
     return other.equals(verifier)
         ? this
-        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random());
+        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random(), inheritance);
   }
 
   public User withLogin(boolean allowed) {
     return new User(
-        name, verifier, allowed, roles, connectionLimit, allowed ? loginStamp : Secrets.random());
+        name,
+        verifier,
+        allowed,
+        roles,
+        connectionLimit,
+        allowed ? loginStamp : Secrets.random(),
+        inheritance);
   }
 
-  public User granted(List<Role> more) {
+  /** Returns the names of the predefined roles and the groups of which it is a direct member. */
+  public List<String> memberships() {
+    return Stream.concat(roles.stream().map(Role::sqlName), inheritance.groups().stream()).toList();
+  }
+
+  User withMemberships(List<String> names) {
     return new User(
         name,
         verifier,
         mayLogIn,
-        Stream.concat(roles.stream(), more.stream()).toList(),
+        names.stream().flatMap(each -> Role.named(each).stream()).toList(),
         connectionLimit,
-        loginStamp);
+        loginStamp,
+        inheritance.withGroups(names.stream().filter(each -> Role.named(each).isEmpty())));
   }
 
-  public User revoked(List<Role> lost) {
-    return new User(
-        name,
-        verifier,
-        mayLogIn,
-        roles.stream().filter(role -> !lost.contains(role)).toList(),
-        connectionLimit,
-        loginStamp);
+  User without(String membership) {
+    return withMemberships(
+        memberships().stream().filter(each -> !each.equals(membership)).toList());
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
@@ -51,6 +52,10 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
         transaction.requireUnused("system.append", inBlock);
         List<Table> tables =
             arguments.stream().map(name -> context.table(TableName.ofListed(name))).toList();
+        for (List<Table> pair : Lists.partition(tables, 2)) {
+          context.rights().requireOnAllRows(Privilege.SELECT, pair.getFirst());
+          context.rights().requireOnAllRows(Privilege.INSERT, pair.getLast());
+        }
         control.awaitMerged(
             Lists.partition(tables, 2).stream().map(List::getFirst).toList(), checkpoint);
         transaction.commitBy(

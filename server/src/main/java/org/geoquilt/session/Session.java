@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.data.type.SessionZone;
@@ -134,10 +133,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** Ends the session with its login, and stops the work whose right is taken away. */
   private void reviewAccess() {
     try {
-      if (!access.holds(Role.READER)) {
-        cancellation.stopQueries(access.lackOf(Role.READER));
-      }
-      access.check();
+      access.review();
     } catch (SqlException lost) {
       if (lost.state() == SqlState.INVALID_AUTHORIZATION) {
         terminate(lost);
@@ -275,7 +271,9 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** Throws unless the user may run the command, or go on with it. */
   public void authorize(Command command) {
     backend.running(command.text());
-    access.require(RequiredRoles.neededFor(command.statement(), access.name()));
+    access.relax();
+    access.actAs(settings.role());
+    access.require(RequiredRoles.indispensableFor(command.statement(), access.role()));
   }
 
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
@@ -399,6 +397,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private void discardAll(Transaction transaction) {
     transaction.requireAlone("DISCARD ALL", control.inBlock());
     control.lostWrites().forgetLoss();
+    settings.set(Setting.ROLE, null, false);
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);

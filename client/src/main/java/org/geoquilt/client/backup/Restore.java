@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -45,6 +46,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
           + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = '';"
           + " SET search_path = public";
 
+  /** The kinds of definitions that need all the users to exist. */
+  private static final Set<String> RIGHTS = Set.of("membership", "schema rights", "rights");
+
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
   private static final Pattern BEFORE_LITERAL = Pattern.compile("(?:\"[^\"]*+\"|[^\"']++)*+");
 
@@ -70,7 +74,11 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     Set<String> staging = stagingTables(manifest);
     List<Manifest.Definition> relations =
         manifest.definitions().stream()
-            .filter(each -> !isOfRole(each) && !staging.contains(each.name()))
+            .filter(
+                each ->
+                    !isOfRole(each)
+                        && !RIGHTS.contains(each.kind())
+                        && !staging.contains(each.name()))
             .toList();
     try (Statement statement = connection.createStatement()) {
       statement.execute(OWN_SETTINGS);
@@ -83,11 +91,17 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     List<Manifest.Definition> passedOver =
         defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
 
+    for (List<Manifest.Definition> some :
+        Lists.partition(ofKind(manifest, "membership"), ROLE_DEFINITIONS_A_COMMIT)) {
+      define(some);
+      connection.commit();
+    }
     List<RowFiles> tables =
         filesOf(manifest, directory).stream()
             .filter(each -> !staging.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
+    said.addAll(defineRights(manifest, relations));
     SavedLabel.restoreAll(connection, manifest.labels());
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
@@ -136,6 +150,26 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     return said;
   }
 
+  /**
+   * Returns remarks. The rights share the transaction of the rows, so no row is ever without its
+   * policies. Only the relations that this restore has made get any.
+   */
+  private List<String> defineRights(Manifest manifest, List<Manifest.Definition> relations)
+      throws SQLException {
+    Set<String> made =
+        relations.stream()
+            .filter(
+                each -> Set.of("table", "view", "broken view", "sequence").contains(each.kind()))
+            .map(Manifest.Definition::name)
+            .collect(Collectors.toCollection(HashSet::new));
+    made.retainAll(present("kind IN ('table', 'view', 'broken view', 'sequence')"));
+    return define(
+        Stream.concat(
+                ofKind(manifest, "schema rights").stream(),
+                ofKind(manifest, "rights").stream().filter(each -> made.contains(each.name())))
+            .toList());
+  }
+
   /** Rows, counters, indexes and comments must not go to a table that the cluster has already. */
   private static Manifest verified(Path directory) throws IOException {
     Manifest manifest = Manifest.verified(directory);
@@ -151,11 +185,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     return manifest;
   }
 
+  private static List<Manifest.Definition> ofKind(Manifest manifest, String kind) {
+    return manifest.definitions().stream().filter(each -> each.kind().equals(kind)).toList();
+  }
+
   private static List<String> namesOf(Manifest manifest, String kind) {
-    return manifest.definitions().stream()
-        .filter(each -> each.kind().equals(kind))
-        .map(Manifest.Definition::name)
-        .toList();
+    return ofKind(manifest, kind).stream().map(Manifest.Definition::name).toList();
   }
 
   private static Set<String> stagingTables(Manifest manifest) {

@@ -54,9 +54,13 @@ public record ResultShard(int number, int count) {
           new Gather(
               task,
               pruning.intersection(new Gather.Pruning(keys(layout, pruning.ranges()), false)));
-      default ->
-          number == 1 ? plan : new Values(plan.types(), Batch.ofRows(plan.types(), List.of()));
+      default -> undivided(plan);
     };
+  }
+
+  /** Returns this shard of a plan all of whose rows are to be in the first. */
+  public Plan undivided(Plan plan) {
+    return number == 1 ? plan : new Values(plan.types(), Batch.ofRows(plan.types(), List.of()));
   }
 
   /** Whether each row stems from one stored row, and from others only by joins that have all. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -26,6 +27,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
 import org.geoquilt.runtime.Checkpoint;
@@ -54,6 +56,7 @@ public final class PredicatePushdown {
         all.replaceAll(condition -> PlanBuilder.through(project.expressions(), condition));
         yield project.mapInputs(input -> push(input, Expr.and(all).conjuncts()));
       }
+      case Fence barrier when barrier.secures() -> pushThroughBarrier(barrier, all);
       case Fence fence -> {
         List<Expr> staying = extract(all, Expressions::mayFail);
         Plan input = push(fence.input(), all);
@@ -91,6 +94,49 @@ public final class PredicatePushdown {
       }
       default -> PlanBuilder.filter(plan.mapInputs(PredicatePushdown::apply), all);
     };
+  }
+
+  /**
+   * A scan tests the terms of its filter in their order, and before any join sees a row. So a
+   * security barrier that only filters and projects one table needs no more than that its terms
+   * come first, and the table can be joined in all the usual ways. Any other barrier stays.
+   */
+  private static Plan pushThroughBarrier(Fence barrier, List<Expr> conditions) {
+    if (becomesOneScan(barrier)) {
+      return push(withTermsKeptInScan(apply(barrier.input())), conditions);
+    }
+    List<Expr> staying = extract(conditions, Expressions::mayFail);
+    Plan input =
+        barrier.input() instanceof Sort sort && sort.limit() == Long.MAX_VALUE
+            ? sort.mapInputs(rows -> push(rows, conditions))
+            : push(barrier.input(), conditions);
+    return PlanBuilder.filter(new Fence(input, true), staying);
+  }
+
+  private static boolean becomesOneScan(Plan plan) {
+    return switch (plan) {
+      case Scan _ -> true;
+      case Fence fence -> fence.secures() && becomesOneScan(fence.input());
+      case Project _, Filter _ -> canMerge(plan) && becomesOneScan(plan.inputs().getFirst());
+      default -> false;
+    };
+  }
+
+  /**
+   * A spatial condition with a constant shape would leave the scan's filter to become a join, which
+   * runs after the remaining terms. Inside a {@code coalesce} it means the same, and stays.
+   */
+  private static Plan withTermsKeptInScan(Plan plan) {
+    if (!(plan instanceof Scan scan)) {
+      return plan.mapInputs(PredicatePushdown::withTermsKeptInScan);
+    }
+    List<Expr> terms = new ArrayList<>(scan.filter().conjuncts());
+    terms.replaceAll(
+        term ->
+            SpatialCondition.of(term).isEmpty()
+                ? term
+                : Expressions.call("coalesce", term, new Expr.Constant(0L, Type.BOOLEAN)));
+    return new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(terms));
   }
 
   /** For a step that only appends columns, and treats rows that differ in these apart. */

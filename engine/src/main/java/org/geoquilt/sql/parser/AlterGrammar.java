@@ -3,8 +3,10 @@ package org.geoquilt.sql.parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Quoting;
@@ -16,6 +18,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.RightsChange;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.TableName;
@@ -33,7 +36,19 @@ final class AlterGrammar {
     RelationKind kind = DdlGrammar.relationKind("ALTER", tokens);
     boolean ifExists = tokens.accept("if", "exists");
     TableName table = TableName.parse(tokens);
-    if (tokens.accept("rename", "to")) {
+    String tag = "ALTER " + kind.keywords();
+    Map<Protection.Option, Boolean> options = PolicyGrammar.optionActions(tokens);
+    if (!options.isEmpty()) {
+      return new Statement.ChangeRights(
+          tag, new RightsChange.SetOptions(kind, table, ifExists, options));
+    } else if (tokens.accept("owner", "to")) {
+      String owner = PrivilegeGrammar.role(tokens);
+      if (tokens.at(",")) {
+        throw SqlException.unsupported("OWNER TO beside another action");
+      }
+      return new Statement.ChangeRights(
+          tag, new RightsChange.RelationOwner(kind, table, ifExists, owner));
+    } else if (tokens.accept("rename", "to")) {
       return new Statement.AlterRelation(kind, table, ifExists, tokens.name(), null);
     } else if (tokens.accept("set", "schema")) {
       return new Statement.AlterRelation(kind, table, ifExists, null, tokens.name());
@@ -62,16 +77,13 @@ final class AlterGrammar {
     return PlanBuilder.concat(drops, others);
   }
 
-  /**
-   * One action, about an owner or about how PostgreSQL stores the relation. Neither has an effect
-   * here.
-   */
+  /** One action about how PostgreSQL stores the relation, which has no effect here. */
   private static boolean isTuning(RelationKind kind, Tokens tokens) {
     // The options of a view, such as security_barrier, do more than tune it.
-    return (kind != RelationKind.VIEW || tokens.at("owner"))
+    return kind != RelationKind.VIEW
         && tokens.rest().stream().noneMatch(token -> token.is("tile_by"))
         && Token.written(tokens.rest())
-            .matches("(owner to|cluster on) [^,]*|set (logged|unlogged|\\([^()]*\\))");
+            .matches("cluster on [^,]*|set (logged|unlogged|\\([^()]*\\))");
   }
 
   static boolean atPostgisProcedure(Tokens tokens) {

@@ -3,11 +3,15 @@ package org.geoquilt.sql.parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
@@ -63,10 +67,23 @@ final class DdlGrammar {
   private static Statement.Definition createView(Tokens tokens, boolean orReplace) {
     boolean materialised = tokens.accept("materialized");
     tokens.expect("view");
-    if (createTable(tokens) instanceof Statement.CreateTableAs rows
+    // Without its options, the rest of a view is written as that of CREATE TABLE AS is.
+    List<Token> text = new ArrayList<>();
+    while (!tokens.atEnd() && !tokens.at("as") && !tokens.at("with", "(")) {
+      text.addAll(tokens.consumedBy(tokens::skip));
+    }
+    Map<Protection.Option, Boolean> options =
+        !materialised && tokens.accept("with") ? PolicyGrammar.parameters(tokens) : Map.of();
+    text.addAll(tokens.consumedBy(tokens::skipRest));
+    Tokens rest = new Tokens(PlanBuilder.concat(Lexer.tokens("CREATE VIEW"), text));
+    rest.expect("create", "view");
+    if (createTable(rest) instanceof Statement.CreateTableAs rows
         && rows.query().parameterCount() == 0
         && (materialised ? !orReplace : rows.withData())) {
-      return new Statement.CreateView(rows, orReplace, materialised);
+      if (!rest.atEnd()) {
+        throw rest.unexpected();
+      }
+      return new Statement.CreateView(rows, orReplace, materialised, options);
     }
     throw new SqlException(
         SqlState.SYNTAX_ERROR,
@@ -142,6 +159,9 @@ final class DdlGrammar {
     while (!tokens.accept(")")) {
       if (tokens.atEnd()) {
         throw tokens.unexpected();
+      } else if (PolicyGrammar.namesParameter(List.of(tokens.peek()))) {
+        throw SqlException.unsupported(
+            "setting " + tokens.label() + " here", "Set it in an ALTER TABLE of its own.");
       } else if (tokens.accept("tile_by", "=")) {
         chosen.add(tokens.setting());
       } else {

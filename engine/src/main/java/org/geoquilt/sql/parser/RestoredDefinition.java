@@ -10,6 +10,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.RightsChange;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -126,11 +127,39 @@ record RestoredDefinition(String kind, String name) {
               && is("sequence", create.name().listed());
       case Statement.RestorePosition set -> is("sequence", set.sequence().listed());
       case Statement.RestoreOwner owner -> is("sequence", owner.sequence().listed());
-      case Statement.CreateSchema schema -> is("schema", schema.name());
+      case Statement.CreateSchema schema -> schema.owner() == null && is("schema", schema.name());
+      case Statement.ChangeRights(_, RightsChange change) -> isAllowed(change);
+      case Statement.Grant grant ->
+          grant.users().size() == 1 && is("membership", grant.users().getFirst());
       case Statement.DefineUser user -> user.isNew() && is("user", user.name());
       case Statement.SetForRole(String role, Statement.Set change) ->
           change.value() != null && !"".equals(role) && is("setting", role == null ? "" : role);
       default -> false;
+    };
+  }
+
+  private boolean isAllowed(RightsChange change) {
+    return switch (change) {
+      case RightsChange.RelationOwner owner -> is("rights", owner.name().listed());
+      case RightsChange.SchemaOwner owner -> is("schema rights", owner.schema());
+      case RightsChange.SetOptions set ->
+          !set.options().containsValue(false) && is("rights", set.name().listed());
+      case RightsChange.CreatePolicy create -> is("rights", create.table().listed());
+      case RightsChange.GrantedBy made -> isAllowed(made.grant());
+      case RightsChange.Privileges grant -> isAllowed(grant.targets());
+      default -> false;
+    };
+  }
+
+  private boolean isAllowed(RightsChange.Targets targets) {
+    return switch (targets) {
+      case RightsChange.Relations(_, List<TableName> names) ->
+          names.stream().allMatch(each -> is("rights", each.listed()));
+      case RightsChange.Schemas(List<String> names) ->
+          names.stream().allMatch(each -> is("schema rights", each));
+      case RightsChange.FutureObjects future ->
+          kind.equals("schema rights") && future.schemas().stream().allMatch(name::equals);
+      case RightsChange.AllInSchemas _ -> false;
     };
   }
 

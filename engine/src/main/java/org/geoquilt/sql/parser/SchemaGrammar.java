@@ -2,6 +2,7 @@ package org.geoquilt.sql.parser;
 
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.RightsChange;
 import org.geoquilt.sql.statement.Statement;
 
 /** The grammar of what follows CREATE SCHEMA, ALTER SCHEMA and DROP SCHEMA. */
@@ -10,21 +11,19 @@ final class SchemaGrammar {
 
   static Statement create(Tokens tokens) {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    tokens.refuse("authorization");
-    String name = tokens.name();
-    tokens.refuse("authorization");
+    String name = tokens.at("authorization") ? null : tokens.name();
+    String owner = tokens.accept("authorization") ? PrivilegeGrammar.role(tokens) : null;
     if (tokens.atAny("create", "grant")) {
       throw SqlException.unsupported("a statement within CREATE SCHEMA");
     }
-    return new Statement.CreateSchema(name, ifNotExists);
+    return new Statement.CreateSchema(name, ifNotExists, owner);
   }
 
-  /** Dumps give each schema an owner, which has no effect here. */
   static Statement alter(Tokens tokens) {
     String name = tokens.name();
     if (tokens.accept("owner", "to")) {
-      tokens.label();
-      return new Statement.AlterSchema("ALTER SCHEMA", name, null);
+      return new Statement.ChangeRights(
+          "ALTER SCHEMA", new RightsChange.SchemaOwner(name, PrivilegeGrammar.role(tokens)));
     }
     tokens.expect("rename", "to");
     return new Statement.AlterSchema("ALTER SCHEMA", name, tokens.name());

@@ -33,7 +33,6 @@ public final class StatementParser {
           "notify",
           "load",
           "import",
-          "reassign",
           "security");
 
   private StatementParser() {}
@@ -82,6 +81,10 @@ public final class StatementParser {
       return AlterGrammar.atPostgisProcedure(tokens)
           ? AlterGrammar.postgisProcedure(tokens)
           : DdlGrammar.queryOrInto(tokens);
+    } else if (PrivilegeGrammar.isAt(tokens)) {
+      return PrivilegeGrammar.parse(tokens);
+    } else if (PolicyGrammar.isAt(tokens)) {
+      return PolicyGrammar.parse(tokens);
     } else if (UserGrammar.isAt(tokens)) {
       return UserGrammar.parse(tokens);
     }

@@ -2,17 +2,16 @@ package org.geoquilt.sql.parser;
 
 import java.util.List;
 import java.util.Locale;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 
-/** The grammar of CREATE, ALTER and DROP of users, and GRANT and REVOKE of the three roles. */
+/** The grammar of CREATE, ALTER and DROP of users, and GRANT and REVOKE of roles. */
 final class UserGrammar {
   /** Options that are true of every user here. PostgreSQL's {@code createuser} spells them out. */
-  private static final String[] GIVEN = {"nocreatedb", "inherit", "noreplication", "nobypassrls"};
+  private static final String[] GIVEN = {"nocreatedb", "noreplication"};
 
   private UserGrammar() {}
 
@@ -42,7 +41,7 @@ final class UserGrammar {
     if (!isNew && tokens.accept("all")) {
       return setting(null, tokens);
     }
-    String name = isNew ? tokens.name() : user(tokens);
+    String name = isNew ? tokens.name() : PrivilegeGrammar.role(tokens);
     if (!isNew && (tokens.atAny("set", "reset") || tokens.at("in", "database"))) {
       return setting(name, tokens);
     }
@@ -50,7 +49,9 @@ final class UserGrammar {
     tokens.accept("with");
     Boolean login = isNew ? isUser : null;
     String password = null;
-    List<Role> roles = List.of();
+    List<String> roles = List.of();
+    Boolean inherit = null;
+    Boolean bypass = null;
     boolean noSuperuser = false;
     boolean noCreateRole = false;
     while (!tokens.atEnd()) {
@@ -62,17 +63,30 @@ final class UserGrammar {
         connections = connectionLimit(tokens);
       } else if (isNew && tokens.accept("in", "role")) {
         roles = roles(tokens);
+      } else if (tokens.atAny("inherit", "noinherit")) {
+        inherit = tokens.next().is("inherit");
+      } else if (tokens.atAny("bypassrls", "nobypassrls")) {
+        bypass = tokens.next().is("bypassrls");
       } else if (tokens.accept("nosuperuser")) {
         noSuperuser = true;
       } else if (tokens.accept("nocreaterole")) {
         noCreateRole = true;
       } else if (!tokens.acceptAny(GIVEN)) {
-        throw unsupported(
+        throw SqlException.unsupported(
             "the option " + tokens.expect(Kind.WORD).toUpperCase(Locale.ROOT) + " of a user");
       }
     }
     return new Statement.DefineUser(
-        name, isNew, password, login, roles, connections, noSuperuser, noCreateRole);
+        name,
+        isNew,
+        password,
+        login,
+        roles,
+        connections,
+        noSuperuser,
+        noCreateRole,
+        inherit,
+        bypass);
   }
 
   private static int connectionLimit(Tokens tokens) {
@@ -96,31 +110,14 @@ final class UserGrammar {
     throw SqlException.unsupported("this form of SET for a role");
   }
 
-  private static List<Role> roles(Tokens tokens) {
-    return tokens.list(
-        () -> {
-          String name = tokens.label();
-          return Role.named(name)
-              .orElseThrow(() -> unsupported("the privilege or role \"" + name + "\""));
-        });
+  private static List<String> roles(Tokens tokens) {
+    return tokens.list(tokens::name);
   }
 
   private static List<String> usersAfter(String preposition, Tokens tokens) {
     tokens.expect(preposition);
-    List<String> users = tokens.list(() -> user(tokens));
+    List<String> users = PrivilegeGrammar.roles(tokens);
     tokens.refuse("with", "admin");
     return users;
-  }
-
-  private static String user(Tokens tokens) {
-    return tokens.acceptAny("current_user", "current_role", "session_user") ? "" : tokens.name();
-  }
-
-  private static SqlException unsupported(String what) {
-    return new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        what + " is not supported",
-        "Rights come from three roles, which cover all tables: GRANT reader, loader or administrator.",
-        null);
   }
 }

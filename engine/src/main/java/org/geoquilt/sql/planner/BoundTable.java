@@ -6,7 +6,11 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 
 /**
  * A table as one query sees it. A view's query sees the columns that the table had when the view
@@ -40,6 +44,17 @@ record BoundTable(Table table, List<Integer> positions, List<String> names) {
       columns.add(table.columns().get(positions.get(at)).named(names.get(at)));
     }
     return columns;
+  }
+
+  /** Returns a scan of these columns, and then of the row's id. */
+  Plan scan() {
+    List<Type> types = columns().stream().map(Column::type).toList();
+    return new Scan(
+        table.id(),
+        table.name(),
+        PlanBuilder.concat(positions, List.of(Scan.ROW_ID)),
+        PlanBuilder.concat(types, List.of(Type.BIGINT)),
+        Expr.TRUE);
   }
 
   /** The columns of the primary key. None if there is no such key, or it has a later column. */

@@ -2,6 +2,8 @@ package org.geoquilt.sql.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.catalog.Policy;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
@@ -26,9 +28,13 @@ record DmlPlanner(QueryPlanner queries) {
     if (delete.asJoin() != null) {
       queries.algebra(delete.asJoin());
     }
-    int tiled = Column.tiledAmong(table(delete.table()).columns());
+    Table table = table(delete.table());
+    RelationalAlgebra algebra = queries.algebra(delete.query());
+    rights().require(Privilege.DELETE, table);
+    queries.bindings().access().beginChange(algebra.root(), table, Policy.Command.DELETE);
+    int tiled = Column.tiledAmong(table.columns());
     return QueryPlanner.keep(
-        queries.select(delete.query()), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
+        queries.select(algebra), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
   }
 
   PlannedQuery update(Statement.Update update) {
@@ -40,6 +46,8 @@ record DmlPlanner(QueryPlanner queries) {
         PlanBuilder.concat(
             PlanBuilder.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
     RelationalAlgebra algebra = queries.algebra(update);
+    rights().require(Privilege.UPDATE, table, update.columns());
+    queries.bindings().access().beginChange(algebra.root(), table, Policy.Command.UPDATE);
     if (RelationTranslator.selectsSets(algebra.root())) {
       throw SqlException.unsupported("a set-returning function in UPDATE");
     }
@@ -77,6 +85,7 @@ record DmlPlanner(QueryPlanner queries) {
     int width =
         (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
     List<Column> targets = targets(table, insert.columns(), width);
+    rights().require(Privilege.INSERT, table, targets.stream().map(Column::name).toList());
     Plan rows =
         new RelationTranslator(queries.bindings())
             .converted(
@@ -149,5 +158,9 @@ record DmlPlanner(QueryPlanner queries) {
 
   private Table table(TableName name) {
     return queries.environment().names().requireTable(name);
+  }
+
+  private StatementRights rights() {
+    return queries.bindings().access().rights();
   }
 }

@@ -20,6 +20,11 @@ public interface NameEnvironment {
     return SearchPath.PUBLIC;
   }
 
+  /** Returns the statement's rights, to which planning adds each privilege that it needs. */
+  default StatementRights rights() {
+    return StatementRights.unrestricted();
+  }
+
   default NameResolver names() {
     return new NameResolver(this, searchPath());
   }

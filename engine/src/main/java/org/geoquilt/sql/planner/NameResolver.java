@@ -2,6 +2,7 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
@@ -28,6 +29,12 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
     List<String> candidates = name.isQualified() ? List.of(name.schema()) : path.searched();
     for (String written : candidates) {
       String schema = path.actualName(written);
+      if (!canUse(schema)) {
+        if (name.isQualified()) {
+          throw Authority.denied(storedSchema(schema).orElseThrow());
+        }
+        continue;
+      }
       Optional<Relation> stored = storedIn(schema, name.name());
       boolean usable =
           stored.isPresent() && (name.isQualified() || !isOfOtherSession(stored.get()));
@@ -36,6 +43,11 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
       }
     }
     return Optional.empty();
+  }
+
+  /** As in PostgreSQL, a search skips the schemas on which the role lacks USAGE. */
+  private boolean canUse(String schema) {
+    return storedSchema(schema).map(found -> environment.rights().canUse(found)).orElse(true);
   }
 
   private Optional<Relation> storedIn(String schema, String name) {
@@ -110,6 +122,11 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
     return !name.isQualified() || path.meansOwnTemporary(name.schema()) || exists(name.schema());
   }
 
+  private boolean isSearched(String schema) {
+    return exists(schema)
+        && (schema.equals(Schema.PUBLIC.name()) || canUse(path.actualName(schema)));
+  }
+
   private boolean exists(String schema) {
     return Schema.SYSTEM.contains(schema)
         || schema.equals(Schema.PUBLIC.name())
@@ -119,7 +136,7 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
   /** The value of {@code current_schemas}. */
   public List<String> currentSchemas(boolean withImplicit) {
     return (withImplicit ? path.searched() : path.schemas())
-        .stream().filter(this::exists).map(path::actualName).distinct().toList();
+        .stream().filter(this::isSearched).map(path::actualName).distinct().toList();
   }
 
   /**
@@ -131,7 +148,7 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
         name.isQualified()
             ? name.schema()
             : path.schemas().stream()
-                .filter(schema -> path.meansOwnTemporary(schema) || exists(schema))
+                .filter(schema -> path.meansOwnTemporary(schema) || isSearched(schema))
                 .findFirst()
                 .orElseThrow(
                     () ->

@@ -85,6 +85,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
     }
     bindings.checkQualifiers(nodes);
     RelationalAlgebra algebra = RelationalAlgebra.of(tree, nodes, tables);
+    bindings.access().begin(algebra.root());
     if (bindings.parameters().infers() && nodes.parameters().count() > 0) {
       algebra.unread().forEach(this::inferFrom);
     }
@@ -106,7 +107,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
     return select(algebra(query));
   }
 
-  private PlannedQuery select(RelationalAlgebra algebra) {
+  PlannedQuery select(RelationalAlgebra algebra) {
     RelationTranslator relations = new RelationTranslator(bindings);
     Plan plan = relations.result(algebra.root());
     List<Column> columns = new ArrayList<>();

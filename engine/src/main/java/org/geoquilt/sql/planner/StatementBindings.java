@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
@@ -27,7 +28,6 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.lexer.Tokens;
@@ -56,7 +56,7 @@ final class StatementBindings implements Bindings {
   private final Map<Integer, Type> usingTypes = new HashMap<>();
 
   private final Map<TableName, List<String>> keys = new HashMap<>();
-  private final Map<TableName, Table> stored = new HashMap<>();
+  private final Map<TableName, BoundTable> stored = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
   private final Map<TableName, String> schemas = new HashMap<>();
 
@@ -64,6 +64,7 @@ final class StatementBindings implements Bindings {
   private List<ViewSource> sources = List.of();
 
   private StatementClock clock = new StatementClock();
+  private TableAccess access;
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
@@ -83,6 +84,18 @@ final class StatementBindings implements Bindings {
     this.parameters = parameters;
     this.withRows = withRows;
     this.rowId = rowId;
+    // As in PostgreSQL, privileges are checked when a statement runs, and not when it is described.
+    access =
+        new TableAccess(
+            environment, withRows ? environment.rights() : StatementRights.unrestricted());
+  }
+
+  NameEnvironment environment() {
+    return environment;
+  }
+
+  TableAccess access() {
+    return access;
   }
 
   /** Whether there is such a table. If so, the other methods know it from now on. */
@@ -155,6 +168,11 @@ final class StatementBindings implements Bindings {
     return rows(table);
   }
 
+  /** Makes a name mean a plan, which has these columns and then an id. */
+  void bind(TableName name, List<Column> columns, Plan rows) {
+    relations.put(name, new Relation(withRowId(columns, ColumnNames.ROW_ID), () -> rows));
+  }
+
   /** Plans with these bindings; or, if that is refused, with new ones whose clock stands still. */
   PlannedQuery plan(Function<StatementBindings, PlannedQuery> planning) {
     try {
@@ -203,8 +221,8 @@ final class StatementBindings implements Bindings {
   ColumnOrigin originOf(ColumnLineage lineage) {
     return lineage instanceof ColumnLineage.Read(TableName name, int index)
             && stored.containsKey(name)
-            && index < stored.get(name).columns().size()
-        ? new ColumnOrigin(stored.get(name).oid(), index + 1)
+            && index < stored.get(name).table().columns().size()
+        ? new ColumnOrigin(stored.get(name).table().oid(), index + 1)
         : ColumnOrigin.NONE;
   }
 
@@ -218,17 +236,32 @@ final class StatementBindings implements Bindings {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX, "views are nested too deeply, or in a circle");
     }
-    StatementBindings inner =
-        new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
-    inner.clock = clock;
-    inner.ignoresSearchPath = true;
-    inner.sources = view.view().orElseThrow().sources();
-    inner.viewDepth = viewDepth + 1;
-    inner.viewLevels = viewLevels + parsed.deepest();
+    StatementBindings inner = nested(view.view().orElseThrow().sources(), access.forView(view));
+    inner.viewLevels += parsed.deepest();
     RelationalAlgebra algebra =
         SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, inner).algebra(query));
     List<String> names = algebra.names().stream().map(ColumnNames::shown).toList();
     return new ViewQuery(view.name(), algebra.root(), names, inner, view.columns());
+  }
+
+  /** Returns the bindings for the condition of a table's policies, which reads these sources. */
+  StatementBindings forPolicyOf(Table table, boolean ofStoredRows, List<ViewSource> read) {
+    if (viewDepth > 2 * MAX_VIEW_DEPTH) {
+      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "policies are nested too deeply");
+    }
+    return nested(read, access.forPolicyOf(table, ofStoredRows));
+  }
+
+  private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
+    StatementBindings inner =
+        new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
+    inner.access = reader;
+    inner.clock = clock;
+    inner.ignoresSearchPath = true;
+    inner.sources = read;
+    inner.viewDepth = viewDepth + 1;
+    inner.viewLevels = viewLevels;
+    return inner;
   }
 
   private Optional<Relation> virtual(String schema, String name) {
@@ -236,6 +269,7 @@ final class StatementBindings implements Bindings {
   }
 
   private Relation stateOf(Sequence sequence) {
+    access.checkCanRead(sequence);
     return computed(
         new VirtualTable(SequencePosition.COLUMNS, () -> environment.positionOf(sequence).row()));
   }
@@ -267,9 +301,13 @@ final class StatementBindings implements Bindings {
     return columns.stream().map(Column::type).toList();
   }
 
+  Optional<BoundTable> stored(TableName name) {
+    return Optional.ofNullable(stored.get(name));
+  }
+
   private Relation stored(TableName name, BoundTable bound) {
     Table table = bound.table();
-    stored.put(name, table);
+    stored.put(name, bound);
     if (withRows && table.awaitsRows()) {
       throw new SqlException(
           SqlState.NOT_IN_PREREQUISITE_STATE,
@@ -282,10 +320,7 @@ final class StatementBindings implements Bindings {
       return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
     }
     keys.put(name, bound.primaryKey());
-    List<Column> columns = withRowId(bound.columns(), rowId);
-    List<Integer> positions = PlanBuilder.concat(bound.positions(), List.of(Scan.ROW_ID));
-    Plan scan = new Scan(table.id(), table.name(), positions, typesOf(columns), Expr.TRUE);
-    return new Relation(columns, () -> scan);
+    return new Relation(withRowId(bound.columns(), rowId), bound::scan);
   }
 
   @Override
@@ -301,6 +336,16 @@ final class StatementBindings implements Bindings {
   @Override
   public Optional<ViewQuery> view(TableName table) {
     return Optional.ofNullable(views.get(table));
+  }
+
+  @Override
+  public Plan permittedRows(TableName table, TableScan mention) {
+    return stored.containsKey(table) ? access.rows(stored.get(table), mention, this) : rows(table);
+  }
+
+  @Override
+  public Supplier<Barrier> enterView(TableName view, TableScan mention) {
+    return access.enterView(stored.get(view).table(), views.get(view), mention);
   }
 
   @Override

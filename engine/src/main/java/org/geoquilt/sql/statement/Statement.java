@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.RelationKind;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -143,7 +143,11 @@ public sealed interface Statement {
   record CreateTableLike(TableName table, boolean ifNotExists, TableName model, boolean withRules)
       implements Definition {}
 
-  record CreateView(CreateTableAs rows, boolean orReplace, boolean materialised)
+  record CreateView(
+      CreateTableAs rows,
+      boolean orReplace,
+      boolean materialised,
+      Map<Protection.Option, Boolean> options)
       implements Definition {}
 
   record Refresh(TableName view) implements Definition {}
@@ -205,7 +209,10 @@ public sealed interface Statement {
   /** A statement that creates, changes or drops a schema. */
   sealed interface SchemaChange extends Definition {}
 
-  record CreateSchema(String name, boolean ifNotExists) implements SchemaChange {}
+  /** The owner is null without AUTHORIZATION, and the name is null if it is the owner's. */
+  record CreateSchema(String name, boolean ifNotExists, String owner) implements SchemaChange {}
+
+  record ChangeRights(String tag, RightsChange change) implements Definition {}
 
   /** Without a new name it only requires the schema to exist. */
   record AlterSchema(String tag, String name, String newName) implements SchemaChange {}
@@ -267,7 +274,7 @@ public sealed interface Statement {
 
   record DiscardSequences() implements Statement {}
 
-  /** A statement that changes users. One that names {@code CURRENT_USER} has the empty name. */
+  /** A statement that changes users. It names roles as a {@link RightsChange} does. */
   sealed interface UserManagement extends Statement {}
 
   /**
@@ -279,16 +286,20 @@ public sealed interface Statement {
    * @param connectionLimit null to leave it as it is
    * @param noSuperuser whether it takes the role administrator away
    * @param noCreateRole whether it says that the user may not manage others
+   * @param inherit null to leave it as it is
+   * @param bypassRowSecurity null to leave it as it is
    */
   record DefineUser(
       String name,
       boolean isNew,
       String password,
       Boolean login,
-      List<Role> roles,
+      List<String> roles,
       Integer connectionLimit,
       boolean noSuperuser,
-      boolean noCreateRole)
+      boolean noCreateRole,
+      Boolean inherit,
+      Boolean bypassRowSecurity)
       implements UserManagement {
     @Override
     public String toString() {
@@ -305,9 +316,9 @@ public sealed interface Statement {
 
   record DropUsers(List<String> names, boolean ifExists) implements UserManagement {}
 
-  record Grant(List<Role> roles, List<String> users) implements UserManagement {}
+  record Grant(List<String> roles, List<String> users) implements UserManagement {}
 
-  record Revoke(List<Role> roles, List<String> users) implements UserManagement {}
+  record Revoke(List<String> roles, List<String> users) implements UserManagement {}
 
   /**
    * A statement that has nothing to do here, such as VACUUM.

@@ -3,6 +3,8 @@ package org.geoquilt.sql.translator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
@@ -18,6 +20,28 @@ public interface Bindings {
   Plan rows(TableName table);
 
   Optional<ViewQuery> view(TableName table);
+
+  /**
+   * Returns those of {@link #rows} that this mention of a table may reach. Fails with 42501 if the
+   * query lacks a privilege on it.
+   */
+  Plan permittedRows(TableName table, TableScan mention);
+
+  /**
+   * Fails with 42501 unless this mention may read the view. What it returns tells, once the view's
+   * query has been translated, how that must be shielded from the rest of the statement.
+   */
+  Supplier<Barrier> enterView(TableName view, TableScan mention);
+
+  /** What keeps a statement from learning more of a view's tables than the view shows. */
+  enum Barrier {
+    /** The reader could read those tables anyway. */
+    NONE,
+    /** No expression that may fail is evaluated for a row that the view leaves out. */
+    ROWS,
+    /** The view also hides where rows lie, so they must not come in the order of their places. */
+    ROWS_AND_ORDER
+  }
 
   /** Whether it has a recursive query, each of whose steps runs the other WITH queries again. */
   boolean iterates();

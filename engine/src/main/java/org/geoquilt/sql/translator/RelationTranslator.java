@@ -171,7 +171,7 @@ public record RelationTranslator(
 
   private OrderedPlan operator(RelNode node, boolean ordered) {
     return switch (node) {
-      case TableScan scan -> table(nameOf(scan), ordered);
+      case TableScan scan -> table(scan, ordered);
       case LogicalValues _ -> OrderedPlan.unordered(Values.ONE_EMPTY_ROW);
       case LogicalProject project when ValuesTranslator.isOne(project) ->
           values(project).withCommonTypes(ordered);
@@ -226,12 +226,13 @@ public record RelationTranslator(
     return OrderedPlan.project(row.plan(), input.columns(), input.order());
   }
 
-  private OrderedPlan table(TableName table, boolean ordered) {
+  private OrderedPlan table(TableScan scan, boolean ordered) {
+    TableName table = nameOf(scan);
     Optional<ViewQuery> view = bindings.view(table);
     if (view.isPresent()) {
-      return view.get().asTable(this, ordered);
+      return view.get().asTable(this, ordered, bindings.enterView(table, scan));
     }
-    Plan rows = bindings.rows(table);
+    Plan rows = bindings.permittedRows(table, scan);
     int width = PlanBuilder.width(rows);
     return new OrderedPlan(
         rows, width, SortKey.ascending(ordered ? List.of(width - 1) : List.of()));

@@ -13,6 +13,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
@@ -39,7 +40,23 @@ public record ViewQuery(
   }
 
   /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
-  OrderedPlan asTable(RelationTranslator user, boolean ordered) {
+  OrderedPlan asTable(
+      RelationTranslator user, boolean ordered, Supplier<Bindings.Barrier> barrier) {
+    OrderedPlan rows = rows(user, ordered);
+    return switch (barrier.get()) {
+      case NONE -> rows;
+      case ROWS -> rows.with(Fence.securityBarrier(rows.plan(), List.of()));
+      case ROWS_AND_ORDER -> {
+        OrderedPlan keyed = ordered ? rows : rows(user, true);
+        yield OrderedPlan.project(
+            Fence.securityBarrier(keyed.plan(), keyed.order()),
+            keyed.columns(),
+            ordered ? keyed.order() : List.of());
+      }
+    };
+  }
+
+  private OrderedPlan rows(RelationTranslator user, boolean ordered) {
     return checked(
         translated(() -> user.inView(bindings).typed(root, ordered)),
         List.of(PlanBuilder.bigint(0)));

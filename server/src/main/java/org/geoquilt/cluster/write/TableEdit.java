@@ -111,9 +111,9 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
         || (redefines && !current.annotations().equals(table.annotations()))) {
       throw conflict("altered");
     }
-    // A GRANT is in the way only of another one, and of a copy that would not have it.
+    // A GRANT is in the way only of another one, and of a replacement that would not have it.
     boolean changesRights = !defined.identity().hasRightsOf(table.identity());
-    if ((changesRights || kind == Kind.REPLACE) && !current.identity().hasRightsOf(table.identity())) {
+    if ((changesRights || removes()) && !current.identity().hasRightsOf(table.identity())) {
       throw conflict("altered");
     }
     if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
@@ -136,7 +136,9 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
                 : appendedTo(current).orElseThrow(() -> conflict("appended to")));
     parts.addAll(added);
     Table next = current.definedAs(redefines ? defined : withOwnIndexes(current));
-    return Optional.of(next.withIdentity(next.identity().withRightsOf((changesRights ? defined : current).identity()))
+    return Optional.of(
+        next.withIdentity(
+                next.identity().withRightsOf((changesRights ? defined : current).identity()))
             .withParts(parts)
             .counting(deletes ? 1 : 0, 0));
   }

@@ -112,10 +112,14 @@ final class WriteSet {
 
   void redefine(Table table) {
     TableEdit edit = edit(table.id());
-    // The commit would take the removal of a comment, index or grant that the edit has not seen for no
+    // The commit would take the removal of a comment, index or grant that the edit has not seen for
+    // no
     // change.
     if (base.table(table.id())
-        .filter(now -> !now.annotations().equals(edit.table().annotations()) || !now.identity().hasRightsOf(edit.table().identity()))
+        .filter(
+            now ->
+                !now.annotations().equals(edit.table().annotations())
+                    || !now.identity().hasRightsOf(edit.table().identity()))
         .isPresent()) {
       throw TableEdit.conflict("altered", edit.table());
     }

@@ -3,6 +3,8 @@ package org.geoquilt.session.access;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.error.SqlException;
@@ -12,11 +14,14 @@ import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.memory.Quota;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Ceiling;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.User;
+import org.geoquilt.sql.planner.StatementRights;
+import org.geoquilt.sql.statement.RightsChange;
 
 /**
  * Role-based access control: one login, and what it may do at this moment. Every check of a right
- * is made here, for SQL and the console alike. Any thread may ask.
+ * starts from here, for SQL and the console alike. Any thread may ask.
  *
  * <p>The login lasts until its user is dropped, locked out or given a new password. The gateway's
  * copy of the users lags by a moment, so whatever pins a snapshot is checked again against the
@@ -33,10 +38,17 @@ public final class AccessControl {
   /** What the work in progress was allowed to begin with, and must keep. */
   private volatile Optional<Role> needed = Optional.empty();
 
+  /** The role that the session has chosen by SET ROLE, or else the user. */
+  private volatile String role;
+
+  /** The privileges on objects that the work in progress must keep. */
+  private volatile StatementRights privileges = StatementRights.unrestricted();
+
   /** For a user whose password has just been proved. */
   public AccessControl(Catalog catalog, User user) {
     this.catalog = catalog;
     name = user.name();
+    role = name;
     stamp = user.loginStamp();
   }
 
@@ -44,8 +56,56 @@ public final class AccessControl {
     return name;
   }
 
-  public boolean holds(Role role) {
-    return userIn(catalog.users().known()).holds(role);
+  /** Returns the value of {@code current_user}. */
+  public String role() {
+    return role;
+  }
+
+  public void actAs(String other) {
+    role = other;
+  }
+
+  public RoleGraph roles() {
+    return catalog.users().roles();
+  }
+
+  /** Fails unless the user may SET ROLE to this one. */
+  public void checkCanSetRole(String other) {
+    catalog.users().refreshIfPossible();
+    if (!roles().exists(other)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + other + "\" does not exist");
+    } else if (!roles().canBecome(name, other)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + other + "\"");
+    }
+  }
+
+  /** Returns the name of the role that a statement means; see {@link RightsChange}. */
+  public String resolve(String written) {
+    return switch (written) {
+      case RightsChange.CURRENT_USER -> role;
+      case RightsChange.SESSION_USER -> name;
+      default -> written;
+    };
+  }
+
+  public Authority authority() {
+    return authorityAs(role);
+  }
+
+  /** A session whose user has lost a role that it has set can do nothing until it sets another. */
+  public Authority authorityAs(String chosen) {
+    return authorityAs(chosen, roles());
+  }
+
+  private Authority authorityAs(String chosen, RoleGraph roles) {
+    return roles.canBecome(name, chosen) ? roles.authorityOf(chosen) : Authority.none(chosen);
+  }
+
+  public boolean holds(Role predefined) {
+    userIn(catalog.users().known());
+    return authority().holds(predefined);
   }
 
   /** As it is now: a change holds for open connections too. */
@@ -55,7 +115,7 @@ public final class AccessControl {
         ? ceiling.none()
         : accounts
             .find(name)
-            .map(user -> accounts.settings().valueOf(ceiling, user))
+            .map(_ -> accounts.settings().valueOf(ceiling, roles().authorityOf(name)))
             .orElse(ceiling.none());
   }
 
@@ -91,32 +151,69 @@ public final class AccessControl {
       // The copy may lag behind a grant, too.
       catalog.users().refreshIfPossible();
     }
-    check(catalog.users().known(), role);
+    check(roles(), role);
     needed = role;
+  }
+
+  /** Says that the work in progress must stop if it loses one of these. */
+  public void require(StatementRights rights) {
+    privileges = rights;
+  }
+
+  /** Returns a condition for {@link StatementRights}, which fails for lack of the role. */
+  public Consumer<Authority> holding(Role predefined) {
+    return authority -> {
+      if (!authority.holds(predefined)) {
+        throw lackOf(predefined);
+      }
+    };
+  }
+
+  /** Tells the listener if a change of roles takes one of the rights away. Returns its removal. */
+  public Runnable watch(StatementRights rights, Consumer<SqlException> listener) {
+    return catalog
+        .users()
+        .listen(
+            () -> {
+              try {
+                rights.checkAgain();
+              } catch (SqlException lost) {
+                listener.accept(lost);
+              }
+            });
+  }
+
+  /**
+   * Like {@link #check}, after the users have changed. It also checks the privileges on objects.
+   */
+  public void review() {
+    check();
+    privileges.checkAgain();
   }
 
   /** From now on, losing the last role that was required stops nothing. */
   public void relax() {
+    privileges = StatementRights.unrestricted();
     needed = Optional.empty();
   }
 
   /** Throws if the work in progress may not go on. */
   public void check() {
-    check(catalog.users().known(), needed);
+    check(roles(), needed);
   }
 
-  public void check(Accounts accounts, Optional<Role> role) {
-    User user = userIn(accounts);
-    if (role.isPresent() && !user.holds(role.get())) {
-      throw lackOf(role.get());
+  public void check(RoleGraph roles, Optional<Role> predefined) {
+    userIn(roles.accounts());
+    if (predefined.isPresent() && !authorityAs(role, roles).holds(predefined.get())) {
+      throw lackOf(predefined.get());
     }
   }
 
-  public SqlException lackOf(Role role) {
+  public SqlException lackOf(Role lacking) {
     return new SqlException(
         SqlState.INSUFFICIENT_PRIVILEGE,
-        "permission denied: \"%s\" does not have the role %s".formatted(name, role.sqlName()),
-        "An administrator can GRANT %s TO \"%s\".".formatted(role.sqlName(), name),
+        "permission denied: \"%s\" does not have the role %s".formatted(role, lacking.sqlName()),
+        "An administrator can GRANT %s TO \"%s\".".formatted(lacking.sqlName(), role),
         null);
   }
 

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.security.Ceiling;
+import org.geoquilt.sql.statement.RightsChange;
 import org.geoquilt.sql.statement.Statement;
 
 /** Which role each statement needs, whatever protocol it came by. */
@@ -13,7 +14,20 @@ public final class RequiredRoles {
 
   private RequiredRoles() {}
 
-  /** Nothing if it concerns only the user's own session or password. */
+  /** Returns the role without which no privilege on any object allows the statement. */
+  public static Optional<Role> indispensableFor(Statement statement, String user) {
+    return neededFor(statement, user)
+        .filter(
+            role ->
+                role == Role.ADMINISTRATOR
+                    || statement instanceof Statement.Call
+                    || statement instanceof Statement.CreateSchema);
+  }
+
+  /**
+   * Returns the role that a user without any privileges needs. There is none if the statement
+   * concerns only the user's own session or password.
+   */
   public static Optional<Role> neededFor(Statement statement, String user) {
     return Optional.ofNullable(
         switch (statement) {
@@ -58,11 +72,18 @@ public final class RequiredRoles {
         && define.login() == null
         && !define.noSuperuser()
         && define.connectionLimit() == null
-        && (define.name().isEmpty() || define.name().equals(user));
+        && define.inherit() == null
+        && define.bypassRowSecurity() == null
+        && isSelf(define.name(), user);
   }
 
   private static boolean setsOwnDefault(Statement.SetForRole set, String user) {
-    return ("".equals(set.role()) || user.equals(set.role()))
-        && Ceiling.named(set.change().name()).isEmpty();
+    return isSelf(set.role(), user) && Ceiling.named(set.change().name()).isEmpty();
+  }
+
+  private static boolean isSelf(String written, String user) {
+    return RightsChange.CURRENT_USER.equals(written)
+        || RightsChange.SESSION_USER.equals(written)
+        || user.equals(written);
   }
 }

@@ -2,15 +2,21 @@ package org.geoquilt.session.access;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.metadata.UserStore;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Ceiling;
+import org.geoquilt.security.Inheritance;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.Secrets;
@@ -58,7 +64,7 @@ public final class UserChanges {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can change users " + MAX_CHANGES + " times");
     }
-    needsAdministrator |= RequiredRoles.neededFor(statement, access.name()).isPresent();
+    needsAdministrator |= RequiredRoles.neededFor(statement, access.role()).isPresent();
     return switch (statement) {
       case Statement.DefineUser define -> define(define);
       case Statement.SetForRole set -> set(set);
@@ -72,39 +78,91 @@ public final class UserChanges {
                 name ->
                     note(
                         all -> drop.ifExists() && all.find(name).isEmpty() ? all : all.drop(name)));
+        checkNothingNames(
+            drop.names(), "role \"%s\" cannot be dropped because some objects depend on it");
         yield "DROP ROLE";
       }
       case Statement.Grant grant -> {
-        grant.users().forEach(name -> change(name, user -> user.granted(grant.roles())));
+        for (String member : resolved(grant.users())) {
+          grant.roles().forEach(role -> note(all -> all.grant(role, member)));
+        }
         yield "GRANT ROLE";
       }
       case Statement.Revoke revoke -> {
-        revoke.users().forEach(name -> change(name, user -> user.revoked(revoke.roles())));
-        revoke.users().forEach(name -> warnOfKept(name, revoke.roles(), warnings));
+        for (String member : resolved(revoke.users())) {
+          revoke.roles().forEach(role -> note(all -> all.revoke(role, member)));
+          warnOfKept(member, revoke.roles(), warnings);
+        }
         yield "REVOKE ROLE";
       }
     };
   }
 
-  private void warnOfKept(String name, List<Role> revoked, Consumer<String> warnings) {
-    User user = pending.named(name.isEmpty() ? access.name() : name);
-    for (Role role : Role.values()) {
-      if (user.holds(role) && revoked.contains(role)) {
-        warnings.accept(
-            "\"%s\" still has the rights of %s, through the role %s"
-                .formatted(user.name(), role.sqlName(), user.roles().getLast().sqlName()));
+  private List<String> resolved(List<String> roles) {
+    return roles.stream().map(access::resolve).toList();
+  }
+
+  /**
+   * Owners, grants and policies name their roles, and are committed apart from them. A GRANT that
+   * races a DROP ROLE may thus leave a name behind, which a new role must not take.
+   */
+  private void checkNothingNames(List<String> roles, String message) {
+    try (SnapshotPin pin = access.pin()) {
+      for (String role : roles) {
+        Optional<CatalogObject> object =
+            pin.snapshot()
+                .namespace()
+                .lastingObjects()
+                .filter(each -> each.owner().equals(role) || each.protection().mentions(role))
+                .findFirst();
+        if (object.isPresent()) {
+          throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS,
+              message.formatted(role),
+              "It owns, or has rights on, %s. Use REASSIGN OWNED and then DROP OWNED."
+                  .formatted(Authority.describe(object.get())),
+              null);
+        }
       }
     }
   }
 
+  private void warnOfKept(String member, List<String> revoked, Consumer<String> warnings) {
+    RoleGraph graph = new RoleGraph(pending);
+    for (String role : revoked) {
+      pending.named(member).memberships().reversed().stream()
+          .filter(other -> graph.rolesOf(other).contains(role))
+          .findFirst()
+          .ifPresent(
+              other ->
+                  warnings.accept(
+                      "\"%s\" still has the rights of %s, through the role %s"
+                          .formatted(member, role, other)));
+    }
+  }
+
   private String define(Statement.DefineUser define) {
-    String name = define.name().isEmpty() ? access.name() : define.name();
+    String name = access.resolve(define.name());
     if (define.isNew()) {
       note(all -> all.create(name));
-      change(name, user -> user.granted(define.roles()));
+      checkNothingNames(
+          List.of(name),
+          "role \"%s\" cannot be created because some objects still name a dropped one");
+      define.roles().forEach(role -> note(all -> all.grant(role, name)));
+    }
+    if (define.inherit() != null || define.bypassRowSecurity() != null) {
+      change(
+          name,
+          user ->
+              user.withInheritance(
+                  new Inheritance(
+                      user.inheritance().groups(),
+                      Objects.requireNonNullElse(define.inherit(), user.inheritance().inherits()),
+                      Objects.requireNonNullElse(
+                          define.bypassRowSecurity(), user.inheritance().bypassesRowSecurity()))));
     }
     if (define.noSuperuser() && !define.isNew()) {
-      change(name, user -> user.revoked(List.of(Role.ADMINISTRATOR)));
+      note(all -> all.revoke(Role.ADMINISTRATOR.sqlName(), name));
     }
     if (define.noSuperuser() || define.noCreateRole()) {
       change(name, UserChanges::requireOrdinary);
@@ -135,8 +193,8 @@ public final class UserChanges {
   }
 
   private String set(Statement.SetForRole set) {
-    String role =
-        set.role() == null ? RoleSettings.ALL : set.role().isEmpty() ? access.name() : set.role();
+    String role = set.role() == null ? RoleSettings.ALL : access.resolve(set.role());
+    String author = access.role();
     String name = set.change().name();
     String value = set.change().value();
     if (value != null && role.equals(Role.ADMINISTRATOR.sqlName())) {
@@ -148,8 +206,7 @@ public final class UserChanges {
           if (set.role() != null && Role.named(role).isEmpty()) {
             all.named(role);
           }
-          boolean mayLift =
-              all.find(access.name()).filter(user -> user.holds(Role.ADMINISTRATOR)).isPresent();
+          boolean mayLift = new RoleGraph(all).authorityOf(author).holds(Role.ADMINISTRATOR);
           return all.withSettings(
               value != null
                   ? all.settings().with(role, name, value)
@@ -165,7 +222,7 @@ public final class UserChanges {
   }
 
   private void change(String name, UnaryOperator<User> change) {
-    note(all -> all.change(name.isEmpty() ? access.name() : name, change));
+    note(all -> all.change(name, change));
   }
 
   private void note(UnaryOperator<Accounts> change) {
@@ -177,7 +234,9 @@ public final class UserChanges {
   public void commit() {
     users.update(
         latest -> {
-          access.check(latest, Optional.of(Role.ADMINISTRATOR).filter(_ -> needsAdministrator));
+          access.check(
+              new RoleGraph(latest),
+              Optional.of(Role.ADMINISTRATOR).filter(_ -> needsAdministrator));
           Accounts next = latest;
           for (UnaryOperator<Accounts> change : changes) {
             next = change.apply(next);

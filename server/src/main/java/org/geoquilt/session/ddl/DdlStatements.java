@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.RelationKind;
@@ -30,6 +32,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
 import org.geoquilt.session.state.SessionMemory;
@@ -38,6 +41,7 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.parser.PolicyText;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
@@ -74,7 +78,9 @@ public final class DdlStatements {
   }
 
   public StatementResult run(Statement.Definition statement) {
+    new DefinitionRights(context).check(statement);
     return switch (statement) {
+      case Statement.ChangeRights change -> new RightsStatements(context, names).run(change);
       case Statement.CreateTable create ->
           create(
               create.table(), create.ifNotExists(), () -> definitionOf(create), create::identities);
@@ -301,17 +307,49 @@ public final class DdlStatements {
         context.snapshot().namespace().relation(schema.oid(), name.name());
     if (create.orReplace() && namesake.isPresent()) {
       Table old = (Table) RelationNames.ofKind(RelationKind.VIEW, namesake.get());
+      new DefinitionRights(context).checkCanAlter(old);
       dependents.requireReplaceable(old, columns);
       rules.addAll(old.comments());
       load.drop(old.id());
-      create(load, old.withColumns(columns, ColumnIds.ofNew(columns.size())).withRules(rules));
+      create(
+          load,
+          old.withIdentity(withOptions(replacing(old, schema), create))
+              .withColumns(columns, ColumnIds.ofNew(columns.size()))
+              .withRules(rules));
     } else if (names.isFree(schema, name.name(), false)) {
-      create(load, schema, name, columns, rules);
+      create(
+          load,
+          new Table(0, name.name(), columns, List.of())
+              .withIdentity(withOptions(context.newIdentity(schema, name.name()), create))
+              .withRules(rules));
     }
     // This fails if the view now reads itself, or is nested too deeply to be read.
     String read = "TABLE " + new TableName(schema.name(), name.name()).sql();
     Planner.describe(new Statement.Query(Lexer.tokens(read)), context, List.of());
     return new StatementResult.Done("CREATE VIEW");
+  }
+
+  /** A loader may replace another's view, but must not write a query that runs as that role. */
+  private RelationIdentity replacing(Table view, Schema schema) {
+    Authority authority = context.rights().authority();
+    RelationIdentity current = context.rights().current(view).identity();
+    return authority.owns(view.withIdentity(current))
+        ? current
+        : current.ownedBy(
+            new NewObjects(authority, context.snapshot().namespace()).ownerIn(schema));
+  }
+
+  private static RelationIdentity withOptions(
+      RelationIdentity identity, Statement.CreateView view) {
+    Protection protection =
+        identity
+            .protection()
+            .with(Protection.Option.SECURITY_BARRIER, false)
+            .with(Protection.Option.SECURITY_INVOKER, false);
+    for (Map.Entry<Protection.Option, Boolean> option : view.options().entrySet()) {
+      protection = protection.with(option.getKey(), option.getValue());
+    }
+    return identity.withProtection(protection);
   }
 
   private StatementResult refresh(TableName name) {
@@ -361,6 +399,8 @@ public final class DdlStatements {
           () -> {
             redefine(load, table, builder);
             dependents.rebindWholeRows(load, table.oid());
+            new OwnerStatements(new RightsEditor(context, load, names))
+                .giveSequencesTo(table.oid(), table.owner());
           });
     }
     return answer(alter);
@@ -377,7 +417,9 @@ public final class DdlStatements {
 
   /** Segments never change, so new columns or types mean a copy that takes the table's place. */
   private void redefine(Load load, Table table, TableBuilder builder) {
-    Table stated = TimeLiterals.ofRules(builder.table(), builder.stated(), context);
+    Table stated =
+        TimeLiterals.ofRules(
+            PolicyText.following(table, builder.table()), builder.stated(), context);
     Table altered =
         names.withIndexesNamed(load, columnSequences().alter(stated, builder.identities()), false);
     for (Column column : ColumnSequences.awaitingSequences(stated)) {
@@ -397,9 +439,14 @@ public final class DdlStatements {
               altered
                   .withRules(List.of())
                   .withIdentity(context.newIdentity(namespace.schemaOf(table), copyName)));
-      PlannedQuery copy =
-          context.plan(
-              builder.copy(context.names().fullName(table), context.names().fullName(holder)));
+      Statement.Insert copying =
+          builder.copy(context.names().fullName(table), context.names().fullName(holder));
+      if (copying.query().tokens().stream()
+          .skip(1)
+          .anyMatch(token -> token.is("select") || token.is("table"))) {
+        throw SqlException.unsupported("a subquery in ALTER TABLE");
+      }
+      PlannedQuery copy = context.unrestricted(() -> context.plan(copying));
       if (!keepsEachRow(copy.plan())) {
         throw SqlException.unsupported(
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -104,6 +105,16 @@ record DependentViews(StatementContext context) {
   }
 
   private void refuseFor(Table table, Predicate<TableRule.View> affected) {
+    for (Relation user : context.snapshot().namespace().dependents(table.oid())) {
+      for (Policy policy :
+          user instanceof Table ? user.protection().policies() : List.<Policy>of()) {
+        if (policy.reads(table.oid()) && affected.test(policy.asView())) {
+          throw SqlException.unsupported(
+              "this change of \"%s\" while policy \"%s\" of \"%s\" reads it"
+                  .formatted(table.name(), policy.name(), user.name()));
+        }
+      }
+    }
     List<Table> views =
         context.snapshot().namespace().viewsOn(table.oid()).stream()
             .filter(each -> mayHold(() -> affected.test(each.view().orElseThrow()), true))

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Role;
@@ -94,6 +95,7 @@ record DropStatements(StatementContext context, RelationNames names) {
     Load load = context.transaction().load(command);
     List<Relation> dropped = withDependents(named, cascade);
     dropDefaults(load, dropped, cascade);
+    dropPolicies(load, dropped, cascade);
     for (Relation relation : dropped) {
       if (context.snapshot().namespace().relation(relation.oid()).isEmpty()) {
         // It has gone with its table.
@@ -103,6 +105,34 @@ record DropStatements(StatementContext context, RelationNames names) {
         case Table table -> context.transaction().drop(command, table.id());
         case Index index -> new IndexStatements(context, names).drop(load, index);
         case Sequence sequence -> load.drop(sequence);
+      }
+    }
+  }
+
+  /**
+   * Removes the policies that read a dropped relation from the tables that stay. That needs
+   * CASCADE, and their owner, since dropping a restrictive policy reveals rows.
+   */
+  private void dropPolicies(Load load, List<Relation> dropped, boolean cascade) {
+    Set<Long> gone = dropped.stream().map(Relation::oid).collect(Collectors.toSet());
+    RightsEditor editor = new RightsEditor(context, load, names);
+    for (Relation relation : dropped) {
+      for (Relation user : context.snapshot().namespace().dependents(relation.oid())) {
+        List<Policy> policies = new ArrayList<>(user.protection().policies());
+        if (user instanceof Table
+            && !gone.contains(user.oid())
+            && policies.removeIf(policy -> policy.reads(relation.oid()))) {
+          if (!cascade) {
+            throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS,
+                "cannot drop \"%s\" because a policy of table \"%s\" depends on it"
+                    .formatted(relation.name(), user.name()),
+                "Use DROP ... CASCADE to drop that policy too.",
+                null);
+          }
+          editor.checkOwns(user);
+          editor.store(user, user.protection().withPolicies(policies));
+        }
       }
     }
   }

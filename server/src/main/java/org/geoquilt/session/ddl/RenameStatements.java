@@ -3,6 +3,7 @@ package org.geoquilt.session.ddl;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
@@ -13,6 +14,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.parser.PolicyText;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -40,9 +42,13 @@ record RenameStatements(StatementContext context, RelationNames names) {
   }
 
   private void rename(Load load, Relation relation, String name) {
-    names.isFree(context.snapshot().namespace().schemaOf(relation), name, false);
+    Schema schema = context.snapshot().namespace().schemaOf(relation);
+    if (!schema.isTemporary()) {
+      context.rights().require(Privilege.CREATE, schema);
+    }
+    names.isFree(schema, name, false);
     switch (relation) {
-      case Table table -> redefine(load, table.named(name));
+      case Table table -> redefine(load, PolicyText.following(table, table.named(name)));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
       case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
     }
@@ -54,6 +60,7 @@ record RenameStatements(StatementContext context, RelationNames names) {
     if (schema.isEmpty() || context.snapshot().namespace().isTemporary(relation)) {
       throw SqlException.unsupported("moving a relation into or out of a temporary schema");
     }
+    context.rights().require(Privilege.CREATE, schema.get());
     long target = schema.get().oid();
     if (target != relation.schema()) {
       names.isFree(schema.get(), relation.name(), false);

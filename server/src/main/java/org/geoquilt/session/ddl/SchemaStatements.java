@@ -2,16 +2,19 @@ package org.geoquilt.session.ddl;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -34,12 +37,22 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
 
   private String create(Statement.CreateSchema create) {
     Load load = context.transaction().load("CREATE SCHEMA");
-    if (create.ifNotExists() && namespace().schema(create.name()).isPresent()) {
-      notices.accept(Notice.of("schema \"" + create.name() + "\" already exists, skipping"));
+    RightsEditor editor = new RightsEditor(context, load, drops.names());
+    NewObjects made = new NewObjects(context.rights().authority(), namespace());
+    String owner = create.owner() == null ? made.ownerOfSchema() : editor.role(create.owner());
+    String name = Objects.requireNonNullElse(create.name(), owner);
+    editor.checkIsMemberOf(owner);
+    if (create.ifNotExists() && namespace().schema(name).isPresent()) {
+      notices.accept(Notice.of("schema \"" + name + "\" already exists, skipping"));
     } else {
-      requireFree(create.name());
-      String owner = context.transaction().access().name();
-      load.put(new Schema(load.newOid(), create.name(), owner, Optional.empty()));
+      requireFree(name);
+      load.put(
+          new Schema(
+              load.newOid(),
+              name,
+              owner,
+              Optional.empty(),
+              made.protection(ObjectClass.SCHEMA, owner, Optional.empty())));
     }
     return "CREATE SCHEMA";
   }

@@ -2,6 +2,7 @@ package org.geoquilt.session.ddl;
 
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
@@ -33,7 +34,9 @@ record SequenceStatements(StatementContext context, RelationNames names) {
   /** A new sequence that has not been stored, of this type unless the clauses give another. */
   Sequence define(Load load, Schema schema, String name, SequenceClauses clauses, Type type) {
     SequenceOptions options = clauses.create(type);
-    Sequence sequence = Sequence.create(context.newIdentity(schema, name), options, load.newId());
+    Sequence sequence =
+        Sequence.create(
+            context.newIdentity(ObjectClass.SEQUENCE, schema, name), options, load.newId());
     return restartOf(clauses, options).map(sequence::startingAt).orElse(sequence);
   }
 
@@ -86,6 +89,7 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     if (table.schema() != sequence.schema()) {
       throw inOtherSchema();
     }
+    new DefinitionRights(context).checkCanAlter(table);
     return sequence.withOwnedBy(
         Optional.of(new Sequence.OwnedBy(table.oid(), table.columnId(column.getLast()), false)));
   }

@@ -3,6 +3,8 @@ package org.geoquilt.session.dml;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.Policy;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
@@ -10,6 +12,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.copy.CopyLines;
 import org.geoquilt.data.format.copy.CopyReader;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -37,12 +40,13 @@ public final class DmlStatements {
   }
 
   public StatementResult truncate(Statement.Truncate truncate) {
-    context.transaction().truncate(truncate.tables(), name -> target(name).id());
+    context.transaction().truncate(truncate.tables(), name -> truncated(name).id());
     if (truncate.restart()) {
       Load load = context.transaction().load("TRUNCATE");
       for (TableName name : truncate.tables()) {
         for (Sequence owned :
             context.snapshot().namespace().sequencesOwnedBy(context.table(name).oid())) {
+          context.rights().require(authority -> authority.checkCanAlter(owned));
           load.restart(owned, new SequencePosition(owned.options().start(), false));
         }
       }
@@ -50,9 +54,19 @@ public final class DmlStatements {
     return new StatementResult.Done("TRUNCATE TABLE");
   }
 
+  private Table truncated(TableName name) {
+    Table table = target(name);
+    context.rights().require(Privilege.TRUNCATE, table);
+    return table;
+  }
+
   /** The table whose rows the statement changes. */
   private Table target(TableName name) {
-    return context.noteRowsOf(context.writable(name));
+    Table table = context.writable(name);
+    if (!context.rights().canReadAll(table, context.snapshot().namespace())) {
+      context.transaction().rights().concealKeys();
+    }
+    return context.noteRowsOf(table);
   }
 
   public StatementResult insert(Statement.Insert insert) {
@@ -63,6 +77,10 @@ public final class DmlStatements {
       return new StatementResult.Done("INSERT 0 " + checked(appendAll(load, table, query)));
     }
     Returning returning = new Returning(insert, table);
+    context
+        .rights()
+        .require(Privilege.SELECT, table, returning.columns().stream().map(Column::name).toList());
+    context.rights().noteReadsChangedRows();
     BatchSource rows =
         new LazySource(
             () -> {
@@ -117,6 +135,7 @@ public final class DmlStatements {
     }
     List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
     CopyReader reader = new CopyReader(table.name(), table.columns(), columns, copy.options());
+    context.rights().require(Privilege.INSERT, table, columns);
     RowRules rules = new RowRules(table, context, reader.omitted());
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
@@ -125,7 +144,8 @@ public final class DmlStatements {
             load,
             table,
             ColumnNumbering.ofOmitted(context, load, table, reader.omitted()),
-            rules.checker());
+            rules.checker(),
+            NewRowPolicies.of(context, table, Policy.Command.INSERT));
     StatementResult.CopyIn lines =
         copyIn(reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
     return new StatementResult.CopyIn(

@@ -17,7 +17,15 @@ final class RowSink {
   private final ColumnNumbering numbering;
   private final ConstraintChecker checker;
 
-  RowSink(Load load, Table table, ColumnNumbering numbering, ConstraintChecker checker) {
+  private final Optional<NewRowPolicies> policies;
+
+  RowSink(
+      Load load,
+      Table table,
+      ColumnNumbering numbering,
+      ConstraintChecker checker,
+      Optional<NewRowPolicies> policies) {
+    this.policies = policies;
     this.numbering = numbering;
     this.load = load;
     this.table = table;
@@ -56,6 +64,7 @@ final class RowSink {
 
   private Batch finish(Batch given, List<Integer> uncheckedColumns) {
     Batch rows = checker.finish(numbering.fill(given));
+    policies.ifPresent(all -> all.check(rows));
     uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));
     return rows;
   }

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.geoquilt.catalog.NumberRun;
+import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
@@ -39,7 +40,7 @@ import org.geoquilt.sql.planner.RowRules;
  *   <li>The workers write them where they arise, as a {@link ParallelWrite}. If a writer is lost
  *       before the replicas have its rows, the statement runs again on the same snapshot, without
  *       it.
- *   <li>They all pass through the gateway. So do rows that the client must see.
+ *   <li>They all pass through the gateway. So do rows that the client must see, or a policy test.
  * </ol>
  */
 final class WriteExecution {
@@ -56,6 +57,7 @@ final class WriteExecution {
   private final Runnable checkpoint;
   private final RowRules rules;
   private final ColumnNumbering numbering;
+  private final Optional<NewRowPolicies> policies;
   private final RowSink sink;
   private final QueryRequest request;
 
@@ -71,7 +73,15 @@ final class WriteExecution {
     this.checkpoint = checkpoint;
     rules = changes.adds() ? new RowRules(changes.table(), context) : null;
     numbering = new ColumnNumbering(context, load, changes.table(), changes.numbered());
-    sink = new RowSink(load, changes.table(), numbering, rules == null ? null : rules.checker());
+    policies =
+        switch (changes.kind()) {
+          case INSERT -> NewRowPolicies.of(context, changes.table(), Policy.Command.INSERT);
+          case UPDATE -> NewRowPolicies.of(context, changes.table(), Policy.Command.UPDATE);
+          case DELETE, COPY -> Optional.empty();
+        };
+    sink =
+        new RowSink(
+            load, changes.table(), numbering, rules == null ? null : rules.checker(), policies);
     request = context.request(changes.plan());
     distributed = QueryDriver.plan(request);
   }
@@ -89,6 +99,7 @@ final class WriteExecution {
   long run() {
     // A plan that still calls a sequence function must run once, and at the gateway.
     if (!WritePlacement.endsInTasks(distributed)
+        || policies.isPresent()
         || Determinism.sequenceCalls(request.plan()).findAny().isPresent()
         || (numbering.fillsColumns() && !numbering.canFollowTasks(rules.constraints()))) {
       return throughGateway(_ -> {});

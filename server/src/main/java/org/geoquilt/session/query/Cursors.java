@@ -12,6 +12,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.StatementDescription;
+import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -30,7 +31,12 @@ public final class Cursors {
     HELD
   }
 
-  private record Declared(Cursor cursor, StatementDescription rows, boolean binary, Life life) {}
+  private record Declared(
+      Cursor cursor,
+      StatementDescription rows,
+      boolean binary,
+      Life life,
+      StatementRights rights) {}
 
   private final Map<String, Declared> open = new HashMap<>();
 
@@ -62,7 +68,8 @@ public final class Cursors {
             declare.scrolls() ? memory : null);
     StatementDescription rows =
         new StatementDescription(List.of(), query.columns(), query.origins());
-    open.put(declare.cursor(), new Declared(cursor, rows, declare.binary(), life));
+    open.put(
+        declare.cursor(), new Declared(cursor, rows, declare.binary(), life, context.rights()));
     keep(declare, cursor);
     return new StatementResult.Done("DECLARE CURSOR");
   }
@@ -79,6 +86,7 @@ public final class Cursors {
 
   public StatementResult fetch(Statement.Fetch fetch) {
     Declared declared = named(fetch.cursor());
+    declared.rights().checkAgain();
     BatchSource wanted = wanted(fetch, declared.cursor());
     BatchSource rows =
         () -> {
@@ -162,7 +170,10 @@ public final class Cursors {
         .forEach(
             (name, each) -> {
               if (each.life() != Life.TRANSACTION && committed) {
-                open.put(name, new Declared(each.cursor(), each.rows(), each.binary(), Life.HELD));
+                open.put(
+                    name,
+                    new Declared(
+                        each.cursor(), each.rows(), each.binary(), Life.HELD, each.rights()));
               } else if (each.life() != Life.HELD) {
                 close(name);
               }

@@ -2,6 +2,7 @@ package org.geoquilt.session.query;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
@@ -23,6 +24,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.statement.Statement;
 
 /** Runs the statements that give rows and change nothing: queries, COPY TO, EXPLAIN and SHOW. */
@@ -38,13 +40,14 @@ public final class QueryStatements {
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
     PlannedQuery query =
         copy.options().format() == CopyOptions.Format.BACKUP
-            ? storedRows(context.table(copy.wholeTable()))
+            ? storedRows(context.table(copy.wholeTable()), context.rights())
             : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());
     return new StatementResult.CopyOut(writer, context.start(query.plan()));
   }
 
-  private static PlannedQuery storedRows(Table table) {
+  private static PlannedQuery storedRows(Table table, StatementRights rights) {
+    rights.requireOnAllRows(Privilege.SELECT, table);
     if (!table.storesRows()) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + table.name() + "\" stores no rows");
     }
@@ -58,7 +61,15 @@ public final class QueryStatements {
     }
     Plan plan = context.plan(explain.statement()).plan();
     BatchSource lines;
-    if (explain.analyze()) {
+    if (context.rights().conceals()) {
+      // The tiles that a plan visits, its order of joins and its costs all depend on hidden rows.
+      lines =
+          lines(
+              List.of(
+                  "The plan is not shown, since the query reads a table that you cannot read in full."),
+              explain,
+              context);
+    } else if (explain.analyze()) {
       Query query = context.start(plan);
       lines = new LazySource(() -> lines(driver.analyze(query), explain, context), query::close);
     } else {

@@ -76,7 +76,7 @@ public final class Cancellation {
   }
 
   /** Stops the open queries, those of idle cursors too. */
-  public synchronized void stopQueries(SqlException why) {
+  private void stopQueries(SqlException why) {
     List.copyOf(held).forEach(listener -> listener.accept(why));
     List.copyOf(listeners).forEach(listener -> listener.accept(why));
   }

@@ -3,9 +3,11 @@ package org.geoquilt.session.state;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.NumberRun;
-import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.SequencePosition;
@@ -67,6 +69,9 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   /** Draws so many numbers, or all that are left, as if by that many calls of {@code nextval}. */
   public synchronized SequenceCounters.Draw draw(Sequence sequence, long wanted) {
+    if (!mayFillIdentity(sequence)) {
+      checkHasEither(Privilege.USAGE, Privilege.UPDATE, sequence);
+    }
     GivenValues given =
         transaction
             .begunLoad()
@@ -75,6 +80,24 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
     SequenceCounters.Draw draw = catalog.sequences().draw(sequence, wanted, given);
     remember(sequence.oid(), draw.numbers().last());
     return draw;
+  }
+
+  /** As in PostgreSQL, who may write an identity column needs no privilege on its sequence. */
+  private boolean mayFillIdentity(Sequence sequence) {
+    Authority authority = transaction.access().authority();
+    return sequence
+        .ownedBy()
+        .filter(Sequence.OwnedBy::identity)
+        .flatMap(column -> namespace.table(column.table()))
+        .filter(table -> authority.has(Privilege.INSERT, table, Authority.ANY_COLUMN))
+        .isPresent();
+  }
+
+  private void checkHasEither(Privilege one, Privilege other, Sequence sequence) {
+    Authority authority = transaction.access().authority();
+    if (!authority.has(one, sequence)) {
+      authority.checkHas(other, sequence, Grant.WHOLE);
+    }
   }
 
   private void remember(long sequence, long number) {
@@ -103,6 +126,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   @Override
   public synchronized long currval(long sequence) {
+    checkHasEither(Privilege.USAGE, Privilege.SELECT, require(sequence));
     String name = require(sequence).name();
     if (!currentValues.containsKey(sequence)) {
       throw undefined("currval of sequence \"" + name + "\"");
@@ -126,6 +150,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   @Override
   public synchronized long setval(long oid, long value, boolean called) {
     Sequence sequence = require(oid);
+    transaction.access().authority().checkHas(Privilege.UPDATE, sequence, Grant.WHOLE);
     SequenceOptions options = sequence.options();
     if (!options.contains(value)) {
       throw new SqlException(
@@ -180,7 +205,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
     if (change.isEmpty()) {
       return PlanBuilder.mapExpressions(plan, this::withCurrentValues);
     }
-    transaction.access().require(Optional.of(Role.LOADER));
+
     transaction.requireWritable(change.get().function() + "()");
     return plan;
   }

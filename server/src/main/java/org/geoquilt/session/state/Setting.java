@@ -63,6 +63,8 @@ public record Setting(
   static final String ISOLATION = "transaction_isolation";
   public static final String USER = "session_authorization";
   static final String SUPERUSER = "is_superuser";
+  public static final String ROLE = "role";
+  static final String NO_ROLE = "none";
 
   /** Checked before any pattern, which nothing could stop. */
   private static final int MAX_NAME = 500;
@@ -77,7 +79,7 @@ public record Setting(
       List.of(
               new Setting(APPLICATION_NAME, "", true, _ -> true, false),
               reported(USER, "", "(?!)"),
-              new Setting("role", "none", false, "none"::equals, true),
+              new Setting(ROLE, NO_ROLE, false, _ -> true, false),
               free("password_encryption", "scram-sha-256", "scram-sha-256"),
               // Off, as in PostgreSQL. Set it to end statements that overrun. Its gain was not
               // measured; how they are stopped is in journal/checkpoints.md.

@@ -114,6 +114,9 @@ public final class Settings {
     }
     String original = initial.getOrDefault(key, "");
     String accepted = value == null ? original : setting.accept(value, () -> get(name), original);
+    if (key.equals(Setting.ROLE) && value != null && !accepted.equals(Setting.NO_ROLE)) {
+      access.checkCanSetRole(accepted);
+    }
     if (key.equals(Setting.LOAD_LABEL) && !isLocal) {
       labelFailure.noteSet(sessionLabel(), accepted);
     }
@@ -172,10 +175,23 @@ public final class Settings {
         .sum();
   }
 
+  /** Returns the role that SET ROLE has chosen, or else the user. */
+  public String role() {
+    String chosen = local.getOrDefault(Setting.ROLE, current.get(Setting.ROLE));
+    return chosen.equals(Setting.NO_ROLE) ? access.name() : chosen;
+  }
+
+  /** Whether a query should fail if a policy would hide rows from it, as pg_dump asks. */
+  public boolean refusesRowSecurity() {
+    String value = get("row_security");
+    return !value.isEmpty() && !Setting.isOn(value);
+  }
+
+  /** As in PostgreSQL, the role stays. */
   public void resetAll() {
     labelFailure.noteSet(sessionLabel(), initial.get(Setting.LOAD_LABEL));
-    local.keySet().removeIf(key -> !Setting.isMode(key));
-    current = Map.copyOf(initial);
+    local.keySet().removeIf(key -> !Setting.isMode(key) && !key.equals(Setting.ROLE));
+    current = with(initial, Setting.ROLE, current.get(Setting.ROLE));
   }
 
   /** The label for the next load, or null. */

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -56,6 +55,7 @@ public final class Transaction implements AutoCloseable {
 
   private final CopiedTables copied = new CopiedTables();
   private final Set<TableName> appendedTo = new HashSet<>();
+  private final TransactionRights rights = new TransactionRights();
   private int statements;
 
   /** Whether the statement at hand goes by the snapshot of the one before it. */
@@ -92,6 +92,15 @@ public final class Transaction implements AutoCloseable {
 
   public AccessControl access() {
     return access;
+  }
+
+  public TransactionRights rights() {
+    return rights;
+  }
+
+  /** Whether the statement at hand may read an older snapshot than the latest. */
+  public boolean mayLag() {
+    return lagging || isRepeatable();
   }
 
   /** The time of a statement that begins now. The first has that of the transaction. */
@@ -311,7 +320,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Returns the error to report for a failed statement; see {@link TransactionLabel#explain}. */
   public SqlException explain(SqlException failure) {
-    return label.explain(failure);
+    return label.explain(rights.censor(failure));
   }
 
   private void discardLoad() {
@@ -427,7 +436,7 @@ public final class Transaction implements AutoCloseable {
         commitLoad();
       }
     } catch (SqlException failure) {
-      throw label.explain(failure);
+      throw explain(failure);
     }
     committed = true;
     if (changesRows() && label.name() != null) {
@@ -436,8 +445,8 @@ public final class Transaction implements AutoCloseable {
   }
 
   private void commitLoad() {
-    access.require(Optional.of(Role.LOADER));
     access.confirm();
+    rights.checkAgain();
     // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
     // one.
     if (statements > 1) {

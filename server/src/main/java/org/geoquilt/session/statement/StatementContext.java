@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.ObjectClass;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
@@ -28,6 +31,8 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.activity.ConfigHoisting;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
@@ -52,6 +57,7 @@ import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.SearchPath;
+import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.planner.VirtualTable;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -101,6 +107,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   private SystemCatalog database;
   private boolean refreshing;
+  private StatementRights rights;
 
   /** Whether the queries that ran while it was planned would give any session the same rows. */
   private boolean repeatable = true;
@@ -141,6 +148,43 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.text = text;
     this.parameters = parameters;
     transaction.beginStatement(statement);
+    rights = rightsOf(transaction.access().role());
+    transaction.access().require(rights);
+  }
+
+  private StatementRights rightsOf(String role) {
+    return new StatementRights(role, new CurrentRights(transaction, services.catalog()));
+  }
+
+  @Override
+  public StatementRights rights() {
+    return rights;
+  }
+
+  /**
+   * Returns a value that stays equal for as long as the role, all memberships, and all definitions,
+   * grants and policies stay the same. A plan may be used again only under an equal one.
+   */
+  public Object rightsStamp() {
+    Object definitions =
+        transaction.mayLag() ? new Object() : snapshot().namespace().definitionStamp();
+    AccessControl access = transaction.access();
+    return List.of(definitions, access.name(), access.role(), access.roles());
+  }
+
+  /** Does work that must reach every row whatever the policies are, as a table's copy must. */
+  public <T> T unrestricted(Supplier<T> work) {
+    return with(StatementRights.unrestricted(), work);
+  }
+
+  private <T> T with(StatementRights other, Supplier<T> work) {
+    StatementRights own = rights;
+    rights = other;
+    try {
+      return work.get();
+    } finally {
+      rights = own;
+    }
   }
 
   public Transaction transaction() {
@@ -158,7 +202,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public SearchPath searchPath() {
     return SearchPath.of(
         settings.get(Setting.SEARCH_PATH),
-        transaction.access().name(),
+        transaction.access().role(),
         temporaryTables.schemaName());
   }
 
@@ -191,14 +235,25 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot create temporary relation in non-temporary schema");
     }
+    lasting.ifPresent(schema -> rights.require(Privilege.CREATE, schema));
     return lasting.orElseGet(
         () -> temporaryTables.schemaFor(transaction.load("CREATE"), transaction.access().name()));
   }
 
-  /** The identity for a relation that the session's user is about to make. */
+  /** The identity for a table or a view that the session's role is about to make. */
   public RelationIdentity newIdentity(Schema schema, String name) {
+    return newIdentity(ObjectClass.TABLE, schema, name);
+  }
+
+  public RelationIdentity newIdentity(ObjectClass objects, Schema schema, String name) {
+    NewObjects made = new NewObjects(rights.authority(), snapshot().namespace());
+    String owner = made.ownerIn(schema);
     return new RelationIdentity(
-        transaction.load("CREATE").newOid(), schema.oid(), name, transaction.access().name());
+        transaction.load("CREATE").newOid(),
+        schema.oid(),
+        name,
+        owner,
+        made.protection(objects, owner, Optional.of(schema)));
   }
 
   /** A table or a view. */
@@ -226,7 +281,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (refreshing && PRIVILEGED.contains(schema + "." + name)) {
       throw SqlException.unsupported("refreshing a view that reads " + schema + "." + name);
     }
-    return database().view(schema, name);
+    Optional<VirtualTable> table = database().view(schema, name);
+    return schema.equals("system") ? table.map(this::forReaders) : table;
+  }
+
+  private VirtualTable forReaders(VirtualTable table) {
+    return new VirtualTable(
+        table.columns(),
+        () -> {
+          rights.require(transaction.access().holding(Role.READER));
+          return table.rows().get();
+        });
   }
 
   @Override
@@ -239,7 +304,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             .call(function, arguments)
             .or(
                 () ->
-                    new SessionFunctions(settings, transaction, started, names())
+                    new SessionFunctions(settings, transaction, started, names(), currentUser())
                         .call(function, arguments));
     askedSession |= ofSession.isPresent();
     return ofSession
@@ -272,10 +337,16 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
   }
 
+  /** As in PostgreSQL, a materialised view is refreshed as its owner. */
+  private String currentUser() {
+    return refreshing ? rights.role() : transaction.access().role();
+  }
+
   private SystemCatalog database() {
     if (database == null) {
       List<SystemView> own =
-          new ArrayList<>(new SystemTables(services, transaction.access()).views());
+          new ArrayList<>(
+              new SystemTables(services, transaction.access(), () -> rights.authority()).views());
       own.add(PgSettings.view(settings));
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
@@ -288,8 +359,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       database =
           new SystemCatalog(
               settings.database(),
-              transaction.access().name(),
-              services.catalog().users().known(),
+              () -> rights.authority(),
+              transaction.access()::roles,
               this::allTables,
               services.catalog().sequences(),
               names(),
@@ -325,10 +396,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Anybody may have written the view, so it must not store what only this user may see. */
   public PlannedQuery planRefresh(Table view) {
     refreshing = true;
-    return Planner.planView(view, this);
+    StatementRights ofOwner = rightsOf(view.owningRole());
+    PlannedQuery rows = with(ofOwner, () -> Planner.planView(view, this));
+    rights.adopt(ofOwner);
+    return rows;
   }
 
   public QueryRequest request(Plan given) {
+    if (rights.appliesPolicies() && settings.refusesRowSecurity()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "query would be affected by row-level security policy");
+    }
     Plan plan =
         config.wereCalled() ? new ConfigHoisting(this::run, !declaring).apply(given) : given;
     if (Determinism.sequenceCalls(plan).findAny().isPresent()) {
@@ -391,7 +469,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private Runnable listen(Query query) {
-    return cancellation.listen(query::cancel, transaction.access().timeLimit());
+    return untilRevoked(
+        query, cancellation.listen(query::cancel, transaction.access().timeLimit()));
+  }
+
+  /** Stops the query if a change of roles takes a right from it. Returns what stops listening. */
+  private Runnable untilRevoked(Query query, Runnable stopListening) {
+    Runnable stopWatching = transaction.access().watch(rights, query::cancel);
+    return () -> {
+      stopListening.run();
+      stopWatching.run();
+    };
   }
 
   public String setting(String name) {
@@ -417,7 +505,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     Query query = startShard(plan);
     Runnable stopListening =
         cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());
-    return new PinnedQuery(query, sharedPin(), memory, stopListening, cancellation);
+    return new PinnedQuery(
+        query, sharedPin(), memory, untilRevoked(query, stopListening), cancellation);
   }
 
   private SnapshotPin sharedPin() {
@@ -441,14 +530,20 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private Plan sharded(QueryRequest request, ResultShard shard) {
-    return shard.of(
-        QueryDriver.plan(request),
-        repeatable && Determinism.isRepeatable(request.plan()),
-        request.snapshot().layout());
+    // The shard in which a row comes would tell where it lies.
+    return rights.conceals()
+        ? shard.undivided(QueryDriver.plan(request))
+        : shard.of(
+            QueryDriver.plan(request),
+            repeatable && Determinism.isRepeatable(request.plan()),
+            request.snapshot().layout());
   }
 
   @Override
   public void close() {
+    if (transaction.hasChanges()) {
+      transaction.rights().add(rights);
+    }
     transaction.endStatement();
   }
 }

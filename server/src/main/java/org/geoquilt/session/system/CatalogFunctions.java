@@ -30,10 +30,6 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   /** Null if there is no such function. */
   Expr call(String function) {
     return switch (function) {
-      case "has_schema_privilege", "has_database_privilege" -> privileges().hasPrivilege(1);
-      case "has_table_privilege", "has_any_column_privilege" -> onRelation(1);
-      case "has_column_privilege" -> onRelation(2);
-      case "pg_has_role" -> privileges().hasRole();
       case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
       case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
           new Constant(0L, Type.BOOLEAN);
@@ -62,7 +58,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
               new PgConstraints(database)
                   .all().stream().map(each -> row(each.oid(), each.definition())));
       case "pg_get_indexdef" -> indexDefinition();
-      case "pg_get_userbyid" -> new Constant(database.user(), Type.NAME);
+
       case "pg_encoding_to_char" -> new Constant("UTF8", Type.NAME);
       case "pg_table_is_visible" ->
           lookUp(
@@ -93,41 +89,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       // As for a table without statistics. Clients then ask for the exact extent.
       case "st_estimatedextent" -> new Constant(null, Type.BOX2D);
       case "find_srid" -> findSrid();
-      default -> null;
+      default -> new PrivilegeFunctions(database, arguments).call(function);
     };
-  }
-
-  /** NULL for a constant number that is no table's, or no column's. */
-  private Expr onRelation(int objectArguments) {
-    Expr held = privileges().hasPrivilege(objectArguments);
-    List<Expr> object =
-        arguments.subList(arguments.size() - objectArguments - 1, arguments.size() - 1);
-    if (!(Expressions.cast(new OidAliases(database).regclass(object.getFirst()), Type.OID)
-        instanceof Constant(Long oid, Type _))) {
-      return held;
-    }
-    return database.relations().stream()
-            .anyMatch(
-                each -> each.oid() == oid && (objectArguments == 1 || has(each, object.getLast())))
-        ? held
-        : new Constant(null, Type.BOOLEAN);
-  }
-
-  /** PostgreSQL keeps the number of a dropped column, so only one from the catalog is certain. */
-  private static boolean has(PgRelation relation, Expr column) {
-    if (column instanceof Constant(String name, Type _) && !name.equals("oid")) {
-      Column.positions(relation.columns(), List.of(name));
-    } else if (column instanceof Constant(Long number, Type _)) {
-      if (number != 0 && number <= relation.columns().size()) {
-        throw SqlException.unsupported("naming a column by a constant number");
-      }
-      return false;
-    }
-    return true;
-  }
-
-  private PrivilegeFunctions privileges() {
-    return new PrivilegeFunctions(database, arguments);
   }
 
   /** No other object has a comment, or the OID of a relation. */

@@ -10,12 +10,6 @@ final class EmptyCatalogs {
           empty("pg_collation", "oid oid, collname name, collnamespace oid"),
           empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
           empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
-          empty(
-              "pg_policy",
-              """
-              oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
-              polqual text, polwithcheck text
-              """),
           empty("pg_publication", "oid oid, pubname name, puballtables bool"),
           empty("pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
           empty(

@@ -5,6 +5,7 @@ import static org.geoquilt.session.system.SystemView.row;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TypeModifierText;
@@ -45,7 +46,9 @@ record InformationSchema(SystemCatalog database) {
 
   /** The standard has no materialised views. */
   private Stream<PgRelation> relations() {
-    return database.relations().stream().filter(each -> !each.kind().equals("m"));
+    return database.relations().stream()
+        .filter(each -> !each.kind().equals("m"))
+        .filter(each -> database.allows(each, Authority::hasAnyPrivilege));
   }
 
   private Object[] table(PgRelation table) {

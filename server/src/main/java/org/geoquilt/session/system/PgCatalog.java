@@ -5,6 +5,9 @@ import static org.geoquilt.session.system.SystemView.row;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -18,18 +21,26 @@ record PgCatalog(SystemCatalog database) {
     return List.of(
         view(
             "pg_namespace",
-            "oid oid, nspname name, nspowner oid=10, nspacl _text=null",
-            () -> database.schemas().entrySet().stream().map(e -> row(e.getValue(), e.getKey()))),
+            "oid oid, nspname name, nspowner oid, nspacl _text",
+            () ->
+                database.schemas().entrySet().stream()
+                    .map(
+                        e ->
+                            row(
+                                e.getValue(),
+                                e.getKey(),
+                                rights().owner(e.getValue()),
+                                rights().acl(e.getValue())))),
         view(
             "pg_class",
             """
             oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0,
-            relowner oid=10, relam oid, reltablespace oid=0, relpages int4=0, reltuples float4,
+            relowner oid, relam oid, reltablespace oid=0, relpages int4=0, reltuples float4,
             reltoastrelid oid=0, relhasindex bool, relisshared bool=f, relpersistence char,
             relkind char, relnatts int2, relchecks int2, relhasrules bool=f,
-            relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
-            relforcerowsecurity bool=f, relispopulated bool, relreplident char=d,
-            relispartition bool=f, relacl _text=null, reloptions _text=null, relpartbound text=null
+            relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool,
+            relforcerowsecurity bool, relispopulated bool, relreplident char=d,
+            relispartition bool=f, relacl _text, reloptions _text, relpartbound text=null
             """,
             () ->
                 Stream.concat(
@@ -45,9 +56,9 @@ record PgCatalog(SystemCatalog database) {
             attnum int2, attndims int4=0, atttypmod int4, attstorage char=p, attcompression char=,
             attnotnull bool, atthasdef bool, atthasmissing bool=f, attidentity char,
             attgenerated char, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
-            attcollation oid=0, attacl _text=null, attoptions _text=null, attfdwoptions _text=null
+            attcollation oid=0, attacl _text, attoptions _text=null, attfdwoptions _text=null
             """,
-            () -> Stream.concat(database.attributes(), rowIds()).map(PgCatalog::attribute)),
+            () -> Stream.concat(database.attributes(), rowIds()).map(this::attribute)),
         view(
             "pg_type",
             """
@@ -71,11 +82,17 @@ record PgCatalog(SystemCatalog database) {
             () -> Stream.<Object[]>of(row(database.name()))),
         view(
             "pg_tables",
-            "schemaname name, tablename name, tableowner name",
+            "schemaname name, tablename name, tableowner name, rowsecurity bool",
             () ->
                 database.tables().stream()
                     .filter(PgRelation::isTable)
-                    .map(table -> row(table.schema(), table.name(), database.user()))),
+                    .map(
+                        table ->
+                            row(
+                                table.schema(),
+                                table.name(),
+                                database.object(table.oid()).orElseThrow().owningRole(),
+                                rights().has(table.oid(), Protection.Option.ROW_SECURITY)))),
         // Tools look for these two to learn whether PostGIS is there, and in which schema.
         view(
             "pg_proc",
@@ -109,22 +126,37 @@ record PgCatalog(SystemCatalog database) {
     return new SystemView("pg_catalog", name, layout, rows);
   }
 
+  private PrivilegeViews rights() {
+    return new PrivilegeViews(database);
+  }
+
   private Object[] relation(PgRelation relation, long method) {
+    boolean mayCount =
+        database.allows(
+            relation,
+            (role, stored) ->
+                role.has(Privilege.SELECT, stored, Authority.ANY_COLUMN)
+                    && !role.isSubjectToPolicies(stored));
     return row(
         relation.oid(),
         relation.name(),
         database.oidOfSchema(relation.schema()),
+        rights().owner(relation.oid()),
         method,
-        (double) (float) relation.rows(),
+        mayCount ? (double) (float) relation.rows() : -1.0,
         !relation.indexRules().isEmpty(),
         relation.isTemporary() ? "t" : "p",
         relation.kind(),
         relation.columns().size(),
         relation.rules().stream().filter(TableRule.Check.class::isInstance).count(),
-        relation.isPopulated());
+        rights().has(relation.oid(), Protection.Option.ROW_SECURITY),
+        rights().has(relation.oid(), Protection.Option.FORCE_ROW_SECURITY),
+        relation.isPopulated(),
+        rights().acl(relation.oid()),
+        rights().options(relation.oid()));
   }
 
-  private static Object[] attribute(Attribute attribute) {
+  private Object[] attribute(Attribute attribute) {
     Column column = attribute.column();
     List<TableRule> rules = attribute.relation().rules();
     boolean generated =
@@ -144,7 +176,8 @@ record PgCatalog(SystemCatalog database) {
         rules.contains(new TableRule.Identity(column.name(), true))
             ? "a"
             : rules.contains(new TableRule.Identity(column.name(), false)) ? "d" : "",
-        generated ? "s" : "");
+        generated ? "s" : "",
+        rights().acl(attribute));
   }
 
   private Object[] type(Type type) {

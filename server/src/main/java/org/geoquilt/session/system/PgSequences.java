@@ -79,7 +79,7 @@ record PgSequences(SystemCatalog database, SequenceCounters counters) {
     return row(
         database.schemaOf(sequence),
         sequence.name(),
-        database.user(),
+        sequence.owningRole(),
         NamedOid.of(options.type().oid(), options.type().sqlName()),
         options.start(),
         options.min(),
@@ -87,7 +87,9 @@ record PgSequences(SystemCatalog database, SequenceCounters counters) {
         options.increment(),
         options.cycle(),
         options.cache(),
-        position.called() ? position.last() : null);
+        position.called() && database.authority().hasAnyPrivilege(sequence)
+            ? position.last()
+            : null);
   }
 
   private Object[] standard(Sequence sequence) {

@@ -43,7 +43,7 @@ public record PgStatActivity(GatewayServices services, AccessControl access) {
         row(
             backend.database(),
             backend.pid(),
-            accounts.find(backend.user()).map(new RoleViews(accounts)::oid).orElse(null),
+            accounts.find(backend.user()).map(new RoleViews(() -> accounts)::oid).orElse(null),
             backend.user(),
             work.applicationName(),
             client.getHost(),

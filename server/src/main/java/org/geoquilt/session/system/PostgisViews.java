@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Type;
@@ -40,7 +41,15 @@ record PostgisViews(SystemCatalog database) {
         coord_dimension int4, srid int4, type %s
         """
             .formatted(type.sqlName(), type == Type.GEOMETRY ? "varchar" : "text"),
-        () -> database.storedAttributes().filter(a -> a.column().type() == type).map(this::column));
+        () ->
+            database
+                .storedAttributes()
+                .filter(a -> a.column().type() == type)
+                .filter(
+                    a ->
+                        database.allows(
+                            a.relation(), (role, table) -> role.has(Privilege.SELECT, table)))
+                .map(this::column));
   }
 
   private Object[] column(Attribute attribute) {

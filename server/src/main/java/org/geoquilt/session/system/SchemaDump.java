@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
@@ -26,6 +27,7 @@ import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
 import org.geoquilt.sql.planner.ViewText;
@@ -81,8 +83,51 @@ public record SchemaDump(
     sequences.beforeTables(ofSequence);
     usedFirst(namespace).forEach(table -> addTable(table, namespace, rows));
     sequences.afterTables(ofSequence);
-    accounts.get().ifPresent(all -> addRoles(all, rows));
+    accounts
+        .get()
+        .ifPresent(
+            all -> {
+              addRoles(all, rows);
+              addRights(namespace, all, rows);
+            });
     return rows.stream();
+  }
+
+  /** These come last, since they name both relations and roles. */
+  private static void addRights(Namespace namespace, Accounts accounts, List<Object[]> rows) {
+    for (User user : accounts.users()) {
+      if (!user.inheritance().groups().isEmpty()) {
+        rows.add(
+            row(
+                rows.size(),
+                "membership",
+                user.name(),
+                "GRANT %s TO %s".formatted(names(user.inheritance().groups()), name(user.name())),
+                null));
+      }
+    }
+    RightsDump rights = new RightsDump(namespace, new RoleGraph(accounts)::exists);
+    for (CatalogObject object : namespace.lastingObjects().toList()) {
+      switch (object) {
+        case Schema schema ->
+            rights
+                .of(schema)
+                .forEach(
+                    sql -> rows.add(row(rows.size(), "schema rights", schema.name(), sql, null)));
+        case Relation relation ->
+            rights
+                .of(relation)
+                .forEach(
+                    sql ->
+                        rows.add(
+                            row(
+                                rows.size(),
+                                "rights",
+                                dumpedName(relation, namespace).listed(),
+                                sql,
+                                null)));
+      }
+    }
   }
 
   /** The name in a dump, which is read with only public on the search path. */
@@ -255,7 +300,9 @@ public record SchemaDump(
     return "CREATE USER %s %s%s PASSWORD %s%s"
         .formatted(
             name(user.name()),
-            user.mayLogIn() ? "LOGIN" : "NOLOGIN",
+            (user.mayLogIn() ? "LOGIN" : "NOLOGIN")
+                + (user.inheritance().inherits() ? "" : " NOINHERIT")
+                + (user.inheritance().bypassesRowSecurity() ? " BYPASSRLS" : ""),
             user.connectionLimit() == User.NO_LIMIT
                 ? ""
                 : " CONNECTION LIMIT " + user.connectionLimit(),

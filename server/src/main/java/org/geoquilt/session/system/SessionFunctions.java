@@ -22,7 +22,11 @@ import org.geoquilt.sql.planner.NameResolver;
  * constants while planning, so every task sees one value.
  */
 public record SessionFunctions(
-    Settings settings, Transaction transaction, Instant statementStarted, NameResolver names) {
+    Settings settings,
+    Transaction transaction,
+    Instant statementStarted,
+    NameResolver names,
+    String currentUser) {
   private static final Pattern ENGLISH = Pattern.compile("(?i)(|c|posix|en_us|en_gb)(\\..*)?");
 
   public Optional<Expr> call(String function, List<Expr> arguments) {
@@ -63,8 +67,8 @@ public record SessionFunctions(
       case "clock_timestamp" -> clock();
       case "localtimestamp" -> atZone(now, Type.TIMESTAMP);
       case "current_date" -> atZone(now, Type.DATE);
-      case "current_user", "session_user", "current_role", "user" ->
-          new Constant(settings.get(Setting.USER), Type.NAME);
+      case "current_user", "current_role", "user" -> new Constant(currentUser, Type.NAME);
+      case "session_user" -> new Constant(settings.get(Setting.USER), Type.NAME);
       case "current_database", "current_catalog" -> new Constant(settings.database(), Type.NAME);
       case "current_schema" ->
           new Constant(names.currentSchemas(false).stream().findFirst().orElse(null), Type.NAME);

@@ -1,13 +1,18 @@
 package org.geoquilt.session.system;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
@@ -20,7 +25,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.metadata.SequenceCounters;
-import org.geoquilt.security.Accounts;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.planner.VirtualTable;
@@ -36,8 +41,9 @@ public final class SystemCatalog {
   private static final long FIRST_VIEW_OID = 17_000;
 
   private final String name;
-  private final String user;
-  private final Accounts accounts;
+  private final Supplier<Authority> authority;
+  private final Supplier<RoleGraph> roles;
+  private final Supplier<Map<Long, CatalogObject>> objects = Suppliers.memoize(this::listObjects);
   private final Supplier<Snapshot> snapshot;
   private final NameResolver names;
   private final List<SystemView> views = new ArrayList<>();
@@ -45,15 +51,15 @@ public final class SystemCatalog {
   /** The session adds the views that only it can fill. */
   public SystemCatalog(
       String name,
-      String user,
-      Accounts accounts,
+      Supplier<Authority> authority,
+      Supplier<RoleGraph> roles,
       Supplier<Snapshot> snapshot,
       SequenceCounters counters,
       NameResolver names,
       List<SystemView> ownViews) {
     this.name = name;
-    this.user = user;
-    this.accounts = accounts;
+    this.authority = authority;
+    this.roles = Suppliers.memoize(roles::get);
     this.snapshot = snapshot;
     this.names = names;
     views.addAll(ownViews);
@@ -64,7 +70,8 @@ public final class SystemCatalog {
     views.addAll(EmptyCatalogs.VIEWS);
     views.addAll(new InformationSchema(this).views());
     views.addAll(new PostgisViews(this).views());
-    views.addAll(new RoleViews(accounts).views());
+    views.addAll(roleViews().views());
+    views.addAll(new PrivilegeViews(this).views());
   }
 
   public Optional<VirtualTable> view(String schema, String view) {
@@ -83,12 +90,38 @@ public final class SystemCatalog {
     return name;
   }
 
-  String user() {
-    return user;
+  /** Returns that of the statement's role. */
+  Authority authority() {
+    return authority.get();
   }
 
-  Accounts accounts() {
-    return accounts;
+  RoleGraph roles() {
+    return roles.get();
+  }
+
+  RoleViews roleViews() {
+    return new RoleViews(() -> roles().accounts());
+  }
+
+  Namespace namespace() {
+    return snapshot.get().namespace();
+  }
+
+  /** Returns the stored schema or relation that is listed under this OID. */
+  Optional<CatalogObject> object(long shownOid) {
+    return Optional.ofNullable(objects.get().get(shownOid));
+  }
+
+  private Map<Long, CatalogObject> listObjects() {
+    Map<Long, CatalogObject> all = new HashMap<>();
+    namespace().schemas().forEach(schema -> all.put(oidOfSchema(schema.name()), schema));
+    namespace().relations().forEach(relation -> all.put(Oids.shown(relation.oid()), relation));
+    return all;
+  }
+
+  /** Whether the statement's role passes a test on a relation. It always does on a system view. */
+  boolean allows(PgRelation relation, BiPredicate<Authority, CatalogObject> test) {
+    return object(relation.oid()).map(stored -> test.test(authority(), stored)).orElse(true);
   }
 
   /** The OID of each schema, but for the temporary ones of other sessions. */

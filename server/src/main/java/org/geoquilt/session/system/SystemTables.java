@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
@@ -27,12 +29,23 @@ import org.geoquilt.tiling.Tile;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
-/** The schema {@code system}: the whole cluster as it is now, whatever the transaction sees. */
-public record SystemTables(GatewayServices services, AccessControl access) {
+/**
+ * The schema {@code system}: the whole cluster as it is now, whatever the transaction sees.
+ *
+ * @param reader the role for whose eyes the rows are
+ */
+public record SystemTables(
+    GatewayServices services, AccessControl access, Supplier<Authority> reader) {
   /** The outermost tiles are unbounded, and are drawn up to here: past any map in metres. */
   private static final Box DRAWN = new Box(-0x1p30, -0x1p30, 0x1p30, 0x1p30);
 
   public List<SystemView> views() {
+    return uncensoredViews().stream()
+        .map(new PlaceCensor(services.catalog(), reader)::apply)
+        .toList();
+  }
+
+  private List<SystemView> uncensoredViews() {
     return List.of(
         new SystemView(
             "system",

@@ -28,7 +28,7 @@ const openExample = choice(byId("examples"), (index) => {
   const { tables, examples } = listed;
   if (byId("query").hidden) chooseView("query");
   editor.replace(examples[index].sql);
-  if (tables.reduce((sum, table) => sum + table.rows, 0) <= SMALL_DATABASE_ROWS) query.run(examples[index].sql);
+  if (tables.reduce((sum, table) => sum + (table.rows < 0 ? Infinity : table.rows), 0) <= SMALL_DATABASE_ROWS) query.run(examples[index].sql);
 });
 
 function tableEntry(table, index) {
@@ -45,7 +45,8 @@ function tableEntry(table, index) {
       if (!inView(table.place.extent)) show(table.place.extent);
     },
   });
-  const size = element("small", { title: plural(table.rows, "row") }, compact(table.rows));
+  // A negative count means that a policy hides some of the rows.
+  const size = table.rows < 0 ? element("small", {}) : element("small", { title: plural(table.rows, "row") }, compact(table.rows));
   const columns = table.columns.map(({ name, type }) => element("li", {}, name, element("small", {}, type)));
   return element("li", {}, tick,
     element("details", {}, element("summary", {}, table.name, size), element("ul", {}, ...columns)));

@@ -1,0 +1,261 @@
+package org.geoquilt.sql.planner;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.TableScan;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Grant;
+import org.geoquilt.catalog.Policy;
+import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.translator.Bindings;
+import org.geoquilt.sql.translator.ColumnLineage;
+import org.geoquilt.sql.translator.ColumnUses;
+import org.geoquilt.sql.translator.ViewQuery;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * Checks the privileges of one query on its tables and views, and gives it only the rows that it
+ * may reach. A view's query and a policy's condition each have their own, since a view reads as its
+ * owner.
+ */
+final class TableAccess {
+  private final NameEnvironment environment;
+  private final StatementRights rights;
+  private final String role;
+
+  /** The oids of the tables whose policies lead to this query. */
+  private final Set<Long> expanding;
+
+  /** Has a table for each mention of one that the statement's role cannot read in full. */
+  private final List<Table> concealed;
+
+  private Supplier<ColumnUses> uses;
+
+  /** The mention whose rows are updated or deleted, or null. */
+  private TableScan target;
+
+  private Policy.Command targetCommand;
+
+  TableAccess(NameEnvironment environment, StatementRights rights) {
+    this(environment, rights, rights.role(), Set.of(), new ArrayList<>());
+  }
+
+  private TableAccess(
+      NameEnvironment environment,
+      StatementRights rights,
+      String role,
+      Set<Long> expanding,
+      List<Table> concealed) {
+    this.environment = environment;
+    this.rights = rights;
+    this.role = role;
+    this.expanding = expanding;
+    this.concealed = concealed;
+  }
+
+  TableAccess forView(Table view) {
+    return new TableAccess(environment, rights, readerOf(view), expanding, concealed);
+  }
+
+  private String readerOf(Table view) {
+    Table current = rights.current(view);
+    return current.protection().has(Protection.Option.SECURITY_INVOKER)
+        ? rights.role()
+        : current.owningRole();
+  }
+
+  /** Fails with 42P17 if the policies on the table's stored rows lead back to themselves. */
+  TableAccess forPolicyOf(Table table, boolean ofStoredRows) {
+    if (expanding.contains(table.oid())) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "infinite recursion detected in policy for relation \"" + table.name() + "\"");
+    }
+    return new TableAccess(
+        environment,
+        rights,
+        role,
+        ofStoredRows ? Sets.union(expanding, Set.of(table.oid())) : expanding,
+        new ArrayList<>());
+  }
+
+  StatementRights rights() {
+    return rights;
+  }
+
+  Authority authority() {
+    return rights.authorityOf(role);
+  }
+
+  /** Says which query is about to be translated. */
+  void begin(RelNode query) {
+    uses = Suppliers.memoize(() -> new ColumnUses(query, 0));
+  }
+
+  /**
+   * Says that the query selects the rows that an UPDATE or a DELETE changes. Their table is the
+   * first in its FROM clause, and their ids and columns are its first outputs.
+   */
+  void beginChange(RelNode query, Table table, Policy.Command command) {
+    uses = Suppliers.memoize(() -> new ColumnUses(query, 1 + table.columns().size()));
+    RelNode first = query;
+    while (!(first instanceof TableScan)) {
+      first = first.getInput(0);
+    }
+    target = (TableScan) first;
+    targetCommand = command;
+  }
+
+  void checkCanRead(Sequence sequence) {
+    rights.require(role, Privilege.SELECT, sequence, Grant.WHOLE);
+  }
+
+  private void checkCanRead(BoundTable bound, TableScan mention) {
+    Table table = bound.table();
+    if (authority().has(Privilege.SELECT, rights.current(table))) {
+      rights.require(role, Privilege.SELECT, table, Grant.WHOLE);
+    } else {
+      rights.require(role, Privilege.SELECT, table, Authority.ANY_COLUMN);
+      namedColumns(bound, mention)
+          .forEach(column -> rights.require(role, Privilege.SELECT, table, column));
+    }
+  }
+
+  /** Returns the ids of the columns that the query names. A row's id counts as the whole table. */
+  private List<Integer> namedColumns(BoundTable bound, TableScan mention) {
+    return uses.get().of(mention).stream()
+        .mapToObj(
+            at ->
+                at < bound.positions().size()
+                    ? bound.table().columnIds().ids().get(bound.positions().get(at))
+                    : Grant.WHOLE)
+        .toList();
+  }
+
+  /** See {@link Bindings#permittedRows}. */
+  Plan rows(BoundTable bound, TableScan mention, StatementBindings bindings) {
+    Table table = rights.current(bound.table());
+    List<Policy.Command> commands = commandsOf(bound, mention);
+    if (commands.contains(Policy.Command.SELECT)) {
+      checkCanRead(bound, mention);
+    }
+    if (!rights.canReadAll(table, environment.snapshot().namespace())) {
+      rights.noteConcealedData();
+      concealed.add(table);
+    }
+    Plan rows =
+        authority().isSubjectToPolicies(table)
+            ? filtered(bound, mention, commands, bindings)
+            : bound.scan();
+    int tiled = Column.tiledAmong(table.columns());
+    boolean hidesPlaces =
+        tiled >= 0
+            && commands.contains(Policy.Command.SELECT)
+            && !authority().has(Privilege.SELECT, table, table.columnIds().ids().get(tiled));
+    return hidesPlaces
+        ? Fence.securityBarrier(rows, SortKey.ascending(List.of(bound.positions().size())))
+        : rows;
+  }
+
+  /** An UPDATE or a DELETE also reads its table if it names any of that table's columns. */
+  private List<Policy.Command> commandsOf(BoundTable bound, TableScan mention) {
+    if (!mention.equals(target)) {
+      return List.of(Policy.Command.SELECT);
+    } else if (namedColumns(bound, mention).isEmpty()) {
+      return List.of(targetCommand);
+    }
+    rights.noteReadsChangedRows();
+    return List.of(Policy.Command.SELECT, targetCommand);
+  }
+
+  private Plan filtered(
+      BoundTable bound,
+      TableScan mention,
+      List<Policy.Command> commands,
+      StatementBindings bindings) {
+    Table table = rights.current(bound.table());
+    // Rows that the workers wrote are numbered by place, so a gap in the ids would show a hidden
+    // one.
+    if (namedColumns(bound, mention).contains(Grant.WHOLE)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for the row ids of table " + table.name(),
+          "A table with row security needs a primary key to tell its rows apart.",
+          null);
+    }
+    rights.notePolicies();
+    Plan rows =
+        RowSecurity.filterStoredRows(BoundTable.whole(table).scan(), table, commands, bindings);
+    List<Expr> all = PlanBuilder.columns(rows);
+    return PlanBuilder.project(
+        rows,
+        PlanBuilder.concat(
+            bound.positions().stream().map(all::get).toList(), List.of(all.getLast())));
+  }
+
+  /** See {@link Bindings#enterView}. */
+  Supplier<Bindings.Barrier> enterView(Table view, ViewQuery query, TableScan mention) {
+    checkCanRead(BoundTable.whole(view), mention);
+    int before = concealed.size();
+    return () -> {
+      List<Table> hidden = concealed.subList(before, concealed.size());
+      if (hidden.isEmpty() || readerOf(view).equals(rights.role())) {
+        return Bindings.Barrier.NONE;
+      }
+      List<Long> placed =
+          new ArrayList<>(
+              hidden.stream()
+                  .filter(table -> Column.tiledAmong(table.columns()) >= 0)
+                  .map(Table::oid)
+                  .toList());
+      // A table that is mentioned twice stays in the list, since only one mention may be shown.
+      tablesWithPlacesShown(query).forEach(placed::remove);
+      return placed.isEmpty() ? Bindings.Barrier.ROWS : Bindings.Barrier.ROWS_AND_ORDER;
+    };
+  }
+
+  /** Returns the oids of the tables whose tiled column is, unchanged, a column of the view. */
+  private static Set<Long> tablesWithPlacesShown(ViewQuery view) {
+    return IntStream.range(0, view.names().size())
+        .boxed()
+        .flatMap(column -> tableTiledBy(view, column).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Optional<Long> tableTiledBy(ViewQuery view, int column) {
+    if (column >= view.names().size()
+        || !(ColumnLineage.of(view.root(), column)
+            instanceof ColumnLineage.Read(TableName name, int index))) {
+      return Optional.empty();
+    }
+    StatementBindings bindings = (StatementBindings) view.bindings();
+    Optional<ViewQuery> inner = bindings.view(name);
+    return inner.isPresent()
+        ? tableTiledBy(inner.get(), index)
+        : bindings
+            .stored(name)
+            .filter(
+                bound ->
+                    bound.positions().indexOf(Column.tiledAmong(bound.table().columns())) == index)
+            .map(bound -> bound.table().oid());
+  }
+}

@@ -1,0 +1,64 @@
+package org.geoquilt.session.ddl;
+
+import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * Checks that a statement's role may change the objects that the statement names. The right to
+ * create is checked where the schema is chosen, and a missing object is left to the statement.
+ */
+record DefinitionRights(StatementContext context) {
+  void check(Statement.Definition statement) {
+    switch (statement) {
+      case Statement.AlterTable alter -> checkCanAlter(alter.table());
+      case Statement.AlterSequence alter -> checkCanAlter(alter.name());
+      case Statement.Comment comment -> checkCanAlter(comment.table());
+      case Statement.CreateIndex create -> checkCanAlter(create.table());
+      case Statement.Refresh refresh -> checkCanAlter(refresh.view());
+      case Statement.AlterRelation alter -> checkCanAlter(alter.name());
+      case Statement.AlterSchema alter -> checkCanAlterSchema(alter.name());
+      case Statement.DropSchema drop -> drop.names().forEach(this::checkCanAlterSchema);
+      case Statement.Drop drop -> drop.names().forEach(this::checkCanDrop);
+      case Statement.DropGeometryTable function -> check(function.drop());
+      case Statement.CreateTableLike like ->
+          context.rights().require(Privilege.SELECT, context.table(like.model()));
+      case Statement.CreateTable _,
+          Statement.CreateTableAs _,
+          Statement.CreateView _,
+          Statement.CreateSequence _,
+          Statement.CreateSchema _,
+          Statement.Temporary _,
+          Statement.ChangeRights _ -> {}
+    }
+  }
+
+  private void checkCanAlter(TableName name) {
+    context.names().find(name).ifPresent(this::checkCanAlter);
+  }
+
+  void checkCanAlter(CatalogObject object) {
+    CatalogObject current = context.rights().current(object);
+    context.rights().require(authority -> authority.checkCanAlter(current));
+  }
+
+  private void checkCanAlterSchema(String name) {
+    context.snapshot().namespace().schema(name).ifPresent(this::checkCanAlter);
+  }
+
+  private void checkCanDrop(TableName name) {
+    context
+        .names()
+        .findInAnySession(name)
+        .map(context.rights()::current)
+        .ifPresent(
+            relation -> {
+              Schema schema =
+                  context.rights().current(context.snapshot().namespace().schemaOf(relation));
+              context.rights().require(authority -> authority.checkCanDrop(relation, schema));
+            });
+  }
+}

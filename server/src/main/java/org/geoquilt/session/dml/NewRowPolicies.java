@@ -1,0 +1,65 @@
+package org.geoquilt.session.dml;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Policy;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.planner.RowSecurity;
+
+/**
+ * Refuses the new rows that a table's policies do not allow. A condition may read other tables, so
+ * each batch is tested by a query, on the snapshot from before the statement.
+ */
+final class NewRowPolicies {
+  private final StatementContext context;
+  private final Table table;
+  private final Policy.Command command;
+  private final Snapshot snapshot;
+
+  private NewRowPolicies(StatementContext context, Table table, Policy.Command command) {
+    this.context = context;
+    this.table = table;
+    this.command = command;
+    snapshot =
+        request(Batch.ofRows(table.columns().stream().map(Column::type).toList(), List.of()))
+            .snapshot();
+  }
+
+  /** Returns nothing if the table's policies do not apply to the statement's role. */
+  static Optional<NewRowPolicies> of(
+      StatementContext context, Table table, Policy.Command command) {
+    return context.rights().isSubjectToPolicies(table)
+        ? Optional.of(new NewRowPolicies(context, table, command))
+        : Optional.empty();
+  }
+
+  private QueryRequest request(Batch rows) {
+    return context.request(
+        PlanBuilder.project(
+            RowSecurity.filterNewRows(rows, table, command, context), List.of(Expr.TRUE)));
+  }
+
+  /** Fails with 42501 unless all the rows pass. */
+  void check(Batch rows) {
+    QueryRequest planned = request(rows);
+    QueryRequest request =
+        new QueryRequest(
+            planned.plan(), snapshot, planned.client(), planned.sql(), planned.exchangeLimits());
+    if (DmlStatements.drain(context.run(request, QueryDriver.plan(request)), () -> {}, _ -> {})
+        < rows.size()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "new row violates row-level security policy for table \"" + table.name() + "\"");
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package org.geoquilt.session.system;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.metadata.Catalog;
+
+/**
+ * Keeps the system tables from showing where hidden rows lie. The tiles are smallest where rows are
+ * densest, and the workers that a query asks tell where a table has any. So a reader from whom a
+ * policy hides rows gets only the columns that are listed here, and no rows of other tables.
+ */
+record PlaceCensor(Catalog catalog, Supplier<Authority> reader) {
+  private static final Map<String, Set<String>> HARMLESS =
+      Map.of(
+          "workers", Set.of("name", "host", "state"),
+          "coordinators", Set.of("name", "state", "leader"),
+          "loads", Set.of("label", "state", "version", "rows", "user_name", "digest", "tables"),
+          "queries",
+              Set.of("id", "application_name", "sql", "state", "snapshot", "user_name", "pid"),
+          "progress", Set.of("id", "application_name"));
+
+  SystemView apply(SystemView view) {
+    return new SystemView(view.schema(), view.name(), view.layout(), () -> rows(view));
+  }
+
+  private Stream<Object[]> rows(SystemView view) {
+    Set<String> shown = HARMLESS.getOrDefault(view.name(), Set.of());
+    List<String> columns = view.columns().stream().map(Column::name).toList();
+    if (shown.containsAll(columns) || !hidesRows()) {
+      return view.rows().get();
+    }
+    return shown.isEmpty()
+        ? Stream.empty()
+        : view.rows()
+            .get()
+            .map(
+                values ->
+                    IntStream.range(0, values.length)
+                        .mapToObj(at -> shown.contains(columns.get(at)) ? values[at] : null)
+                        .toArray());
+  }
+
+  private boolean hidesRows() {
+    Authority authority = reader.get();
+    if (authority.holds(Role.ADMINISTRATOR)) {
+      return false;
+    }
+    Namespace namespace = catalog.latest().namespace();
+    return namespace.tables().stream()
+        .anyMatch(table -> authority.isSubjectToPolicies(table) && !namespace.isTemporary(table));
+  }
+}
