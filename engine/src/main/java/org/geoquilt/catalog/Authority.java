@@ -68,9 +68,13 @@ public record Authority(String name, Set<String> roles, boolean bypassesRowSecur
   }
 
   public boolean hasAnyPrivilege(CatalogObject object) {
+    return hasAnyPrivilege(object, ANY_COLUMN);
+  }
+
+  public boolean hasAnyPrivilege(CatalogObject object, int column) {
     return owns(object)
         || ObjectClass.of(object).privileges().stream()
-            .anyMatch(privilege -> has(privilege, object, ANY_COLUMN));
+            .anyMatch(privilege -> has(privilege, object, column));
   }
 
   /** Returns the {@link Grant#grantor} in whose name it can grant the privilege, if it can. */

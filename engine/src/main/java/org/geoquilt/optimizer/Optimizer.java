@@ -8,6 +8,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
+import org.geoquilt.optimizer.adaptive.EagerErrors;
 import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -42,7 +43,8 @@ public final class Optimizer {
   }
 
   /** The same, with other limits to what one node is given. */
-  public static Plan plan(Plan logical, Snapshot snapshot, ExchangeLimits limits) {
+  public static Plan plan(Plan logical, Snapshot stored, ExchangeLimits limits) {
+    Snapshot snapshot = Concealment.forPlanning(logical, stored);
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
     Plan pushed =
         new CoordinateWindow(estimates)
@@ -74,7 +76,11 @@ public final class Optimizer {
    * @param gateway runs a distributed plan
    */
   public static Plan adaptQuery(Plan plan, Snapshot snapshot, Function<Plan, BatchSource> gateway) {
-    return new SridResolution(rows -> gateway.apply(distribute(rows, snapshot))).applyTo(plan);
+    Function<Plan, BatchSource> run =
+        rows -> gateway.apply(distribute(rows, Concealment.forPlanning(rows, snapshot)));
+    Plan resolved = new SridResolution(run).applyTo(plan);
+    new EagerErrors(run).raiseIn(resolved);
+    return resolved;
   }
 
   /**
@@ -82,7 +88,7 @@ public final class Optimizer {
    * stage with its final keys, and with the subjoins that are worth broadcasting.
    */
   public static Gather adaptStage(Gather stage, Snapshot snapshot, TaskContext gateway) {
-    KeyRanges ranges = PartitionPruning.atRunTime(stage, snapshot);
+    KeyRanges ranges = PartitionPruning.atRunTime(stage, Concealment.forPlanning(stage, snapshot));
     long tiles = snapshot.layout().countTouching(ranges);
     int workers = (int) Math.ceilDiv(gateway.workers() * tiles, snapshot.layout().tiles().size());
     Plan task = new BroadcastSubjoin(snapshot, gateway, ranges, workers).addTo(stage.task());

@@ -14,6 +14,9 @@ public record Scan(long table, String name, List<Integer> columns, List<Type> ty
   /** The hidden bigint column that identifies a row for as long as it exists. */
   public static final int ROW_ID = -1;
 
+  /** The name of a scan whose reader must learn nothing of the table but the rows that pass. */
+  public static final String CONCEALED = "\0concealed";
+
   @Override
   public List<Plan> inputs() {
     return List.of();

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Passwords and rights through pgJDBC. They are changed at one gateway and used at another. */
 class UsersTest {
@@ -109,18 +108,24 @@ class UsersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SET ROLE geoquilt",
-        "SET SESSION AUTHORIZATION geoquilt",
-        "SET is_superuser = on",
-        "SELECT set_config('session_authorization', 'geoquilt', false)",
-        "ALTER USER rita SUPERUSER",
-        "GRANT SELECT ON numbers TO guest"
-      })
-  void nobodyBecomesAnother(String sql) throws SQLException {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SET ROLE geoquilt | 42501
+      SELECT set_config('role', 'geoquilt', false) | 42501
+      SET SESSION AUTHORIZATION geoquilt | 0A000
+      SET is_superuser = on | 0A000
+      SELECT set_config('session_authorization', 'geoquilt', false) | 0A000
+      ALTER USER rita SUPERUSER | 0A000
+      ALTER USER rita BYPASSRLS | 42501
+      GRANT geoquilt TO rita | 42501
+      GRANT INSERT ON numbers TO rita GRANTED BY geoquilt | 42501
+      """)
+  void nobodyBecomesAnother(String sql, String state) throws SQLException {
     try (SqlClient rita = logIn("rita")) {
-      assertThat(rita.failure(sql)).isEqualTo("0A000");
+      assertThat(rita.failure(sql)).isEqualTo(state);
       assertThat(
               rita.run(
                   "SELECT current_user, has_table_privilege('numbers', 'select'), has_table_privilege('numbers', 'insert'),"
@@ -228,7 +233,9 @@ class UsersTest {
     assertThat(administrator.failure("DROP USER rita; CREATE TABLE t (n integer)"))
         .isEqualTo("0A000");
     assertThat(administrator.failure("CREATE USER loader")).isEqualTo("42710");
-    assertThat(administrator.failure("DROP USER IF EXISTS cy, rita, geoquilt")).isEqualTo("55006");
+    assertThat(administrator.failure("DROP USER geoquilt")).isEqualTo("2BP01");
+    assertThat(administrator.failure("DROP USER IF EXISTS cy, rita; ALTER USER geoquilt NOLOGIN"))
+        .isEqualTo("55006");
     logIn("rita").close();
   }
 

@@ -41,7 +41,9 @@ record Transcript(List<Exchange> exchanges) {
           "letters",
           "changes",
           "namespace",
-          "sequences");
+          "sequences",
+          "privileges",
+          "policies");
 
   private static final String ANSWER = "  -- ";
 

@@ -48,10 +48,14 @@ record BoundTable(Table table, List<Integer> positions, List<String> names) {
 
   /** Returns a scan of these columns, and then of the row's id. */
   Plan scan() {
+    return scan(table.name());
+  }
+
+  Plan scan(String name) {
     List<Type> types = columns().stream().map(Column::type).toList();
     return new Scan(
         table.id(),
-        table.name(),
+        name,
         PlanBuilder.concat(positions, List.of(Scan.ROW_ID)),
         PlanBuilder.concat(types, List.of(Type.BIGINT)),
         Expr.TRUE);

@@ -25,11 +25,13 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.translator.Bindings;
 import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.ColumnUses;
 import org.geoquilt.sql.translator.ViewQuery;
+import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.TableName;
 
 /**
@@ -140,9 +142,10 @@ final class TableAccess {
     }
   }
 
-  /** Returns the ids of the columns that the query names. A row's id counts as the whole table. */
+  /** Returns the ids of the columns that the query names. A ctid counts as the whole table. */
   private List<Integer> namedColumns(BoundTable bound, TableScan mention) {
     return uses.get().of(mention).stream()
+        .filter(at -> !mention.getRowType().getFieldNames().get(at).equals(ColumnNames.ROW_ID))
         .mapToObj(
             at ->
                 at < bound.positions().size()
@@ -158,14 +161,16 @@ final class TableAccess {
     if (commands.contains(Policy.Command.SELECT)) {
       checkCanRead(bound, mention);
     }
+    String name = table.name();
     if (!rights.canReadAll(table, environment.snapshot().namespace())) {
+      name = Scan.CONCEALED;
       rights.noteConcealedData();
       concealed.add(table);
     }
     Plan rows =
         authority().isSubjectToPolicies(table)
-            ? filtered(bound, mention, commands, bindings)
-            : bound.scan();
+            ? filtered(bound, name, mention, commands, bindings)
+            : bound.scan(name);
     int tiled = Column.tiledAmong(table.columns());
     boolean hidesPlaces =
         tiled >= 0
@@ -189,6 +194,7 @@ final class TableAccess {
 
   private Plan filtered(
       BoundTable bound,
+      String name,
       TableScan mention,
       List<Policy.Command> commands,
       StatementBindings bindings) {
@@ -204,7 +210,7 @@ final class TableAccess {
     }
     rights.notePolicies();
     Plan rows =
-        RowSecurity.filterStoredRows(BoundTable.whole(table).scan(), table, commands, bindings);
+        RowSecurity.filterStoredRows(BoundTable.whole(table).scan(name), table, commands, bindings);
     List<Expr> all = PlanBuilder.columns(rows);
     return PlanBuilder.project(
         rows,

@@ -69,7 +69,8 @@ record GrantStatement(RightsEditor editor, RightsChange.Privileges change, Autho
   }
 
   private void apply(CatalogObject object, List<String> grantees) {
-    if (!authority.hasAnyPrivilege(object)) {
+    boolean ofColumns = change.items().stream().noneMatch(item -> item.columns().isEmpty());
+    if (!authority.hasAnyPrivilege(object, ofColumns ? Authority.ANY_COLUMN : Grant.WHOLE)) {
       throw Authority.denied(object);
     }
     Protection protection = object.protection();

@@ -1,0 +1,78 @@
+package org.geoquilt.optimizer;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+
+/**
+ * Hides from the optimiser where the rows of {@linkplain Scan#CONCEALED concealed} tables lie, and
+ * which values they have. A reader can tell plans apart: a condition that always fails shows
+ * whether any task ran. If a window were pruned by a table's extent, that would locate its hidden
+ * rows.
+ */
+final class Concealment {
+  private static final Box LON_LAT = new Box(-180, -90, 180, 90);
+
+  /** It reaches past any map in metres. */
+  private static final Box PROJECTED = new Box(-0x1p26, -0x1p26, 0x1p26, 0x1p26);
+
+  private Concealment() {}
+
+  /** Returns a snapshot in which the concealed tables of a plan may have rows anywhere. */
+  static Snapshot forPlanning(Plan plan, Snapshot snapshot) {
+    Snapshot blind = snapshot;
+    for (long id : concealedTables(plan).distinct().toList()) {
+      Table table = snapshot.table(id).orElseThrow();
+      blind =
+          blind.withTable(
+              table
+                  .withParts(table.parts().stream().map(Concealment::anywhere).toList())
+                  .withStatistics(TableStatistics.NONE));
+    }
+    return blind;
+  }
+
+  private static Stream<Long> concealedTables(Plan plan) {
+    return plan instanceof Scan scan && scan.name().equals(Scan.CONCEALED)
+        ? Stream.of(scan.table())
+        : plan.inputs().stream().flatMap(Concealment::concealedTables);
+  }
+
+  private static Part anywhere(Part part) {
+    GeometrySummary known = part.geometry();
+    GeometrySummary vague =
+        new GeometrySummary(
+            widened(known.extent()),
+            known.points(),
+            widened(known.pointKeys()),
+            known.hasEmpties(),
+            known.shapes(),
+            widened(known.shapeKeys()),
+            known.giants(),
+            known.area(),
+            known.span(),
+            known.bulge(),
+            Map.copyOf(Maps.transformValues(known.extents(), Concealment::widened)),
+            known.widest());
+    return new Part(part.id(), part.nonce(), part.tombstones(), part.rows(), KeyRanges.ALL, vague);
+  }
+
+  private static Box widened(Box extent) {
+    return extent.isEmpty()
+        ? extent
+        : LON_LAT.union(extent).equals(LON_LAT) ? LON_LAT : PROJECTED.union(extent);
+  }
+
+  private static KeyRanges widened(KeyRanges keys) {
+    return keys.equals(KeyRanges.NONE) ? keys : KeyRanges.ALL;
+  }
+}

@@ -1,0 +1,110 @@
+package org.geoquilt.optimizer.adaptive;
+
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+
+/**
+ * Makes the errors of a spatial join independent of hidden rows. Workers evaluate one table's
+ * expressions only where the other table has rows, be those hidden or not. So an expression that
+ * always fails would tell its author where hidden rows lie. Before such a join runs, this evaluates
+ * those expressions for all rows of their table, and so raises any error wherever that is.
+ *
+ * @param gateway distributes a plan and runs it
+ */
+public record EagerErrors(Function<Plan, BatchSource> gateway) {
+  /** It runs nothing unless the plan joins a {@linkplain Scan#CONCEALED concealed} table. */
+  public void raiseIn(Plan plan) {
+    List<JoinEdge> edges = new ArrayList<>();
+    Plan probes = plan;
+    while (probes instanceof SpatialJoin
+        || probes instanceof NearestSearch
+        || (!edges.isEmpty() && isRowWise(probes))) {
+      if (probes instanceof SpatialJoin join) {
+        edges.add(join.edge());
+      } else if (probes instanceof NearestSearch search) {
+        edges.add(search.edge());
+      }
+      probes = probes.inputs().getFirst();
+    }
+    List<JoinSide> sides = edges.stream().flatMap(edge -> edge.side().withNested()).toList();
+    long concealed =
+        sides.stream()
+            .filter(
+                side -> side instanceof JoinSide.IndexedSide indexed && isConcealed(indexed.scan()))
+            .count();
+    if (concealed > 0 && probes instanceof Scan scan && Expressions.mayFail(scan.filter())) {
+      evaluate(scan, List.of());
+    }
+    concealed += isConcealed(probes) ? 1 : 0;
+    for (JoinSide side : sides) {
+      switch (side) {
+        case JoinSide.BroadcastSide broadcast -> raiseIn(broadcast.rows());
+        case JoinSide.IndexedSide indexed -> {
+          if (concealed > (isConcealed(indexed.scan()) ? 1 : 0)
+              && expressionsOf(indexed).anyMatch(Expressions::mayFail)) {
+            evaluate(
+                new Filter(
+                    PlanBuilder.spatialJoins(indexed.scan(), indexed.edges()), indexed.filter()),
+                indexed.outputs());
+          }
+        }
+      }
+    }
+    probes.inputs().forEach(this::raiseIn);
+  }
+
+  private static boolean isRowWise(Plan step) {
+    return step instanceof Filter || step instanceof Project || step instanceof PreAggregate;
+  }
+
+  private static boolean isConcealed(Plan plan) {
+    return plan instanceof Scan scan && scan.name().equals(Scan.CONCEALED);
+  }
+
+  private static Stream<Expr> expressionsOf(JoinSide.IndexedSide side) {
+    return Streams.concat(
+            Stream.of(side.scan().filter(), side.filter()),
+            side.outputs().stream(),
+            side.edges().stream()
+                .flatMap(
+                    edge ->
+                        Stream.of(
+                            edge.residual(), edge.probe().geometry(), edge.probe().distance())))
+        .filter(Objects::nonNull);
+  }
+
+  /** Computes the values for all the rows. Only a few groups reach the gateway. */
+  private void evaluate(Plan rows, List<Expr> values) {
+    List<Expr> flags =
+        Stream.concat(
+                Stream.of(Expr.TRUE),
+                values.stream()
+                    .filter(Expressions::mayFail)
+                    .map(value -> Expressions.call("is_null", value)))
+            .toList();
+    try (BatchSource groups =
+        gateway.apply(
+            new Aggregate(
+                new Project(rows, flags), PlanBuilder.positions(0, flags.size()), List.of()))) {
+      while (groups.next() != null) {}
+    }
+  }
+}
