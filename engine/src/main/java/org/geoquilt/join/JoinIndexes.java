@@ -1,5 +1,11 @@
 package org.geoquilt.join;
 
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.join.probe.IndexedSplit;
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.geometry.Box;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +20,7 @@ import org.geoquilt.storage.Segment;
 /** The join indexes that one edge uses in one task: those of each probing segment with its side. */
 final class JoinIndexes {
   private final TaskContext context;
-  private final Map<Segment, List<JoinIndex.Lookup>> byProbes = new HashMap<>();
+  private final Map<Segment, List<IndexedSplit>> byProbes = new HashMap<>();
 
   private final Map<Segment, long[]> shapesWithin = new HashMap<>();
 
@@ -39,18 +45,27 @@ final class JoinIndexes {
         probes.segment, segment -> probes.table.derived(segment).shapesWithin(side.held()));
   }
 
-  /** One for each of the side's indexes, in their order. */
-  List<JoinIndex.Lookup> of(StoredColumn probes, LookupSource side) {
+  /** Returns the side's splits in which these probes may have a live match, in their order. */
+  List<IndexedSplit> of(StoredColumn probes, LookupSource side) {
+    return byProbes.computeIfAbsent(probes.segment, _ -> find(probes, side));
+  }
+
+  private List<IndexedSplit> find(StoredColumn probes, LookupSource side) {
     Where where =
         probes.segment.onlyPoints()
             ? side.refinement().wherePointMustBeInArea(true)
             : Where.ANYWHERE;
-    return byProbes.computeIfAbsent(
-        probes.segment,
-        segment ->
-            side.indexes().stream()
-                .map(index -> index.scan().segment)
-                .map(shapes -> JoinIndex.use(probes, shapes, where, context))
-                .toList());
+    Box bounds = SegmentIndex.of(probes.segment).runs.bounds();
+    List<IndexedSplit> near = new ArrayList<>();
+    for (SideIndex split : side.indexes()) {
+      if (((FilteredSegmentIndex) split.geometries()).mayHaveLiveRowsIn(bounds)) {
+        JoinIndex.Lookup lookup =
+            JoinIndex.use(probes, split.scan().segment, where, JoinIndex.Pairs.COVERED, context);
+        if (lookup.index().mayHavePairs()) {
+          near.add(new IndexedSplit(split, lookup));
+        }
+      }
+    }
+    return near;
   }
 }

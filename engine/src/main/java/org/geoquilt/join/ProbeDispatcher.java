@@ -269,7 +269,7 @@ final class ProbeDispatcher {
   private JoinIndexLookup lookup(StoredColumn probes) {
     JoinIndexLookup lookup =
         new JoinIndexLookup(
-            side.get().indexes(), probes, joinIndexes.of(probes, side.get()), scratch);
+            probes, joinIndexes.of(probes, side.get()), scratch);
     count(ProbeStrategy.JOIN_INDEX, probes.size() - lookup.unindexed().length);
     return lookup;
   }

@@ -1,5 +1,7 @@
 package org.geoquilt.join;
 
+import org.geoquilt.geometry.KeyRanges;
+import java.util.List;
 import java.util.Arrays;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PackedRTree;
@@ -69,13 +71,17 @@ final class SemiJoinReduction {
       JoinEdge edge,
       LookupSource side,
       TaskContext context) {
-    long rows = side.indexes().stream().mapToLong(each -> each.scan().segment.ownRows()).sum();
+    List<SideIndex> beside =
+        side.indexes().stream()
+            .filter(each -> each.scan().ranges.intersects(probes.scan.ranges))
+            .toList();
+    long rows = beside.stream().mapToLong(each -> each.scan().segment.ownRows()).sum();
     if (!side.srids().accepts(probes.scan.segment.srids())
         || !context.takesFastPath(rows <= (long) FILTERED_ROWS_A_PROBE * candidates)) {
       return false;
     }
     long live = 0;
-    for (SideIndex each : side.indexes()) {
+    for (SideIndex each : beside) {
       if (each instanceof SubjoinSide nested) {
         nested.reduce(Math.min(candidates, each.scan().segment.ownRows()));
       }
@@ -96,14 +102,25 @@ final class SemiJoinReduction {
   }
 
   private void keepMatchesOf(FilteredSegmentIndex side) {
-    Box bounds = SegmentIndex.of(side.scan.segment).runs.bounds();
-    if (!SegmentIndex.of(segment).runs.touches(bounds)) {
+    if (!side.mayHaveLiveRowsIn(SegmentIndex.of(segment).runs.bounds())) {
       return;
     }
+    // A shape must be kept even if its only pair belongs to another segment's keys.
+    Segment others = side.scan.segment;
+    boolean coversAll =
+        segment.coverage().contains(others.onlyPoints() ? others.coverage() : KeyRanges.ALL);
     JoinIndex.Lookup index =
-        JoinIndex.use(side.scan.geometry(new int[0]), segment, Where.ANYWHERE, context);
+        JoinIndex.use(
+            side.scan.geometry(new int[0]),
+            segment,
+            Where.ANYWHERE,
+            coversAll ? JoinIndex.Pairs.COVERED : JoinIndex.Pairs.ALL,
+            context);
     int shift = index.index().blockShift;
     for (int block = 0; block < Math.ceilDiv(side.scan.segment.rows(), 1 << shift); block++) {
+      if (!index.index().mayHavePairs(block)) {
+        continue;
+      }
       int[] rows = side.live.between(block << shift, (block + 1) << shift);
       JoinIndexBlock known = rows.length == 0 ? null : index.block(block, rows.length);
       if (known != null) {

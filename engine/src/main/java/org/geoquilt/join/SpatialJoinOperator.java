@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.join.probe.IndexedSplit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -93,8 +94,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
     return ProbeStrategy.isLocalForPoints(plan, points);
   }
 
-  /** For each of the side's indexes, its join index with stored points; null if none would do. */
-  public List<JoinIndex.Lookup> pointIndexes(StoredColumn points) {
+  /** Returns the side's splits that stored points may match; null if no join index would do. */
+  public List<IndexedSplit> pointIndexes(StoredColumn points) {
     return plan.findsIndexedMatchesAtPoints()
             && points.segment.onlyPoints()
             && JoinIndexes.decide(plan, side(), points.segment)

@@ -45,9 +45,9 @@ public final class BlockCursor {
     return (int) Math.min(scan.segment.rows(), (block + 1L) * BlockRows.SIZE);
   }
 
-  /** Whether every row of the block is in the ranges, and is known to pass the scan's filter. */
+  /** Whether every row of the block is in the ranges, and is known to pass or to be deleted. */
   public boolean passesWhole() {
-    return whole && scan.passesAll(block * BlockRows.SIZE, end());
+    return whole && scan.passesUnlessDeleted();
   }
 
   /** Selects the rows that the row filters and the scan's filter keep, and returns their number. */

@@ -1,5 +1,7 @@
 package org.geoquilt.scan;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import com.google.common.collect.MapMaker;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,8 +19,9 @@ import org.geoquilt.storage.TableSegments.Split;
  * Incremental delete vectors: the rows of a segment that some segments of tombstones name.
  *
  * <p>Every task needs the whole vector before its first row, so the latest few stay for as long as
- * their segment does, at a bit a row each, and a further deletion only adds to a copy of one. What
- * each segment of tombstones adds is kept in the cache, and may go.
+ * their segment does, at a bit a row each. A segment keeps the very same vector until it loses
+ * another row, however the tombstones are merged. What each segment of tombstones adds is kept in
+ * the cache, and may go.
  */
 final class DeleteVectors {
   private static final int KEPT_VECTORS = 2;
@@ -29,7 +32,13 @@ final class DeleteVectors {
   /** The latest first. No value refers to a segment, or that would never go. */
   private static final Map<Segment, List<Vector>> KEPT = new MapMaker().weakKeys().makeMap();
 
-  private record Vector(Set<Object> tombstones, BitSet rows) {}
+  /**
+   * A segment's deleted rows.
+   *
+   * @param tombstones the segments of tombstones that have been matched with it
+   * @param sources those of them that name any of its rows
+   */
+  private record Vector(Set<Object> tombstones, Set<Object> sources, BitSet rows) {}
 
   private final DerivedDataCache cache;
   private final Map<Object, Segment> tombstones = new HashMap<>();
@@ -43,31 +52,52 @@ final class DeleteVectors {
 
   /** It may be shared, and is not to be changed. */
   BitSet of(Segment segment) {
-    Vector start = new Vector(Set.of(), new BitSet(0));
+    Vector start = null;
     for (Vector kept : KEPT.getOrDefault(segment, List.of())) {
-      if (kept.tombstones.size() > start.tombstones.size()
-          && identities.containsAll(kept.tombstones)) {
-        start = kept;
+      if (identities.containsAll(kept.sources)) {
+        if (kept.tombstones.containsAll(identities)) {
+          return kept.rows;
+        }
+        start = start == null ? kept : start;
       }
     }
-    if (start.tombstones.size() == identities.size()) {
-      return start.rows;
-    }
-    BitSet rows = BitSet.valueOf(start.rows.toLongArray());
-    for (Object identity : identities) {
-      if (!start.tombstones.contains(identity)) {
-        IntStream.of(named(segment, identity)).forEach(rows::set);
-      }
-    }
+    Vector extended =
+        extend(segment, start == null ? new Vector(Set.of(), Set.of(), new BitSet(0)) : start);
     KEPT.merge(
         segment,
-        List.of(new Vector(identities, BitSet.valueOf(rows.toLongArray()))),
+        List.of(extended),
         (old, made) ->
             Stream.concat(
                     made.stream(), old.stream().filter(kept -> !kept.tombstones.equals(identities)))
                 .limit(KEPT_VECTORS)
                 .toList());
-    return rows;
+    return extended.rows;
+  }
+
+  private Vector extend(Segment segment, Vector start) {
+    Set<Object> sources = new HashSet<>(start.sources);
+    List<int[]> added = new ArrayList<>();
+    for (Object identity : identities) {
+      int[] rows = start.tombstones.contains(identity) ? new int[0] : named(segment, identity);
+      if (rows.length > 0) {
+        sources.add(identity);
+        added.add(rows);
+      }
+    }
+    if (added.isEmpty()) {
+      return new Vector(identities, start.sources, start.rows);
+    }
+    // With its size given, a BitSet is not trimmed, and so is not written to, when it is cloned.
+    BitSet rows = new BitSet(segment.rows());
+    rows.or(start.rows);
+    added.forEach(some -> IntStream.of(some).forEach(rows::set));
+    BitSet same =
+        KEPT.getOrDefault(segment, List.of()).stream()
+            .map(Vector::rows)
+            .filter(rows::equals)
+            .findAny()
+            .orElse(rows);
+    return new Vector(identities, sources, same);
   }
 
   private int[] named(Segment segment, Object identity) {
@@ -83,8 +113,13 @@ final class DeleteVectors {
 
   /** Searches the larger for each row of the smaller. */
   private static int[] match(Segment segment, Segment names) {
-    if (names.rows() <= segment.rows()) {
-      return IntStream.range(0, names.rows())
+    if (segment.rows() == 0) {
+      return new int[0];
+    }
+    int from = names.firstRowFrom(segment.homeKey(0));
+    int to = names.firstRowFrom(segment.homeKey(segment.rows() - 1) + 1);
+    if (to - from <= segment.rows()) {
+      return IntStream.range(from, to)
           .map(row -> find(segment, names, row))
           .filter(row -> row >= 0)
           .toArray();

@@ -141,6 +141,16 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
         words -> bytesOf(region) + (long) Long.BYTES * words.length);
   }
 
+  /** Returns the rows that are giants. The set is shared, and must not be changed. */
+  public BitSet giants() {
+    Supplier<BitSet> make =
+        () ->
+            IntStream.range(0, segment.rows())
+                .filter(row -> segment.form(row) == SpatialForm.GIANT)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    return cache.value(segment, SpatialForm.GIANT, make, set -> set.size() / Byte.SIZE);
+  }
+
   private record InRanges(Class<?> kind, KeyRanges ranges) {}
 
   private static long bytesOf(KeyRanges ranges) {

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static org.geoquilt.scan.BlockRows.SIZE;
 import static org.geoquilt.scan.BlockRows.WORDS;
 
@@ -31,6 +32,9 @@ final class OrderedRows implements PackedCondition.Rows {
   /** A smaller segment is scanned in less time than its copies are looked up. */
   private static final int LEAST_SEGMENT_ROWS = 4 * SIZE;
 
+  /** A block that lacks only so many rows, deleted ones say, is still read as a run. */
+  private static final int MOST_HOLES = 64;
+
   private final TaskContext context;
   private final Segment segment;
   private final PackedCondition condition;
@@ -54,6 +58,12 @@ final class OrderedRows implements PackedCondition.Rows {
   private int[] positions;
 
   private int runStart;
+
+  /** Where the run had a row that is not wanted: its place, and the position that has taken it. */
+  private final IntArrayList filledPlaces = new IntArrayList();
+
+  private final IntArrayList fillingPositions = new IntArrayList();
+  private final long[] fillingValues = new long[MOST_HOLES];
   private int work;
 
   OrderedRows(TaskContext context, Segment segment, PackedCondition condition) {
@@ -107,8 +117,7 @@ final class OrderedRows implements PackedCondition.Rows {
     if (count == 0) {
       return 0;
     }
-    return collect(
-        order, words, count, wantedRows == order.rowsOf(inChunk) ? null : wanted, offsets);
+    return collect(order, words, count, wanted, order.rowsOf(inChunk) - wantedRows, offsets);
   }
 
   /** After the stored order has served: pays towards an order that would have been quicker. */
@@ -196,14 +205,16 @@ final class OrderedRows implements PackedCondition.Rows {
     leaf.matcher().keep(copies[leaves.indexOf(leaf)], at, rows, 0, words);
   }
 
-  /** Turns the bitmap into positions and offsets. The wanted rows are null if all are. */
-  private int collect(BlockOrder order, int words, int count, long[] wanted, int[] offsets) {
+  /** Turns the bitmap into positions and offsets. So many of the block's rows are not wanted. */
+  private int collect(BlockOrder order, int words, int count, long[] wanted, int holes, int[] offsets) {
     short[] sorted = order.offsets;
-    runStart = wanted == null ? Bitmaps.onlyRun(bitmap, words, count) : -1;
+    filledPlaces.clear();
+    fillingPositions.clear();
+    runStart = holes <= MOST_HOLES ? Bitmaps.onlyRun(bitmap, words, count) : -1;
     if (runStart >= 0) {
       runStart += start;
       widen(sorted, runStart, count, offsets);
-      return count;
+      return holes == 0 ? count : fillHoles(wanted, count, offsets);
     }
     positions = positions == null ? new int[offsets.length] : positions;
     Bitmaps.toOffsets(bitmap, words, start, positions);
@@ -212,9 +223,37 @@ final class OrderedRows implements PackedCondition.Rows {
       int offset = sorted[positions[i]];
       positions[kept] = positions[i];
       offsets[kept] = offset;
-      kept += wanted == null ? 1 : (int) (wanted[offset >>> 6] >>> offset) & 1;
+      kept += bitOf(wanted, offset);
     }
     return kept;
+  }
+
+  private static int bitOf(long[] bitmap, int offset) {
+    return (int) (bitmap[offset >>> 6] >>> offset) & 1;
+  }
+
+  /** Moves rows from the run's end to the places of unwanted ones, and returns its new length. */
+  private int fillHoles(long[] wanted, int count, int[] offsets) {
+    int end = count;
+    for (int place = nextHole(wanted, offsets, 0, end); place < end; ) {
+      end--;
+      if (bitOf(wanted, offsets[end]) == 1) {
+        offsets[place] = offsets[end];
+        filledPlaces.add(place);
+        fillingPositions.add(runStart + end);
+        place = nextHole(wanted, offsets, place + 1, end);
+      }
+    }
+    return end;
+  }
+
+  private static int nextHole(long[] wanted, int[] offsets, int from, int to) {
+    for (int place = from; place < to; place++) {
+      if (bitOf(wanted, offsets[place]) == 0) {
+        return place;
+      }
+    }
+    return to;
   }
 
   private static void widen(short[] sorted, int from, int count, int[] offsets) {
@@ -230,6 +269,13 @@ final class OrderedRows implements PackedCondition.Rows {
     for (int i = 0; i < places.length; i++) {
       positions[i] = runStart >= 0 ? runStart + places[i] : positions[places[i]];
     }
+    for (int hole = 0; hole < filledPlaces.size(); hole++) {
+      int kept = Arrays.binarySearch(places, filledPlaces.getInt(hole));
+      if (kept >= 0) {
+        positions[kept] = fillingPositions.getInt(hole);
+      }
+    }
+    filledPlaces.clear();
     runStart = -1;
   }
 
@@ -244,6 +290,10 @@ final class OrderedRows implements PackedCondition.Rows {
     }
     if (runStart >= 0) {
       Unpacking.unpack(lanes, copy, runStart, count, values, 0);
+      Unpacking.pick(lanes, copy, fillingPositions.elements(), 0, filledPlaces.size(), fillingValues);
+      for (int hole = 0; hole < filledPlaces.size(); hole++) {
+        values[filledPlaces.getInt(hole)] = fillingValues[hole];
+      }
     } else {
       Unpacking.pick(lanes, copy, positions, 0, count, values);
     }

@@ -78,6 +78,11 @@ public final class SecondaryScan extends SegmentScan {
   }
 
   @Override
+  boolean passesUnlessDeleted() {
+    return false;
+  }
+
+  @Override
   void keepLive(int firstRow, long[] bitmap, int words) {
     for (int word = 0; word < words; word++) {
       for (long left = bitmap[word]; left != 0; left &= left - 1) {

@@ -43,7 +43,10 @@ public sealed class SegmentScan permits SecondaryScan {
   private final Scan scan;
   final TaskContext context;
   private final ScanFilter terms;
-  private final BitSet deleted;
+
+  /** The rows that {@link StoredTable#deleted} leaves out. */
+  public final DeletedRows deleted;
+
   private SegmentFilter filter;
   private long[] bitmap;
   private int[] selected;
@@ -55,7 +58,7 @@ public sealed class SegmentScan permits SecondaryScan {
     this.context = context;
     segment = split.segment();
     ranges = split.ranges();
-    deleted = table.deleted(segment);
+    deleted = new DeletedRows(table.deleted(segment));
     isAllOfItsPart = table.hasOneSegmentOf(segment.part());
   }
 
@@ -67,7 +70,7 @@ public sealed class SegmentScan permits SecondaryScan {
     context = split.context;
     segment = reordered;
     ranges = KeyRanges.ALL;
-    deleted = new BitSet();
+    deleted = new DeletedRows(new BitSet());
     isAllOfItsPart = split.isAllOfItsPart;
   }
 
@@ -91,7 +94,7 @@ public sealed class SegmentScan permits SecondaryScan {
 
   /** Whether the rows of [from, to) are known to pass without a test. */
   public boolean passesAll(int from, int to) {
-    return filter().passesAll() && !hasDeleted(from, to);
+    return filter().passesAll() && !deleted.anyIn(from, to);
   }
 
   SegmentFilter filter() {
@@ -99,8 +102,18 @@ public sealed class SegmentScan permits SecondaryScan {
     return filter;
   }
 
-  private boolean hasDeleted(int from, int to) {
-    return from < deleted.length() && (to >= deleted.length() || !deleted.get(from, to).isEmpty());
+  /** Whether every row that is not {@link #deleted} is known to pass without a test. */
+  boolean passesUnlessDeleted() {
+    return filter().passesAll();
+  }
+
+  /**
+   * Whether the split's ranges are all the held keys that its segment covers. That is so unless
+   * segments overlap, as they may around a move.
+   */
+  public boolean speaksForItsCoverage() {
+    return ranges.contains(segment.coverage())
+        || ranges.contains(segment.coverage().intersection(table.view.held()));
   }
 
   /** The scan's columns, of which nothing is read yet. */
@@ -152,19 +165,13 @@ public sealed class SegmentScan permits SecondaryScan {
 
   /** Clears the deleted rows from a bitmap that begins at this row. */
   void keepLive(int firstRow, long[] rows, int words) {
-    if (firstRow < deleted.length()) {
-      int end = (int) Math.min(deleted.length(), firstRow + (long) words * Long.SIZE);
-      long[] dead = deleted.get(firstRow, end).toLongArray();
-      for (int word = 0; word < dead.length; word++) {
-        rows[word] &= ~dead[word];
-      }
-    }
+    deleted.clearFrom(firstRow, rows, words);
   }
 
   /** The rows whose home is in the ranges, less those that are deleted. */
   BitSet liveAtHome(KeyRanges homes) {
     BitSet live = atHome(homes).groups(1);
-    live.andNot(deleted);
+    deleted.clearFrom(live);
     return live;
   }
 
@@ -230,10 +237,13 @@ public sealed class SegmentScan permits SecondaryScan {
   RowRanges atHome(KeyRanges homes) {
     KeyRanges mine = homes.intersection(ranges);
     RowRanges wanted = new RowRanges();
+    if (segment.onlyPoints() && mine.contains(segment.coverage())) {
+      wanted.add(0, segment.rows());
+    } else {
     for (int range = 0; range < mine.size(); range++) {
       wanted.add(
           segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
-    }
+    }}
     return segment.foreignRows().isEmpty()
         ? wanted
         : wanted.within(segment.occupiedGroups(), GROUP_ROWS);

@@ -191,6 +191,7 @@ class BlockRowsTest {
               case 0 -> random.nextLong();
               case 1 -> 1L << random.nextInt();
               case 2 -> random.nextInt(5) == 0 ? -1 : 0;
+              case 3 -> random.nextInt(3) == 0 ? ~(1L << random.nextInt()) : -1;
               default -> -1;
             });
     return wanted;

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +82,16 @@ class DeleteVectorsTest {
       }
     }
     assertThat(reads).isLessThan(segment.rows());
+  }
+
+  @Test
+  void testVectorIsSharedUntilItsSegmentLosesAnotherRow() {
+    Segment some = rows.only(row -> row % (DELETIONS + 1) < 2).part(1).covering(KeyRanges.ALL);
+    BitSet vector = new DeleteVectors(tombstones.subList(0, 2), noRoom).of(some);
+    assertThat(new DeleteVectors(tombstones, noRoom).of(some)).isSameAs(vector);
+    List<Split> rewritten = List.of(deletion(0), deletion(1), deletion(7));
+    assertThat(new DeleteVectors(rewritten, noRoom).of(some)).isSameAs(vector);
+    assertThat(new DeleteVectors(rewritten.subList(1, 3), noRoom).of(some)).isNotEqualTo(vector);
   }
 
   @Test

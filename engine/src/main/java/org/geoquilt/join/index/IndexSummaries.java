@@ -25,12 +25,10 @@ public final class IndexSummaries {
   /** Whether the cache has refused something since a task last began to use the index. */
   private boolean refused;
 
-  /** The final field makes the numbers visible to a thread that finds them by a race. */
-  private static final class Totals {
-    final long[] numbers;
-
-    Totals(long[] numbers) {
-      this.numbers = numbers;
+  /** A column's totals over all of a block's rows but the deleted ones. */
+  private record Totals(long[] numbers, int[] deletedRows) {
+    int bytes() {
+      return 3 * ARRAY_BYTES + Long.BYTES * numbers.length + Integer.BYTES * deletedRows.length;
     }
   }
 
@@ -81,11 +79,11 @@ public final class IndexSummaries {
     }
   }
 
-  /** Returns what {@link #keepTotals} was given, which is not to be changed; or null. */
-  public long[] totals(int column, int block) {
+  /** Returns what {@link #keepTotals} was given with just these deleted rows, or else null. */
+  public long[] totals(int column, int block, int[] deletedRows) {
     Totals[] byBlock = totalsByColumn.get(column);
     Totals totals = byBlock == null ? null : byBlock[block];
-    return totals == null ? null : totals.numbers;
+    return totals == null || !Arrays.equals(totals.deletedRows, deletedRows) ? null : totals.numbers;
   }
 
   /** Whether it is worth computing totals for {@link #keepTotals}. */
@@ -93,14 +91,15 @@ public final class IndexSummaries {
     return !refused && isOnHeap(block);
   }
 
-  /** Keeps a column's totals over all of a block's rows, by their lists, if there is room. */
-  public void keepTotals(int column, int block, long[] totals) {
-    int forColumn = totalsByColumn.containsKey(column) ? 0 : Integer.BYTES * summaries.length;
+  /** Keeps a column's totals over a block's other rows, by their lists, if there is room. */
+  public void keepTotals(int column, int block, int[] deletedRows, long[] numbers) {
+    Totals[] byBlock = totalsByColumn.get(column);
+    Totals replaced = byBlock == null ? null : byBlock[block];
+    Totals totals = new Totals(numbers, deletedRows);
     admit(
-        forColumn + 2 * ARRAY_BYTES + Long.BYTES * totals.length,
-        () ->
-            totalsByColumn.computeIfAbsent(column, _ -> new Totals[summaries.length])[block] =
-                new Totals(totals));
+        (byBlock == null ? Integer.BYTES * summaries.length : 0)
+            + Math.max(0, totals.bytes() - (replaced == null ? 0 : replaced.bytes())),
+        () -> totalsByColumn.computeIfAbsent(column, _ -> new Totals[summaries.length])[block] = totals);
   }
 
   private void admit(int bytes, Runnable store) {

@@ -1,5 +1,6 @@
 package org.geoquilt.join.index;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -36,13 +37,30 @@ public final class JoinIndex extends DerivedDataCache.Index {
   private static final int UNSEEN = 0;
   private static final int UNAVAILABLE = -1;
 
+  /** Which pairs an index has. */
+  public enum Pairs {
+    ALL,
+    /**
+     * Those that belong to a key which the segment of shapes covers: the probing point's own, or
+     * the {@link ReferencePoint}'s. So of several segments with disjoint keys, only one has a pair.
+     * Pairs that have no such key, or in which the other row is a point, are all kept.
+     */
+    COVERED
+  }
+
+  /** {@code where} is for probes that are points; shapes are always tested for intersection. */
+  record Kind(Where where, Pairs pairs) {}
+
   /** Rows that are the same above this bit are in one block. */
   public final int blockShift;
 
-  final Where where;
+  final Kind kind;
   private final DerivedDataCache cache;
   private final JoinIndexBlock[] blocks;
   public final IndexSummaries summaries;
+
+  /** The blocks that may have pairs. The others are never built. */
+  private final BitSet candidates;
 
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
@@ -55,19 +73,45 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** Of the last block that was built; the next will be much like it. */
   private int blockBytes = JoinIndexBlock.NONE.bytes();
 
-  private JoinIndex(Segment probes, Where where, DerivedDataCache cache) {
-    this.where = where;
+  private JoinIndex(Segment probes, Segment shapes, Kind kind, DerivedDataCache cache) {
+    this.kind = kind;
     this.cache = cache;
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     summaries = new IndexSummaries(this, accounts.length, cache);
+    boolean byHomes = kind.pairs == Pairs.COVERED && probes.onlyPoints() && !shapes.onlyPoints();
+    candidates =
+        CandidateBlocks.of(probes, blockShift, byHomes ? shapes.coverage() : KeyRanges.ALL, shapes);
+    clearBlocks();
   }
 
-  /** {@code where} is for probes that are points; shapes are always tested for intersection. */
-  static JoinIndex of(Segment probes, Segment shapes, Where where, DerivedDataCache cache) {
+  /** Returns the index that a join by intersection uses. */
+  static JoinIndex of(Segment probes, Segment shapes, DerivedDataCache cache) {
+    return of(probes, shapes, new Kind(Where.ANYWHERE, Pairs.COVERED), cache);
+  }
+
+  static JoinIndex of(Segment probes, Segment shapes, Kind kind, DerivedDataCache cache) {
     return (JoinIndex)
-        cache.index(probes, shapes, where, () -> new JoinIndex(probes, where, cache));
+        cache.index(probes, shapes, kind, () -> new JoinIndex(probes, shapes, kind, cache));
+  }
+
+  /** Whether two segments are near enough to each other to need an index. */
+  public static boolean mayMeet(Segment probes, Segment shapes) {
+    return SegmentIndex.of(probes).runs.bounds().intersects(SegmentIndex.of(shapes).runs.bounds());
+  }
+
+  public boolean mayHavePairs() {
+    return !candidates.isEmpty();
+  }
+
+  public boolean mayHavePairs(int block) {
+    return candidates.get(block);
+  }
+
+  /** Clears the bits of blocks that have no pairs. It may leave some of those set. */
+  public void retainCandidates(BitSet wanted) {
+    wanted.and(candidates);
   }
 
   /** An index at work in one task. */
@@ -78,8 +122,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
     }
   }
 
-  public static Lookup use(StoredColumn probes, Segment shapes, Where where, TaskContext context) {
-    JoinIndex index = of(probes.segment, shapes, where, context.memory().cache());
+  public static Lookup use(
+      StoredColumn probes, Segment shapes, Where where, Pairs pairs, TaskContext context) {
+    JoinIndex index = of(probes.segment, shapes, new Kind(where, pairs), context.memory().cache());
     index.summaries.beginTask();
     index.asked = true;
     return new Lookup(index, probes, shapes, context);
@@ -124,12 +169,12 @@ public final class JoinIndex extends DerivedDataCache.Index {
     buildIf(() -> cache.tierFor(blockBytes, false) == Tier.HEAP, block, probes, shapes, checkpoint);
   }
 
-  /** The home keys of the blocks that need no building. */
+  /** The home keys of the blocks that have been built, and have pairs. */
   KeyRanges builtKeys(Segment probes) {
     LongList bounds = new LongArrayList();
     SpilledIndexBlocks file = spilled;
     for (int block = 0; block < blocks.length; block++) {
-      if (blocks[block] != null || (file != null && file.has(block))) {
+      if (blocks[block] != null ? !blocks[block].isEmpty() : file != null && file.has(block)) {
         int from = block << blockShift;
         long first = probes.homeKey(from);
         long end = probes.homeKey(from + rowsOf(block, probes) - 1) + 1;
@@ -156,6 +201,10 @@ public final class JoinIndex extends DerivedDataCache.Index {
     }
   }
 
+  private void clearBlocks() {
+    Arrays.setAll(blocks, block -> candidates.get(block) ? null : JoinIndexBlock.NONE);
+  }
+
   private int rowsOf(int block, Segment probes) {
     return Math.min(1 << blockShift, probes.rows() - (block << blockShift));
   }
@@ -172,7 +221,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
     accounts[block] = UNAVAILABLE;
     try {
       JoinIndexBlock pairs =
-          new JoinIndexBuilder(probes, rows, shapes, where, cache, checkpoint).find();
+          new JoinIndexBuilder(probes, rows, shapes, kind, cache, checkpoint).find();
       if (pairs != null) {
         keep.accept(pairs);
         accounts[block] = UNSEEN;
@@ -227,7 +276,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
 
   @Override
   protected synchronized void clear() {
-    Arrays.fill(blocks, null);
+    clearBlocks();
     summaries.clear();
     if (spilled != null) {
       spilled.close();

@@ -1,5 +1,8 @@
 package org.geoquilt.join.index;
 
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.geometry.KeyRanges;
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -28,6 +31,10 @@ final class JoinIndexBuilder {
   private final int[] rows;
   private final Segment shapes;
   private final Where where;
+
+  /** The keys to which a pair must belong; null if every pair is wanted. */
+  private final KeyRanges owners;
+
   private final DerivedDataCache cache;
   private final Runnable checkpoint;
   private final JoinIndexBlock.Builder block;
@@ -36,18 +43,19 @@ final class JoinIndexBuilder {
   private int pairs;
   private boolean hopeless;
 
-  /** For some rows of a segment of probes. */
+  /** For some consecutive rows of a segment of probes. */
   JoinIndexBuilder(
       Segment segment,
       int[] rows,
       Segment shapes,
-      Where where,
+      JoinIndex.Kind kind,
       DerivedDataCache cache,
       Runnable checkpoint) {
     this.segment = segment;
     this.rows = rows;
     this.shapes = shapes;
-    this.where = where;
+    where = kind.where();
+    owners = kind.pairs() == JoinIndex.Pairs.ALL || shapes.onlyPoints() ? null : shapes.coverage();
     this.cache = cache;
     this.checkpoint = checkpoint;
     block = new JoinIndexBlock.Builder(rows.length);
@@ -65,12 +73,16 @@ final class JoinIndexBuilder {
 
   private void findForPoints() {
     PointTree points = StoredColumn.points(segment, rows);
+    BitSet foreign = pointsOfOtherKeys();
     SegmentIndex index = SegmentIndex.of(shapes);
     SegmentIndex.RowVisitor test =
         (row, box) -> {
           PreparedShape shape = start(row, box);
           if (shape != null) {
             points.findIn(shape, where, found);
+if (!foreign.isEmpty()) {
+found.removeIf((int point) -> foreign.get(point));
+}
             finish(row);
           }
         };
@@ -79,6 +91,34 @@ final class JoinIndexBuilder {
         points::mayTouch,
         run ->
             SegmentIndex.searchRun(shapes, run, points.mayTouchWithin(index.runs.leaf(run)), test));
+  }
+
+  /** Returns a bit for each point whose pairs belong to another segment. */
+  private BitSet pointsOfOtherKeys() {
+    BitSet foreign = new BitSet();
+    if (owners != null) {
+      foreign.set(0, rows.length);
+      long firstKey = segment.homeKey(rows[0]);
+      for (int range = 0, end = 0; range < owners.size() && end < rows.length; range++) {
+        if (owners.endKey(range) > firstKey) {
+          end = placeOf(owners.endKey(range));
+          foreign.clear(placeOf(owners.firstKey(range)), end);
+        }
+      }
+    }
+    return foreign;
+  }
+
+  /** Returns how many of the block's points have a lesser key. */
+  private int placeOf(long key) {
+    return Math.clamp(segment.firstRowFrom(key) - (long) rows[0], 0, rows.length);
+  }
+
+  private boolean isOwnPair(int probe, Box probeBox, int row, Box box) {
+    return owners == null
+        || owners.contains(ReferencePoint.keyOf(probeBox, box))
+        || shapes.form(row) != SpatialForm.ORDINARY
+        || segment.form(rows[probe]) != SpatialForm.ORDINARY;
   }
 
   private void findForShapes() {
@@ -105,7 +145,7 @@ final class JoinIndexBuilder {
               tree.search(
                   box,
                   probe -> {
-                    PreparedShape own = boxes[probe].isEmpty() ? null : probeShape.apply(probe);
+                    PreparedShape own = boxes[probe].isEmpty() || !isOwnPair(probe, boxes[probe], row, box) ? null : probeShape.apply(probe);
                     if (own != null && own.mayTouch(box)) {
                       near.add(probe);
                     }

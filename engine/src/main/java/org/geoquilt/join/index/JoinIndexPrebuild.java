@@ -29,9 +29,10 @@ public final class JoinIndexPrebuild {
     List<Segment> shapes =
         others.stream()
             .filter(each -> probes.srids().size() == 1 && each.srids().equals(probes.srids()))
+.filter(each -> JoinIndex.mayMeet(probes, each))
             .toList();
     List<JoinIndex> indexes =
-        shapes.stream().map(each -> JoinIndex.of(probes, each, Where.ANYWHERE, cache)).toList();
+        shapes.stream().map(each -> JoinIndex.of(probes, each, cache)).toList();
     if (shapes.isEmpty()) {
       return;
     }
@@ -66,7 +67,7 @@ public final class JoinIndexPrebuild {
           && (shapes.equals(heir) || others.contains(shapes))
           && areAlike(probes, pair.one())
           && areAlike(shapes, pair.other())) {
-        JoinIndex next = JoinIndex.of(probes, shapes, index.where, cache);
+        JoinIndex next = JoinIndex.of(probes, shapes, index.kind, cache);
         next.asked = true;
         rebuild(next, index.builtKeys(pair.one()), probes, shapes, checkpoint);
       }

@@ -38,11 +38,12 @@ final class PresentShapes {
       int tiled = scan.columns().indexOf(split.segment.tiledColumn());
       RunsInRanges runs = geometries.runsIn(mine);
       joins.forEach(join -> join.reduce(geometries, tiled, runs.mostRows()));
+      long[] within = split.table.derived(split.segment).shapesWithin(mine);
       int[] rows =
           Arrays.stream(geometries.near(mine))
               .filter(
                   row ->
-                      (read.isEmpty() && runs.inside().get(row / Segment.RUN_ROWS))
+                      (within[row / Long.SIZE] >>> row & 1) != 0
                           || (geometries.form(row) == SpatialForm.ORDINARY
                               ? read.isEmpty() || !read.intersects(geometries.reach(row))
                               : mine.contains(split.segment.homeKey(row))))

@@ -1,5 +1,7 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.join.probe.IndexedSplit;
+import java.util.IdentityHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +48,7 @@ final class RuntimeFilter implements BlockFilter {
   private final KeyRanges ranges;
   private final TaskContext context;
   private final boolean hasSubjoin;
-  private final List<NearRows> nearRows;
+  private final IdentityHashMap<SideIndex, NearRows> nearRows = new IdentityHashMap<>(4);
 
   /** For rows in these ranges. */
   RuntimeFilter(SpatialJoinOperator join, KeyRanges ranges, TaskContext context) {
@@ -54,40 +56,32 @@ final class RuntimeFilter implements BlockFilter {
     this.context = context;
     this.ranges = ranges;
     hasSubjoin = join.plan.side() instanceof JoinSide.IndexedSide table && !table.edges().isEmpty();
-    nearRows = join.side().indexes().stream().map(NearRows::new).toList();
-    if (hasSubjoin) {
-      // All at once, so that a subjoin asks each neighbour once and its dead rows are known.
-      nearRows.forEach(NearRows::rows);
-    }
+  }
+
+  private NearRows nearRows(SideIndex side) {
+    return nearRows.computeIfAbsent(side, NearRows::new);
   }
 
   /** Clears most of the groups of a segment's rows that have no match, and no other. */
   @Override
   public void narrow(SegmentScan scan, BitSet groups) {
-    List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
+    if (groups.isEmpty()) {
+      return;
+    }
+    List<IndexedSplit> indexes = join.pointIndexes(scan.geometry(new int[0]));
     PackedRTree runs = SegmentIndex.of(scan.segment).runs;
     BitSet unmatched = (BitSet) groups.clone();
     unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));
-    // A side may have many small segments, so each costs only operations on a bit for each block.
-    BitSet open = blocksOf(unmatched);
-    for (int ordinal = 0; ordinal < nearRows.size() && !open.isEmpty(); ordinal++) {
-      NearRows near = nearRows.get(ordinal);
-      BitSet unindexed = (BitSet) open.clone();
-      if (indexes != null) {
-        open.andNot(near.lookUp(indexes.get(ordinal).index().summaries, unindexed));
-      }
-      if (!unindexed.isEmpty()) {
-        BitSet unknown = groupsOf(unindexed);
-        unknown.and(unmatched);
-        // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
-        boolean few =
-            scan instanceof SecondaryScan
-                && indexes != null
-                && unknown.cardinality() * FEW_GROUPS < groups.cardinality();
-        unmatched.andNot(few ? unknown : near.meeting(runs, unknown));
+    if (indexes != null) {
+      clearMatching(indexes, runs, unmatched, scan instanceof SecondaryScan);
+    } else {
+      for (SideIndex side : join.side().indexes()) {
+        if (!(side.geometries() instanceof FilteredSegmentIndex stored)
+            || stored.mayHaveLiveRowsIn(runs.bounds())) {
+          unmatched.andNot(nearRows(side).meeting(runs, unmatched));
+        }
       }
     }
-    unmatched.and(groupsOf(open));
     List<Box> paged =
         join.side().pages().boxesNear(box -> runs.touches(box) && ranges.intersects(box));
     if (!paged.isEmpty()) {
@@ -96,17 +90,39 @@ final class RuntimeFilter implements BlockFilter {
     groups.andNot(unmatched);
   }
 
+  /** Clears the groups that may have a match. Each split costs a few operations on bits of blocks. */
+  private void clearMatching(
+      List<IndexedSplit> indexes, PackedRTree runs, BitSet groups, boolean isChunk) {
+    // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
+    int few = isChunk ? groups.cardinality() / FEW_GROUPS : 0;
+    BitSet open = blocksOf(groups);
+    for (IndexedSplit split : indexes) {
+      NearRows near = nearRows(split.side());
+      JoinIndex index = split.lookup().index();
+      BitSet unindexed = (BitSet) open.clone();
+      index.retainCandidates(unindexed);
+      open.andNot(near.lookUp(index.summaries, unindexed));
+      if (!unindexed.isEmpty()) {
+        BitSet unknown = groupsOf(unindexed);
+        unknown.and(groups);
+        groups.andNot(unknown.cardinality() < few ? unknown : near.meeting(runs, unknown));
+      }
+    }
+    groups.and(groupsOf(open));
+  }
+
   /** Returns what keeps just the points that match a live shape, where a join index knows them. */
   Optional<RowFilter> rowFilter(SegmentScan scan) {
-    List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
+    List<IndexedSplit> indexes = join.pointIndexes(scan.geometry(new int[0]));
     if (indexes == null) {
       return Optional.empty();
     }
     BitSet inDoubt = scan.groupsAtHome(join.keysInDoubt(), BlockRows.SIZE);
     long[] matched = new long[BlockRows.WORDS];
+    List<NearRows> sides = indexes.stream().map(split -> nearRows(split.side())).toList();
     return Optional.of(
         (block, wanted) -> {
-          if (!inDoubt.get(block) && findMatched(indexes, block, matched)) {
+          if (!inDoubt.get(block) && findMatched(indexes, sides, block, matched)) {
             for (int word = 0; word < BlockRows.WORDS; word++) {
               wanted[word] &= matched[word];
             }
@@ -115,14 +131,15 @@ final class RuntimeFilter implements BlockFilter {
   }
 
   /** Returns false if some index has no summary of the block. */
-  private boolean findMatched(List<JoinIndex.Lookup> indexes, int block, long[] matched) {
+  private boolean findMatched(List<IndexedSplit> indexes, List<NearRows> sides, int block, long[] matched) {
     Arrays.fill(matched, 0);
     for (int ordinal = 0; ordinal < indexes.size(); ordinal++) {
-      NearRows near = nearRows.get(ordinal);
-      if (near.isKnownToBeEmpty()) {
+      NearRows near = sides.get(ordinal);
+      JoinIndex index = indexes.get(ordinal).lookup().index();
+      if (!index.mayHavePairs(block) || near.isKnownToBeEmpty()) {
         continue;
       }
-      BlockSummary summary = indexes.get(ordinal).index().summaries.of(block);
+      BlockSummary summary = index.summaries.of(block);
       if (summary == null) {
         return false;
       } else if (near.areAllLive) {

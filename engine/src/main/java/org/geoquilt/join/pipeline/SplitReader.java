@@ -1,5 +1,6 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.join.probe.IndexedSplit;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -85,10 +86,10 @@ final class SplitReader implements AutoCloseable {
         exact.add(window);
         hasWindows = true;
       } else if (classifies && join.plan.probesWith(plan.geometry())) {
-        List<JoinIndex.Lookup> indexes = join.pointIndexes(split.geometry(new int[0]));
+        List<IndexedSplit> indexes = join.pointIndexes(split.geometry(new int[0]));
         classifies = indexes != null;
         if (classifies) {
-          edges.add(new IndexedEdge(join.plan, indexes, codesOf(join)));
+          edges.add(indexedEdge(join, indexes));
           inDoubt = inDoubt.union(join.keysInDoubt());
         }
       }
@@ -124,13 +125,16 @@ final class SplitReader implements AutoCloseable {
     return exact;
   }
 
-  private List<ShapeCodes> codesOf(SpatialJoinOperator join) {
-    List<ShapeCodes> all = new ArrayList<>();
-    for (SideIndex side : join.side().indexes()) {
-      FilteredSegmentIndex segment = (FilteredSegmentIndex) side.geometries();
-      all.add(codes.computeIfAbsent(side, _ -> new ShapeCodes(join.plan, segment, context)));
+  private IndexedEdge indexedEdge(SpatialJoinOperator join, List<IndexedSplit> splits) {
+    List<JoinIndex.Lookup> indexes = new ArrayList<>();
+    List<ShapeCodes> coded = new ArrayList<>();
+    for (IndexedSplit split : splits) {
+      indexes.add(split.lookup());
+      coded.add(
+          codes.computeIfAbsent(
+              split.side(), _ -> new ShapeCodes(join.plan, split.shapes(), context)));
     }
-    return all;
+    return new IndexedEdge(join.plan, indexes, coded);
   }
 
   /** Gathers the selected rows of blocks until a batch is worth handing on. */

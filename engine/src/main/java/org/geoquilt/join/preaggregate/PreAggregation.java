@@ -32,6 +32,9 @@ public final class PreAggregation extends AbstractIterator<Batch> {
 
   private static final long MOST_BYTES = 16 << 20;
 
+  /** A block with more deleted rows keeps no totals, since it would have to list those rows. */
+  private static final int MOST_DELETED_ROWS = 256;
+
   /** In place of a column, for totals that only count. */
   private static final int NO_COLUMN = Integer.MIN_VALUE;
 
@@ -192,33 +195,41 @@ public final class PreAggregation extends AbstractIterator<Batch> {
       return false;
     }
     JoinIndex index = slots.soleIndex();
-    if (index == null || !context.takesFastPath(true)) {
+    int first = block * BlockRows.SIZE;
+    int end = first + Math.min(BlockRows.SIZE, scan.segment.rows() - first);
+    if (index == null
+        || !context.takesFastPath(scan.deleted.countIn(first, end) <= MOST_DELETED_ROWS)) {
       return false;
     }
+    int[] deleted = scan.deleted.rowsIn(first, end);
     long[][] kept = new long[totalledColumns.length][];
     for (int column = 0; column < kept.length; column++) {
-      kept[column] = index.summaries.totals(totalledColumns[column], block);
+      kept[column] = index.summaries.totals(totalledColumns[column], block, deleted);
     }
     if (Arrays.asList(kept).contains(null)) {
       if (!index.summaries.takesTotals(block)) {
         return false;
       }
-      makeTotals(index.summaries, block, kept);
+      makeTotals(index.summaries, block, deleted, kept);
     }
     int lists = slots.bound();
+    int usedCount = 0;
     for (int list = 0; list < lists; list++) {
-      used[list] = list;
-      rowOfUsed[list] = (int) kept[0][lists + list];
+      // All the rows of a list may have been deleted.
+      if (kept[0][list] != 0) {
+        used[usedCount] = list;
+        rowOfUsed[usedCount++] = (int) kept[0][lists + list];
+      }
     }
-    int[] found = classes.signatures(slots, used, lists);
-    findClasses(found, lists, block * BlockRows.SIZE);
+    int[] found = classes.signatures(slots, used, usedCount);
+    findClasses(found, usedCount, first);
     totals.makeRoom(classes.size());
-    totals.addSlots(kept, used, found, lists);
+    totals.addSlots(kept, used, found, usedCount);
     return true;
   }
 
   /** Fills in what is missing. Each has a total for each list, and then a row of each list. */
-  private void makeTotals(IndexSummaries summaries, int block, long[][] kept) {
+  private void makeTotals(IndexSummaries summaries, int block, int[] deleted, long[][] kept) {
     int count = cursor.selectUnnarrowed();
     int[] offsets = cursor.rows.offsets();
     int[] slotOfRow = slots.of(offsets, count);
@@ -229,7 +240,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
         for (int i = 0; i < count; i++) {
           kept[column][slots.bound() + slotOfRow[i]] = offsets[i];
         }
-        summaries.keepTotals(totalledColumns[column], block, kept[column]);
+        summaries.keepTotals(totalledColumns[column], block, deleted, kept[column]);
       }
     }
   }

@@ -56,8 +56,11 @@ public final class ShapeCodes {
     this.side = side;
     this.context = context;
     JoinSide.IndexedSide indexed = (JoinSide.IndexedSide) edge.side();
-    // A row that is in several segments matches only once, and only its number can tell that.
-    boolean standsAlone = indexed.edges().isEmpty() && side.scan.isAllOfItsPart;
+    // Otherwise the join drops some of the index's pairs, and only the row's number can tell which.
+    boolean hasOwnPairs =
+        side.scan.isAllOfItsPart
+            || (!side.scan.segment.onlyPoints() && side.scan.speaksForItsCoverage());
+    boolean standsAlone = indexed.edges().isEmpty() && hasOwnPairs;
     anyMatchDecides =
         standsAlone && !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
     BitSet read = new BitSet();

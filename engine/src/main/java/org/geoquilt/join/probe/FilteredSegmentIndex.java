@@ -21,6 +21,9 @@ import org.geoquilt.storage.Segment;
  * which is tested only where somebody looks.
  */
 public final class FilteredSegmentIndex implements GeometryIndex {
+  /** A segment with no more rows is filtered at once, since that may rule all of it out. */
+  private static final int FEW_ROWS = 512;
+
   public final SegmentScan scan;
 
   /** A row that is removed from these is left out of all later searches. */
@@ -65,6 +68,11 @@ public final class FilteredSegmentIndex implements GeometryIndex {
       }
     }
     return rows.toIntArray();
+  }
+
+  /** A quick test, which lets a join pass over most of a table's shards and small segments. */
+  public boolean mayHaveLiveRowsIn(Box box) {
+    return index.runs.bounds().intersects(box) && (segment.rows() > FEW_ROWS || live.count() > 0);
   }
 
   public RunsInRanges runsIn(KeyRanges ranges) {

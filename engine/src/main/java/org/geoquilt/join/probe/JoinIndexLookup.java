@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.join.index.ReferencePoint;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ public final class JoinIndexLookup {
 
   private final PairList scratch;
   private final StoredColumn probes;
-  private final List<SideIndex> sides;
+  private final List<IndexedSplit> sides;
   private final List<Run> runs = new ArrayList<>();
   private final IntArrayList unindexed = new IntArrayList();
   private final Set<Witnessed> witnessed = new HashSet<>();
@@ -48,23 +49,20 @@ public final class JoinIndexLookup {
    * @param scratch an empty list, which is empty again between any two calls
    */
   public JoinIndexLookup(
-      List<SideIndex> sides,
-      StoredColumn probes,
-      List<JoinIndex.Lookup> indexes,
-      PairList scratch) {
+StoredColumn probes, List<IndexedSplit> sides, PairList scratch) {
     this.scratch = scratch;
     this.probes = probes;
     this.sides = sides;
 
-    int shift = indexes.isEmpty() ? 0 : indexes.getFirst().index().blockShift;
+    int shift = sides.isEmpty() ? 0 : sides.getFirst().lookup().index().blockShift;
     int[] rows = probes.rows;
-    for (int from = 0, to; from < rows.length && !indexes.isEmpty(); from = to) {
+    for (int from = 0, to; from < rows.length && !sides.isEmpty(); from = to) {
       int block = rows[from] >> shift;
       to = from + 1;
       while (to < rows.length && rows[to] >> shift == block) {
         to++;
       }
-      JoinIndexBlock[] blocks = block < 0 ? null : lookUp(indexes, block, to - from);
+      JoinIndexBlock[] blocks = block < 0 ? null : lookUp(block, to - from);
       if (blocks == null) {
         unindexed.addElements(unindexed.size(), RowNumbers.range(from, to));
       } else {
@@ -73,12 +71,12 @@ public final class JoinIndexLookup {
     }
   }
 
-  private static JoinIndexBlock[] lookUp(List<JoinIndex.Lookup> indexes, int block, int wanted) {
-    JoinIndexBlock[] blocks = new JoinIndexBlock[indexes.size()];
+  private JoinIndexBlock[] lookUp(int block, int wanted) {
+    JoinIndexBlock[] blocks = new JoinIndexBlock[sides.size()];
     boolean complete = true;
     for (int ordinal = 0; ordinal < blocks.length; ordinal++) {
 
-      blocks[ordinal] = indexes.get(ordinal).block(block, wanted);
+      blocks[ordinal] = sides.get(ordinal).lookup().block(block, wanted);
       complete &= blocks[ordinal] != null;
     }
     return complete ? blocks : null;
@@ -90,8 +88,19 @@ public final class JoinIndexLookup {
   }
 
   public Iterator<Matches> find() {
-    return Iterators.concat(
-        Iterators.transform(IntStream.range(0, sides.size()).iterator(), this::find));
+    List<Iterator<Matches>> found = new ArrayList<>();
+    for (int ordinal = 0; ordinal < sides.size(); ordinal++) {
+      List<Run> matching = new ArrayList<>();
+      for (Run run : runs) {
+        if (!run.bySide[ordinal].isEmpty()) {
+          matching.add(run);
+        }
+      }
+      if (!matching.isEmpty()) {
+        found.add(find(ordinal, matching.iterator()));
+      }
+    }
+    return found.size() == 1 ? found.getFirst() : Iterators.concat(found.iterator());
   }
 
   /**
@@ -128,7 +137,7 @@ public final class JoinIndexLookup {
     int probe = found.probes()[pair];
     int row = found.rows()[pair];
     return hasReferencePoint(side, probe, row)
-        ? ShapeSearch.referenceKey(probeBox, side.reach(row))
+        ? ReferencePoint.keyOf(probeBox, side.reach(row))
         : probes.segment.homeKey(probes.rows[probe]);
   }
 
@@ -137,9 +146,7 @@ public final class JoinIndexLookup {
         && probes.segment.form(probes.rows[probe]) == SpatialForm.ORDINARY;
   }
 
-  private Iterator<Matches> find(int ordinal) {
-    Iterator<Run> remaining =
-        runs.stream().filter(run -> !run.bySide[ordinal].isEmpty()).toList().iterator();
+  private Iterator<Matches> find(int ordinal, Iterator<Run> remaining) {
     int chunk = probes.segment.onlyPoints() ? 2 * Batch.TARGET_ROWS : PAIRS_OF_SHAPES;
     return new Iterator<>() {
       @Override
@@ -157,10 +164,10 @@ public final class JoinIndexLookup {
               run.from,
               run.to,
               run.firstRow,
-              ((FilteredSegmentIndex) sides.get(ordinal).geometries()).live,
+              sides.get(ordinal).shapes().live,
               pairs);
         }
-        return finish(pairs, sides.get(ordinal));
+        return finish(pairs, sides.get(ordinal).side());
       }
     };
   }
@@ -173,10 +180,28 @@ public final class JoinIndexLookup {
       return found;
     } else if (geometries.scan.segment.onlyPoints()) {
       return PointSearch.keepAtHome(found);
+    } else if (geometries.scan.speaksForItsCoverage()) {
+      return probes.segment.onlyPoints() ? found : withoutRepeatedGiants(geometries, found);
     }
     return probes.segment.onlyPoints()
         ? PointSearch.keepOwn(new PointProbes.Stored(probes), found)
         : found.keep(pair -> isOwn(geometries, found.probes()[pair], found.rows()[pair]));
+  }
+
+  /** The index has left out every pair whose reference point is another segment's. */
+  private Matches withoutRepeatedGiants(FilteredSegmentIndex geometries, Matches found) {
+    Segment shapes = geometries.scan.segment;
+    BitSet giantProbes = probes.table.derived(probes.segment).giants();
+    BitSet giantRows = geometries.scan.table.derived(shapes).giants();
+    return giantProbes.isEmpty() && giantRows.isEmpty()
+        ? found
+        : found.keep(
+            pair -> {
+              int probe = found.probes()[pair];
+              int row = found.rows()[pair];
+              return (!giantRows.get(row) && !giantProbes.get(probes.rows[probe]))
+                  || witnessed.add(new Witnessed(probe, shapes.rowId(row)));
+            });
   }
 
   /** A shape may be in several segments here, and only one of them reports each pair. */
@@ -185,6 +210,6 @@ public final class JoinIndexLookup {
       return witnessed.add(new Witnessed(probe, geometries.scan.segment.rowId(row)));
     }
     Box box = SegmentIndex.box(probes.segment, probes.rows[probe]);
-    return geometries.scan.ranges.contains(ShapeSearch.referenceKey(box, geometries.reach(row)));
+    return geometries.scan.ranges.contains(ReferencePoint.keyOf(box, geometries.reach(row)));
   }
 }

@@ -23,7 +23,13 @@ public record Matches(SideIndex side, int[] probes, int[] rows) {
   }
 
   Matches keep(IntPredicate pair) {
-    return take(IntStream.range(0, rows.length).filter(pair).toArray());
+    int[] kept = new int[rows.length];
+    int count = 0;
+    for (int position = 0; position < rows.length; position++) {
+      kept[count] = position;
+      count += pair.test(position) ? 1 : 0;
+    }
+    return count == rows.length ? this : take(Arrays.copyOf(kept, count));
   }
 
   Matches take(int[] positions) {

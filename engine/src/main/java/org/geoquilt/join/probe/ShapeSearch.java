@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.join.index.ReferencePoint;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -50,11 +51,6 @@ public final class ShapeSearch {
     this.probes = probes;
     this.region = region;
     this.scope = scope;
-  }
-
-  /** The key of the reference point of two boxes that meet. */
-  static long referenceKey(Box one, Box other) {
-    return Grid.key(Math.max(one.minX(), other.minX()), Math.max(one.minY(), other.minY()));
   }
 
   /** Leaves out some probes. */
@@ -180,7 +176,7 @@ public final class ShapeSearch {
       } else if (isWitnessed(side, probe, row)) {
         return tested.add(new Witnessed(probe, scan.segment.rowId(row)));
       }
-      long owner = referenceKey(probes.reach(probe), box);
+      long owner = ReferencePoint.keyOf(probes.reach(probe), box);
       return region.contains(owner) && scan.ranges.contains(owner);
     }
   }

@@ -134,7 +134,10 @@ public final class DerivedDataCache {
                   return made;
                 });
     index.lastUsed = System.nanoTime();
-    indexes.add(index);
+    // Adding takes a lock, even if the index is there already.
+    if (!indexes.contains(index)) {
+      indexes.add(index);
+    }
     return index;
   }
 

@@ -86,10 +86,10 @@ class JoinIndexTest {
     JoinIndexPrebuild.inherit(newAreas, List.of(areas), List.of(newPoints), cache, () -> {});
 
     StoredColumn probes = new StoredColumn(null, newPoints, points.tiledColumn(), new int[0]);
-    JoinIndex.Lookup heir = JoinIndex.use(probes, newAreas, Where.ANYWHERE, used.context());
+    JoinIndex.Lookup heir = JoinIndex.use(probes, newAreas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, used.context());
     assertThat(heir.block(1, 1).encode()).isEqualTo(expected.encode());
     assertThat(heir.block(0, 1)).isNull();
-    assertThat(JoinIndex.of(points, newAreas, Where.ANYWHERE, cache).builtKeys(points))
+    assertThat(JoinIndex.of(points, newAreas, cache).builtKeys(points))
         .isEqualTo(KeyRanges.NONE);
   }
 
@@ -99,7 +99,7 @@ class JoinIndexTest {
     JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
     Segment heir = segment(pointTable);
     JoinIndexPrebuild.inherit(heir, List.of(points), List.of(areas), cache, () -> {});
-    assertThat(JoinIndex.of(heir, areas, Where.ANYWHERE, cache).builtKeys(heir))
+    assertThat(JoinIndex.of(heir, areas, cache).builtKeys(heir))
         .isEqualTo(KeyRanges.NONE);
   }
 
@@ -155,6 +155,6 @@ class JoinIndexTest {
     ScatteredCluster quilt = new ScatteredCluster(random, nothing, List.of());
     quilt.cache = new DerivedDataCache(heapBytes, diskBytes, Duration.ofMinutes(1));
     StoredColumn probes = new StoredColumn(null, points, points.tiledColumn(), new int[0]);
-    return JoinIndex.use(probes, areas, Where.ANYWHERE, quilt.gateway());
+    return JoinIndex.use(probes, areas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, quilt.gateway());
   }
 }
