@@ -1,19 +1,19 @@
 package org.geoquilt.join;
 
-import org.geoquilt.join.probe.FilteredSegmentIndex;
-import org.geoquilt.join.probe.SideIndex;
-import org.geoquilt.join.probe.IndexedSplit;
-import org.geoquilt.scan.SegmentIndex;
-import org.geoquilt.geometry.Box;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 

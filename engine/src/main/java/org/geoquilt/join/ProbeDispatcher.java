@@ -268,8 +268,7 @@ final class ProbeDispatcher {
 
   private JoinIndexLookup lookup(StoredColumn probes) {
     JoinIndexLookup lookup =
-        new JoinIndexLookup(
-            probes, joinIndexes.of(probes, side.get()), scratch);
+        new JoinIndexLookup(probes, joinIndexes.of(probes, side.get()), scratch);
     count(ProbeStrategy.JOIN_INDEX, probes.size() - lookup.unindexed().length);
     return lookup;
   }

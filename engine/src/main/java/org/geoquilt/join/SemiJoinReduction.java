@@ -1,9 +1,9 @@
 package org.geoquilt.join;
 
-import org.geoquilt.geometry.KeyRanges;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.index.JoinIndex;

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.join.probe.IndexedSplit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +10,9 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.halo.Neighbourhood;
-import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.probe.DistanceTest;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
 import org.geoquilt.join.remote.RemoteTasks;

@@ -1,10 +1,10 @@
 package org.geoquilt.scan;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import com.google.common.collect.MapMaker;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package org.geoquilt.scan;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static org.geoquilt.scan.BlockRows.SIZE;
 import static org.geoquilt.scan.BlockRows.WORDS;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -206,7 +206,8 @@ final class OrderedRows implements PackedCondition.Rows {
   }
 
   /** Turns the bitmap into positions and offsets. So many of the block's rows are not wanted. */
-  private int collect(BlockOrder order, int words, int count, long[] wanted, int holes, int[] offsets) {
+  private int collect(
+      BlockOrder order, int words, int count, long[] wanted, int holes, int[] offsets) {
     short[] sorted = order.offsets;
     filledPlaces.clear();
     fillingPositions.clear();
@@ -290,7 +291,8 @@ final class OrderedRows implements PackedCondition.Rows {
     }
     if (runStart >= 0) {
       Unpacking.unpack(lanes, copy, runStart, count, values, 0);
-      Unpacking.pick(lanes, copy, fillingPositions.elements(), 0, filledPlaces.size(), fillingValues);
+      Unpacking.pick(
+          lanes, copy, fillingPositions.elements(), 0, filledPlaces.size(), fillingValues);
       for (int hole = 0; hole < filledPlaces.size(); hole++) {
         values[filledPlaces.getInt(hole)] = fillingValues[hole];
       }

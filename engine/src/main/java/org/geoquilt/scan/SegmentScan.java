@@ -240,10 +240,11 @@ public sealed class SegmentScan permits SecondaryScan {
     if (segment.onlyPoints() && mine.contains(segment.coverage())) {
       wanted.add(0, segment.rows());
     } else {
-    for (int range = 0; range < mine.size(); range++) {
-      wanted.add(
-          segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
-    }}
+      for (int range = 0; range < mine.size(); range++) {
+        wanted.add(
+            segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
+      }
+    }
     return segment.foreignRows().isEmpty()
         ? wanted
         : wanted.within(segment.occupiedGroups(), GROUP_ROWS);

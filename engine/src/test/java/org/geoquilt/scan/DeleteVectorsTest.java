@@ -1,12 +1,11 @@
 package org.geoquilt.scan;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -96,7 +95,14 @@ class DeleteVectorsTest {
 
   @Test
   void theWorkCanBeStopped() {
-    onRead = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+    // The watchdog counts only the time in which a thread runs, so a read must not merely sleep.
+    onRead =
+        () -> {
+          long end = System.nanoTime() + Duration.ofMillis(5).toNanos();
+          while (System.nanoTime() - end < 0) {
+            Thread.onSpinWait();
+          }
+        };
     Runnable cancelled =
         () -> {
           throw new CancellationException();

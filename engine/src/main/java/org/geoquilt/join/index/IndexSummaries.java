@@ -83,7 +83,9 @@ public final class IndexSummaries {
   public long[] totals(int column, int block, int[] deletedRows) {
     Totals[] byBlock = totalsByColumn.get(column);
     Totals totals = byBlock == null ? null : byBlock[block];
-    return totals == null || !Arrays.equals(totals.deletedRows, deletedRows) ? null : totals.numbers;
+    return totals == null || !Arrays.equals(totals.deletedRows, deletedRows)
+        ? null
+        : totals.numbers;
   }
 
   /** Whether it is worth computing totals for {@link #keepTotals}. */
@@ -99,7 +101,9 @@ public final class IndexSummaries {
     admit(
         (byBlock == null ? Integer.BYTES * summaries.length : 0)
             + Math.max(0, totals.bytes() - (replaced == null ? 0 : replaced.bytes())),
-        () -> totalsByColumn.computeIfAbsent(column, _ -> new Totals[summaries.length])[block] = totals);
+        () ->
+            totalsByColumn.computeIfAbsent(column, _ -> new Totals[summaries.length])[block] =
+                totals);
   }
 
   private void admit(int bytes, Runnable store) {

@@ -1,9 +1,9 @@
 package org.geoquilt.join.index;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.geoquilt.data.vector.RowNumbers;

@@ -1,16 +1,16 @@
 package org.geoquilt.join.index;
 
-import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.geometry.KeyRanges;
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
@@ -80,9 +80,9 @@ final class JoinIndexBuilder {
           PreparedShape shape = start(row, box);
           if (shape != null) {
             points.findIn(shape, where, found);
-if (!foreign.isEmpty()) {
-found.removeIf((int point) -> foreign.get(point));
-}
+            if (!foreign.isEmpty()) {
+              found.removeIf((int point) -> foreign.get(point));
+            }
             finish(row);
           }
         };
@@ -145,7 +145,10 @@ found.removeIf((int point) -> foreign.get(point));
               tree.search(
                   box,
                   probe -> {
-                    PreparedShape own = boxes[probe].isEmpty() || !isOwnPair(probe, boxes[probe], row, box) ? null : probeShape.apply(probe);
+                    PreparedShape own =
+                        boxes[probe].isEmpty() || !isOwnPair(probe, boxes[probe], row, box)
+                            ? null
+                            : probeShape.apply(probe);
                     if (own != null && own.mayTouch(box)) {
                       near.add(probe);
                     }

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.DerivedDataCache.PairIndex;
 import org.geoquilt.storage.Segment;
@@ -29,7 +28,7 @@ public final class JoinIndexPrebuild {
     List<Segment> shapes =
         others.stream()
             .filter(each -> probes.srids().size() == 1 && each.srids().equals(probes.srids()))
-.filter(each -> JoinIndex.mayMeet(probes, each))
+            .filter(each -> JoinIndex.mayMeet(probes, each))
             .toList();
     List<JoinIndex> indexes =
         shapes.stream().map(each -> JoinIndex.of(probes, each, cache)).toList();

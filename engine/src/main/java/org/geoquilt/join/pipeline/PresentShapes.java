@@ -18,7 +18,6 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.RunsInRanges;
 import org.geoquilt.scan.SegmentScan;
-import org.geoquilt.storage.Segment;
 
 /** The scan below a join whose pairs belong to their reference points. */
 final class PresentShapes {

@@ -1,11 +1,10 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.join.probe.IndexedSplit;
-import java.util.IdentityHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.geometry.Box;
@@ -19,6 +18,7 @@ import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.ShapeDirectory;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.GeometryIndex;
+import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinSide;
@@ -90,7 +90,9 @@ final class RuntimeFilter implements BlockFilter {
     groups.andNot(unmatched);
   }
 
-  /** Clears the groups that may have a match. Each split costs a few operations on bits of blocks. */
+  /**
+   * Clears the groups that may have a match. Each split costs a few operations on bits of blocks.
+   */
   private void clearMatching(
       List<IndexedSplit> indexes, PackedRTree runs, BitSet groups, boolean isChunk) {
     // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
@@ -131,7 +133,8 @@ final class RuntimeFilter implements BlockFilter {
   }
 
   /** Returns false if some index has no summary of the block. */
-  private boolean findMatched(List<IndexedSplit> indexes, List<NearRows> sides, int block, long[] matched) {
+  private boolean findMatched(
+      List<IndexedSplit> indexes, List<NearRows> sides, int block, long[] matched) {
     Arrays.fill(matched, 0);
     for (int ordinal = 0; ordinal < indexes.size(); ordinal++) {
       NearRows near = sides.get(ordinal);

@@ -1,6 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.join.probe.IndexedSplit;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,7 +15,7 @@ import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.preaggregate.IndexedEdge;
 import org.geoquilt.join.preaggregate.PreAggregation;
 import org.geoquilt.join.preaggregate.ShapeCodes;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.MemoryReservation;

@@ -1,6 +1,5 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.join.index.ReferencePoint;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
@@ -18,6 +16,7 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
+import org.geoquilt.join.index.ReferencePoint;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
 import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
@@ -48,8 +47,7 @@ public final class JoinIndexLookup {
    *
    * @param scratch an empty list, which is empty again between any two calls
    */
-  public JoinIndexLookup(
-StoredColumn probes, List<IndexedSplit> sides, PairList scratch) {
+  public JoinIndexLookup(StoredColumn probes, List<IndexedSplit> sides, PairList scratch) {
     this.scratch = scratch;
     this.probes = probes;
     this.sides = sides;
@@ -160,12 +158,7 @@ StoredColumn probes, List<IndexedSplit> sides, PairList scratch) {
         while (remaining.hasNext() && pairs.size() < chunk) {
           Run run = remaining.next();
           run.bySide[ordinal].addPairs(
-              probes.rows,
-              run.from,
-              run.to,
-              run.firstRow,
-              sides.get(ordinal).shapes().live,
-              pairs);
+              probes.rows, run.from, run.to, run.firstRow, sides.get(ordinal).shapes().live, pairs);
         }
         return finish(pairs, sides.get(ordinal).side());
       }

@@ -3,7 +3,6 @@ package org.geoquilt.join.probe;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.operator.hashjoin.CandidatePairs;

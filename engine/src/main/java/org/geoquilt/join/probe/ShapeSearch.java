@@ -1,6 +1,5 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.join.index.ReferencePoint;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,11 +9,11 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.ReferencePoint;
 import org.geoquilt.scan.SegmentScan;
 
 /**

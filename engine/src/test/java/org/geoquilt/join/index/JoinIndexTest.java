@@ -86,11 +86,11 @@ class JoinIndexTest {
     JoinIndexPrebuild.inherit(newAreas, List.of(areas), List.of(newPoints), cache, () -> {});
 
     StoredColumn probes = new StoredColumn(null, newPoints, points.tiledColumn(), new int[0]);
-    JoinIndex.Lookup heir = JoinIndex.use(probes, newAreas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, used.context());
+    JoinIndex.Lookup heir =
+        JoinIndex.use(probes, newAreas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, used.context());
     assertThat(heir.block(1, 1).encode()).isEqualTo(expected.encode());
     assertThat(heir.block(0, 1)).isNull();
-    assertThat(JoinIndex.of(points, newAreas, cache).builtKeys(points))
-        .isEqualTo(KeyRanges.NONE);
+    assertThat(JoinIndex.of(points, newAreas, cache).builtKeys(points)).isEqualTo(KeyRanges.NONE);
   }
 
   @Test
@@ -99,8 +99,7 @@ class JoinIndexTest {
     JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
     Segment heir = segment(pointTable);
     JoinIndexPrebuild.inherit(heir, List.of(points), List.of(areas), cache, () -> {});
-    assertThat(JoinIndex.of(heir, areas, cache).builtKeys(heir))
-        .isEqualTo(KeyRanges.NONE);
+    assertThat(JoinIndex.of(heir, areas, cache).builtKeys(heir)).isEqualTo(KeyRanges.NONE);
   }
 
   private long prebuild(long heapBytes) {
