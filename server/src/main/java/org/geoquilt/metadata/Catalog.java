@@ -4,13 +4,13 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -37,6 +37,7 @@ public final class Catalog implements AutoCloseable {
   private final CatalogSpace space;
   private final Leases leases;
   private final LoadRecords loads;
+  private final CommitFence fence;
   private final Members members;
   private final UserStore users;
   private final CatalogMigration migration;
@@ -51,6 +52,7 @@ public final class Catalog implements AutoCloseable {
     leases = new Leases(entries);
     copyPins = new CopyPins(entries, versions, leases);
     loads = new LoadRecords(entries, leases);
+    fence = new CommitFence(entries, versions, loads);
     members = new Members(entries);
     users = new UserStore(entries, versions);
     migration = new CatalogMigration(entries);
@@ -214,6 +216,10 @@ public final class Catalog implements AutoCloseable {
     return loads;
   }
 
+  public CommitFence fence() {
+    return fence;
+  }
+
   public Members members() {
     return members;
   }
@@ -251,12 +257,22 @@ public final class Catalog implements AutoCloseable {
 
   /** Opens a client's write. The label, which may be null, is shown while it runs. */
   public Lease openLoad(String label) {
-    return leases.openWrite(label, true);
+    return leases.openWrite(label, true, 1);
+  }
+
+  /** The same, with a deferred {@link Lease}. It asks the catalog nothing. */
+  public Lease openLoadLazily(String label) {
+    return leases.defer(label);
   }
 
   /** Opens a write that makes parts but is no load, such as a compaction. */
   public Lease openWrite() {
-    return leases.openWrite(null, false);
+    return openWrite(1);
+  }
+
+  /** The same, with ids for so many parts; see {@link Lease#newPartId}. */
+  public Lease openWrite(int parts) {
+    return leases.openWrite(null, false, Math.max(1, parts));
   }
 
   /** The ids of the leases of the writes in progress, in order. */
@@ -344,6 +360,34 @@ public final class Catalog implements AutoCloseable {
         });
   }
 
+  /**
+   * Commits several loads as one version, which it returns, and ends the lease. They change no
+   * definition. The caller checks their labels in {@code decide}.
+   *
+   * @param requests by the loads' tickets; see {@link CommitFence}
+   */
+  public long commitEpoch(
+      Lease lease, Map<Long, LoadRequest> requests, Function<Snapshot, CatalogChange> decide) {
+    long deadline = CatalogSpace.deadline();
+    return CatalogEntries.retry(
+            () -> {
+              CatalogEntries.Read<CatalogProto.Root> head = versions.head();
+              Snapshot base = versions.load(head.value()).snapshot();
+              return space
+                  .admit(base, decide.apply(base), deadline)
+                  .flatMap(
+                      change -> {
+                        CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
+                        return sendAndEnd(
+                            commit,
+                            lease,
+                            change,
+                            LoadRecords.storeEpoch(commit.version(), requests));
+                      });
+            })
+        .version();
+  }
+
   private Optional<LoadRecord> tryCommit(
       CatalogEntries.Read<CatalogProto.Root> head,
       Lease lease,
@@ -359,10 +403,16 @@ public final class Catalog implements AutoCloseable {
     if (change.restores()) {
       alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
     }
+    return sendAndEnd(commit, lease, change, alongside).map(_ -> load);
+  }
+
+  private Optional<Snapshot> sendAndEnd(
+      CommitAttempt commit, Lease lease, CatalogChange change, List<StoreOperation> records) {
+    List<StoreOperation> alongside = new ArrayList<>(records);
     alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
     Optional<Snapshot> committed = commit.send(lease, alongside);
     committed.ifPresent(_ -> lease.markEnded());
-    return committed.map(_ -> load).or(() -> refused(lease, change));
+    return committed.or(() -> refused(lease, change));
   }
 
   /** Prepares for another attempt, or throws if none can succeed. */
@@ -374,11 +424,7 @@ public final class Catalog implements AutoCloseable {
 
   private static void requireHeld(Lease lease) {
     if (!lease.isHeld()) {
-      throw new SqlException(
-          SqlState.UNAVAILABLE,
-          "the write was aborted, because this node lost touch with the catalog",
-          "Nothing was changed. Try again.",
-          null);
+      throw Leases.lost();
     }
   }
 

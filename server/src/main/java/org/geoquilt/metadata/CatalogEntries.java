@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.net.URLEncoder;
@@ -119,6 +120,16 @@ record CatalogEntries(MetadataStore store) {
       value(path(directory, name), type).ifPresent(values::add);
     }
     return values;
+  }
+
+  /** The records at those of the paths that have one, in the given order. They must be small. */
+  <T> List<T> values(List<String> paths, Parser<T> type) {
+    return Streams.zip(
+            paths.stream(),
+            store.readAll(paths).stream(),
+            (path, entry) -> entry.map(found -> EntryFormat.decode(path, found.data(), type)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** The names in a directory of numbers, in order. */

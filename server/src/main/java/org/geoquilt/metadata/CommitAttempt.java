@@ -101,7 +101,7 @@ final class CommitAttempt {
             == writer.root().getAuthor();
   }
 
-  private static SqlException unknown(Throwable cause) {
+  static SqlException unknown(Throwable cause) {
     return new SqlException(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         "the connection to the catalog was lost during the commit, which may have succeeded",

@@ -7,12 +7,14 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.MessageLite;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,12 +43,16 @@ final class LabelArchive {
   /** This number and the hash function are part of the stored format. */
   private static final int BUCKETS = 256;
 
-  private static final String SIZE = CatalogEntries.path(CatalogEntries.LABELS, "archive");
+  static final String SIZE = CatalogEntries.path(CatalogEntries.LABELS, "archive");
 
   /** The stored bytes of all buckets, as they were at that revision of the size or later. */
   private record Copy(int revision, List<byte[]> buckets) {}
 
+  /** The hashes of the labels in some buckets, as they were at that revision or later. */
+  private record Hashes(int revision, Map<Integer, long[]> sortedByBucket) {}
+
   private final CatalogEntries entries;
+  private volatile Hashes hashes;
   private volatile SoftReference<Copy> copy = new SoftReference<>(null);
 
   LabelArchive(CatalogEntries entries) {
@@ -73,7 +79,12 @@ final class LabelArchive {
 
   /** Fails with 53400 if the archive has more than so many bytes. */
   void checkRoom(long limit) {
-    if (entries.number(SIZE).orElse(0L) > limit) {
+    checkRoom(entries.store().read(SIZE), limit);
+  }
+
+  /** The same, given the entry at {@link #SIZE}. */
+  static void checkRoom(Optional<MetadataStore.Entry> size, long limit) {
+    if (bytes(size) > limit) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "there is no room for another load label: labels may take " + (limit >> 20) + " MiB",
@@ -83,7 +94,45 @@ final class LabelArchive {
     }
   }
 
-  Optional<CatalogProto.Load> find(String label) {
+  static long bytes(Optional<MetadataStore.Entry> size) {
+    return size.map(
+            entry ->
+                EntryFormat.decode(SIZE, entry.data(), CatalogProto.Scalar.parser()).getValue())
+        .orElse(0L);
+  }
+
+  /**
+   * Looks a label up, given the entry at {@link #SIZE}. While that stays the same, a new label
+   * costs no read, since the hashes of each bucket are kept.
+   */
+  Optional<CatalogProto.Load> find(String label, Optional<MetadataStore.Entry> size) {
+    if (size.isEmpty()) {
+      return Optional.empty();
+    }
+    Hashes current = hashes;
+    if (current == null || current.revision() != size.get().revision()) {
+      current = new Hashes(size.get().revision(), new ConcurrentHashMap<>());
+      hashes = current;
+    }
+    int bucket = bucketOf(label);
+    long[] sorted = current.sortedByBucket().get(bucket);
+    if (sorted == null) {
+      sorted =
+          read(bucket).stream()
+              .flatMap(stored -> stored.getLoadsList().stream())
+              .mapToLong(load -> hash(load.getLabel()))
+              .sorted()
+              .toArray();
+      current.sortedByBucket().put(bucket, sorted);
+    }
+    return Arrays.binarySearch(sorted, hash(label)) < 0 ? Optional.empty() : find(label);
+  }
+
+  private static long hash(String label) {
+    return Hashing.murmur3_128().hashUnencodedChars(label).asLong();
+  }
+
+  private Optional<CatalogProto.Load> find(String label) {
     return read(bucketOf(label)).stream()
         .flatMap(bucket -> bucket.getLoadsList().stream())
         .filter(load -> load.getLabel().equals(label))
@@ -176,6 +225,7 @@ final class LabelArchive {
 
   void invalidateCache() {
     copy.clear();
+    hashes = null;
   }
 
   private Optional<CatalogProto.LabelBucket> read(int bucket) {

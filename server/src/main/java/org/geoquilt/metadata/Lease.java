@@ -4,34 +4,94 @@ import java.util.List;
 import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
- * A lease with fencing: the right to change the catalog: one write in progress, or the controller's
- * term. It ends when it is closed, when a load commits under it, or when its node is cut off for
- * long. A change is fenced by its lease, so none takes effect after that, even if it was sent
- * before.
+ * A lease with fencing: the right to change the catalog, for one write in progress or for the
+ * controller's term. It ends when it is closed, when a load commits under it, or when its node is
+ * cut off for long. A change is fenced by its lease, so none takes effect after that, even if it
+ * was sent before.
+ *
+ * <p>A deferred lease is stored only when its id or its entry is first needed, or when it has been
+ * open for a second or two. Most small loads end before that, and so cost the catalog no write.
  */
 public final class Lease implements AutoCloseable {
+  /**
+   * How a lease is stored.
+   *
+   * @param ids how many ids in a row were taken with it, its own being the first
+   * @param paths its ephemeral entries, which end together
+   */
+  record Stored(long id, int ids, CatalogProto.Lease holder, List<String> paths) {}
+
   private final Leases leases;
-  private final long id;
-  private final CatalogProto.Lease holder;
-  private final List<String> paths;
+  private final String label;
+
+  /** The node's session with the store when a deferred lease began, or 0 if that is not known. */
+  private final long session;
+
+  private volatile Stored stored;
   private volatile boolean ended;
   private volatile boolean lostCommit;
+  private int usedIds;
 
-  Lease(Leases leases, long id, CatalogProto.Lease holder, List<String> paths) {
-    this.holder = holder;
-    this.leases = leases;
-    this.id = id;
-    this.paths = paths;
+  Lease(Leases leases, Stored stored) {
+    this(leases, null, 0);
+    this.stored = stored;
   }
 
-  /** From the same sequence as {@link Catalog#newId}, so it may serve as the id of a part. */
+  /** Creates a deferred lease. */
+  Lease(Leases leases, String label, long session) {
+    this.leases = leases;
+    this.label = label;
+    this.session = session;
+  }
+
+  private Stored stored() {
+    if (stored == null) {
+      storeIfOpen();
+    }
+    if (stored == null) {
+      throw Leases.lost();
+    }
+    return stored;
+  }
+
+  /** Stores a deferred lease, unless it has ended. It ends with the session in which it began. */
+  synchronized void storeIfOpen() {
+    if (stored == null && !ended) {
+      stored = leases.openWrite(label, true, 1).stored;
+      leases.stopDeferring(this);
+      if (leases.hasLeft(session)) {
+        close();
+      }
+    }
+  }
+
+  /** From the same sequence as {@link Catalog#newId}. */
   public long id() {
-    return id;
+    return stored().id();
+  }
+
+  /** Returns an id for a part. Those that were taken with the lease cost no further write. */
+  public long newPartId() {
+    Stored own = stored();
+    return usedIds < own.ids() ? own.id() + usedIds++ : leases.takeIds(1);
+  }
+
+  /**
+   * Returns the first of so many ids, which are less than all that {@link #newPartId} will give.
+   */
+  public long newIds(long count) {
+    usedIds = stored().ids();
+    return leases.takeIds(count);
   }
 
   /** False is final. True may be out of date already. */
   public boolean isHeld() {
-    return !ended && leases.exists(this);
+    return !ended && (stored == null ? !leases.hasLeft(session) : leases.exists(this));
+  }
+
+  /** Says that its load is about to end, so that age alone no longer stores a deferred lease. */
+  public void expectEnd() {
+    leases.stopDeferring(this);
   }
 
   /**
@@ -46,18 +106,23 @@ public final class Lease implements AutoCloseable {
     lostCommit = true;
   }
 
+  /** The label of a deferred lease's load, or null. */
+  String label() {
+    return label;
+  }
+
   CatalogProto.Lease holder() {
-    return holder;
+    return stored().holder();
   }
 
   /** The ephemeral entry that exists for as long as the lease does. */
   String path() {
-    return paths.getFirst();
+    return paths().getFirst();
   }
 
   /** That one, and those that end with it. */
   List<String> paths() {
-    return paths;
+    return stored().paths();
   }
 
   void markEnded() {
@@ -66,10 +131,13 @@ public final class Lease implements AutoCloseable {
 
   /** Never fails: what cannot be given up now is given up as soon as it can. */
   @Override
-  public void close() {
+  public synchronized void close() {
     if (!ended) {
       markEnded();
-      leases.release(this);
+      leases.stopDeferring(this);
+      if (stored != null) {
+        leases.release(this);
+      }
     }
   }
 }

@@ -2,13 +2,16 @@ package org.geoquilt.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreImage;
@@ -20,8 +23,14 @@ import org.slf4j.LoggerFactory;
 final class Leases {
   private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
 
+  /** This bounds the writes that one call of {@link #maintain} makes for deferred leases. */
+  private static final int MAX_STORED_AT_ONCE = 32;
+
   private final CatalogEntries entries;
   private final Queue<Lease> unreleased = new ConcurrentLinkedQueue<>();
+
+  /** The deferred leases that are not stored, and whether {@link #maintain} has seen each. */
+  private final Map<Lease, Boolean> deferred = new ConcurrentHashMap<>();
 
   Leases(CatalogEntries entries) {
     this.entries = entries;
@@ -46,9 +55,41 @@ final class Leases {
                 .map(counter -> counter.value().getValue()));
   }
 
-  Lease openWrite(String label, boolean load) {
+  Lease defer(String label) {
+    Lease lease = new Lease(this, label, entries.store().session());
+    deferred.put(lease, false);
+    return lease;
+  }
+
+  void stopDeferring(Lease lease) {
+    deferred.remove(lease);
+  }
+
+  /** This node's open loads that the store does not list yet. */
+  List<Lease> deferred() {
+    return List.copyOf(deferred.keySet());
+  }
+
+  /** Whether this node is known to have another session by now. */
+  boolean hasLeft(long session) {
+    long now = entries.store().session();
+    return session != 0 && now != 0 && now != session;
+  }
+
+  /** Returns the error for a write whose lease has ended. */
+  static SqlException lost() {
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the write was aborted, because this node lost touch with the catalog",
+        "Nothing was changed. Try again.",
+        null);
+  }
+
+  Lease openWrite(String label, boolean load, int ids) {
     return CatalogEntries.retry(
-        () -> tryOpen(label, load, id -> List.of(CatalogEntries.path(CatalogEntries.WRITES, id))));
+        () ->
+            tryOpen(
+                label, load, ids, id -> List.of(CatalogEntries.path(CatalogEntries.WRITES, id))));
   }
 
   Optional<Lease> tryLead(String name) {
@@ -57,6 +98,7 @@ final class Leases {
         : tryOpen(
             name,
             false,
+            1,
             id ->
                 List.of(CatalogEntries.path(CatalogEntries.TERMS, id), CatalogEntries.CONTROLLER));
   }
@@ -67,14 +109,15 @@ final class Leases {
         .map(CatalogProto.Lease::getName);
   }
 
-  /** Takes an id and creates the lease's entries in the same transaction. */
-  private Optional<Lease> tryOpen(String name, boolean load, LongFunction<List<String>> paths) {
+  /** Takes some ids and creates the lease's entries in the same transaction. */
+  private Optional<Lease> tryOpen(
+      String name, boolean load, int ids, LongFunction<List<String>> paths) {
     CatalogEntries.Read<CatalogProto.Scalar> counter = counter();
     long id = counter.value().getValue();
     CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
     Optional.ofNullable(name).ifPresent(draft::setName);
     CatalogProto.Lease holder = draft.setLoad(load).setToken(UUID.randomUUID().toString()).build();
-    Lease lease = new Lease(this, id, holder, paths.apply(id));
+    Lease lease = new Lease(this, new Lease.Stored(id, ids, holder, paths.apply(id)));
     List<StoreOperation> operations = new ArrayList<>();
     lease
         .paths()
@@ -83,7 +126,7 @@ final class Leases {
                 operations.add(
                     new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
     // Last, since a server reads its own copy between these steps.
-    operations.add(advance(counter, 1));
+    operations.add(advance(counter, ids));
     MetadataStore.Outcome outcome = entries.store().apply(operations);
     if (outcome == MetadataStore.Outcome.UNKNOWN) {
       release(lease);
@@ -134,6 +177,14 @@ final class Leases {
 
   void maintain() {
     unreleased.forEach(this::tryRelease);
+    List<Lease> old =
+        deferred.entrySet().stream()
+            .filter(Map.Entry::getValue)
+            .map(Map.Entry::getKey)
+            .limit(MAX_STORED_AT_ONCE)
+            .toList();
+    deferred.replaceAll((_, _) -> true);
+    old.forEach(Lease::storeIfOpen);
   }
 
   long nextId() {

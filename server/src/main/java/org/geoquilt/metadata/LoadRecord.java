@@ -7,7 +7,7 @@ import org.geoquilt.error.SqlState;
 /**
  * What became of a load. One that was aborted leaves no record.
  *
- * @param id of its lease
+ * @param id that of its lease or, if it was part of an epoch, its ticket
  * @param label null if it was given none
  * @param version the first that shows it; 0 while it runs
  * @param user null while it runs, without a label, and if release 0.1 committed it
@@ -38,7 +38,7 @@ public record LoadRecord(
     tables = tables.stream().distinct().limit(MAX_TABLES).toList();
   }
 
-  static LoadRecord committed(long id, long version, LoadRequest request) {
+  public static LoadRecord committed(long id, long version, LoadRequest request) {
     return request.label() == null || !request.recordsLabel()
         ? new LoadRecord(id, null, State.COMMITTED, version, request.rows(), null, null, List.of())
         : new LoadRecord(

@@ -3,75 +3,134 @@ package org.geoquilt.metadata;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
- * The records of loads. A commit stores its record by version and by label. When the load is no
- * longer recent, its record is dropped or, if it has a label, moved to the {@link LabelArchive}.
- * Labels move only in that direction, so a reader who looks among the recent loads first misses
- * none.
+ * The records of loads. A commit stores one record by version, which for an epoch lists all its
+ * loads, and one for each label. When a load is no longer recent, {@link LoadTrimmer} drops its
+ * record or, if it has a label, moves it to the {@link LabelArchive}. Labels move only in that
+ * direction, so a reader who looks among the recent loads first misses none.
  */
 public final class LoadRecords {
-  /**
-   * Labels are archived so many at a time, since that makes every gateway read the archive anew.
-   */
-  private static final int ARCHIVED_TOGETHER = 2000;
-
   private final CatalogEntries entries;
   private final Leases leases;
   private final LabelArchive archive;
+  private final LoadTrimmer trimmer;
 
   /** Those that the last listing found, by version. They never change. */
-  private volatile Map<Long, LoadRecord> known = Map.of();
+  private volatile Map<Long, List<LoadRecord>> known = Map.of();
 
-  /** The versions that the last trimming spared for their labels, so that each is read once. */
-  private volatile Set<Long> spared = Set.of();
+  /** Whether the last search for a label found the archive within its quota. */
+  private volatile boolean hadRoom;
 
   LoadRecords(CatalogEntries entries, Leases leases) {
     this.leases = leases;
-    archive = new LabelArchive(entries);
     this.entries = entries;
+    archive = new LabelArchive(entries);
+    trimmer = new LoadTrimmer(entries, archive);
   }
 
   /** Steps that store the record, and that are refused if its label is taken. */
   static List<StoreOperation> store(LoadRecord load) {
-    byte[] data = CatalogEntries.encode(message(load));
-    return pathsOf(load).stream()
-        .<StoreOperation>map(path -> new StoreOperation.Create(path, data, false))
-        .toList();
+    return store(message(load));
   }
 
-  private static List<String> pathsOf(LoadRecord load) {
-    String byVersion = CatalogEntries.path(CatalogEntries.LOADS, load.version());
-    return load.label() == null
-        ? List.of(byVersion)
-        : List.of(byVersion, CatalogEntries.escapedPath(CatalogEntries.LABELS, load.label()));
+  private static List<StoreOperation> store(CatalogProto.Load commit) {
+    List<StoreOperation> steps = new ArrayList<>();
+    steps.add(
+        new StoreOperation.Create(
+            versionPath(commit.getVersion()), CatalogEntries.encode(commit), false));
+    for (CatalogProto.Load load : loadsOf(commit)) {
+      if (load.hasLabel()) {
+        steps.add(
+            new StoreOperation.Create(
+                labelPath(load.getLabel()), CatalogEntries.encode(load), false));
+      }
+    }
+    return steps;
+  }
+
+  /** The same for all the loads of an epoch, which are given by their tickets. */
+  static List<StoreOperation> storeEpoch(long version, Map<Long, LoadRequest> requests) {
+    CatalogProto.Load.Builder epoch = CatalogProto.Load.newBuilder().setVersion(version);
+    requests.forEach(
+        (ticket, request) ->
+            epoch.addMembers(message(LoadRecord.committed(ticket, version, request))));
+    return store(epoch.build());
+  }
+
+  /** Returns the loads that the record of a version stands for. */
+  static List<CatalogProto.Load> loadsOf(CatalogProto.Load commit) {
+    return commit.getMembersCount() == 0 ? List.of(commit) : commit.getMembersList();
+  }
+
+  static String versionPath(long version) {
+    return CatalogEntries.path(CatalogEntries.LOADS, version);
+  }
+
+  static String labelPath(String label) {
+    return CatalogEntries.escapedPath(CatalogEntries.LABELS, label);
+  }
+
+  /** Returns the records of those of the versions that have one, in the given order. */
+  static List<CatalogProto.Load> read(CatalogEntries entries, List<Long> versions) {
+    return entries.values(
+        Lists.transform(versions, LoadRecords::versionPath), CatalogProto.Load.parser());
   }
 
   Optional<LoadRecord> labelled(String label) {
     return label == null
         ? Optional.empty()
-        : read(CatalogEntries.escapedPath(CatalogEntries.LABELS, label))
-            .or(() -> archive.find(label).map(LoadRecords::committed));
+        : Optional.ofNullable(labelled(List.of(label)).get(label));
   }
 
-  private Optional<LoadRecord> at(long version) {
-    return Optional.ofNullable(known.get(version))
-        .or(() -> read(CatalogEntries.path(CatalogEntries.LOADS, version)));
+  /** Returns the loads that have committed any of these labels, mostly with one round trip. */
+  public Map<String, LoadRecord> labelled(List<String> labels) {
+    Map<String, LoadRecord> found = new HashMap<>();
+    if (labels.isEmpty()) {
+      return found;
+    }
+    List<String> paths = new ArrayList<>(Lists.transform(labels, LoadRecords::labelPath));
+    paths.add(LabelArchive.SIZE);
+    List<Optional<MetadataStore.Entry>> stored = entries.store().readAll(paths);
+    hadRoom = LabelArchive.bytes(stored.getLast()) <= LabelArchive.QUOTA_BYTES;
+    for (int at = 0; at < labels.size(); at++) {
+      String label = labels.get(at);
+      stored
+          .get(at)
+          .map(
+              entry ->
+                  EntryFormat.decode(labelPath(label), entry.data(), CatalogProto.Load.parser()))
+          .or(() -> archive.find(label, stored.getLast()))
+          .ifPresent(load -> found.put(label, committed(load)));
+    }
+    return found;
   }
 
-  private Optional<LoadRecord> read(String path) {
-    return entries.value(path, CatalogProto.Load.parser()).map(LoadRecords::committed);
+  /** Returns the loads of these versions, as far as their records are still kept. */
+  List<LoadRecord> at(List<Long> versions) {
+    return read(entries, versions).stream()
+        .flatMap(commit -> loadsOf(commit).stream())
+        .map(LoadRecords::committed)
+        .toList();
+  }
+
+  /** The highest version whose record may have been deleted. */
+  long trimmedThrough() {
+    return trimmer.trimmedThrough();
   }
 
   private static CatalogProto.Load message(LoadRecord load) {
@@ -98,8 +157,7 @@ public final class LoadRecords {
         load.getTablesList());
   }
 
-  private static LoadRecord running(long id, CatalogProto.Lease lease) {
-    String label = lease.hasName() ? lease.getName() : null;
+  private static LoadRecord running(long id, String label) {
     return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, null, null, List.of());
   }
 
@@ -113,11 +171,12 @@ public final class LoadRecords {
       entries
           .value(CatalogEntries.path(CatalogEntries.WRITES, id), CatalogProto.Lease.parser())
           .filter(CatalogProto.Lease::getLoad)
-          .map(lease -> running(id, lease))
+          .map(lease -> running(id, lease.hasName() ? lease.getName() : null))
           .ifPresent(load -> running.put(id, load));
     }
+    List<Lease> deferred = leases.deferred();
     List<LoadRecord> loads = recent();
-    known = Maps.uniqueIndex(loads, LoadRecord::version);
+
     Set<String> labels = loads.stream().map(LoadRecord::label).collect(toCollection(HashSet::new));
     archive
         .all()
@@ -126,27 +185,35 @@ public final class LoadRecords {
         .forEach(loads::add);
     loads.sort(Comparator.comparingLong(LoadRecord::version));
     loads.forEach(load -> running.remove(load.id()));
-    running.values().stream()
+    Stream.concat(
+            running.values().stream(), deferred.stream().map(lease -> running(0, lease.label())))
         .filter(load -> load.label() == null || labels.add(load.label()))
         .forEach(loads::add);
     return loads;
   }
 
   private List<LoadRecord> recent() {
-    List<LoadRecord> loads = new ArrayList<>();
-    entries.numbers(CatalogEntries.LOADS).forEach(version -> at(version).ifPresent(loads::add));
+    Map<Long, List<LoadRecord>> cached = known;
+    List<Long> versions = entries.numbers(CatalogEntries.LOADS);
+    List<LoadRecord> loads =
+        new ArrayList<>(
+            at(versions.stream().filter(version -> !cached.containsKey(version)).toList()));
+    versions.forEach(version -> loads.addAll(cached.getOrDefault(version, List.of())));
+    known = loads.stream().collect(groupingBy(LoadRecord::version));
     return loads;
   }
 
   void invalidateCaches() {
     known = Map.of();
-    spared = Set.of();
+    trimmer.invalidateCache();
     archive.invalidateCache();
   }
 
-  /** Fails with 53400 if the labels have used up their quota. */
+  /** Fails with 53400 if the labels had used up their quota when one was last looked up. */
   public void checkRoomForLabel() {
-    archive.checkRoom(LabelArchive.QUOTA_BYTES);
+    if (!hadRoom) {
+      archive.checkRoom(LabelArchive.QUOTA_BYTES);
+    }
   }
 
   /**
@@ -165,46 +232,12 @@ public final class LoadRecords {
   public void forgetLabelsBefore(long version) {
     CatalogEntries.retryUntil(entries::catchUp);
     long firstOpenId = leases.firstOpenId();
-    for (LoadRecord load : recent()) {
-      if (load.label() != null && load.version() < version) {
-        String path = pathsOf(load).getFirst();
-        CatalogEntries.retryUntil(() -> entries.apply(deletion(load)) || read(path).isEmpty());
-      }
-    }
+    trimmer.dropLabelledBefore(version);
     archive.forgetBefore(version, firstOpenId);
   }
 
-  /** Keeps the last so many records. Of the earlier ones, it archives those that have labels. */
+  /** See {@link LoadTrimmer#keepLast}. */
   void keepLast(int count) {
-    List<Long> versions = entries.numbers(CatalogEntries.LOADS);
-    Set<Long> labelled = new HashSet<>();
-    for (long version : versions.subList(0, Math.max(0, versions.size() - count))) {
-      if (spared.contains(version) || at(version).map(LoadRecord::label).isPresent()) {
-        labelled.add(version);
-      } else {
-        at(version).map(LoadRecords::deletion).ifPresent(entries::apply);
-      }
-    }
-    spared = labelled;
-    if (labelled.size() >= Math.min(count, ARCHIVED_TOGETHER)) {
-      labelled.stream()
-          .flatMap(version -> at(version).stream())
-          .collect(groupingBy(load -> LabelArchive.bucketOf(load.label())))
-          .values()
-          .forEach(this::moveToArchive);
-    }
-  }
-
-  /** If another writer comes between, the records stay where they are until the next trimming. */
-  private void moveToArchive(List<LoadRecord> ofOneBucket) {
-    archive.tryAdd(
-        ofOneBucket.stream().map(LoadRecords::message).toList(),
-        ofOneBucket.stream().flatMap(load -> deletion(load).stream()).toList());
-  }
-
-  private static List<StoreOperation> deletion(LoadRecord load) {
-    return pathsOf(load).stream()
-        .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
-        .toList();
+    trimmer.keepLast(count);
   }
 }

@@ -95,6 +95,7 @@ public final class Gateway {
     ControlClient control = new ControlClient(catalog, node.client());
     LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
+    loads.serveOn(node.server(), node.name());
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
     Backends backends = new Backends(node.name(), node.client(), driver::otherGateways);

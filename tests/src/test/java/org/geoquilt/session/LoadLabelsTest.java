@@ -179,6 +179,9 @@ class LoadLabelsTest {
     first.run("BEGIN; " + INSERT);
     try (SqlClient bob = bob("")) {
       bob.run(set + "; BEGIN; " + INSERT);
+      // Other gateways learn of a small load only once it has been open for a second or two.
+      TestCluster.await(
+          () -> !second.sees("SELECT 1 FROM system.loads WHERE label = '" + label + "'"));
       assertThat(record("state")).containsExactly("running");
       first.run("COMMIT");
       assertThat(record("state, rows, user_name = current_user, digest, tables"))

@@ -30,6 +30,9 @@ public final class ControlClient implements LoadPreparation {
 
   private static final double LEAST_FRACTION = 0.03;
 
+  /** The loads of a feed are not announced even to an empty cluster, whose tiles follow later. */
+  private static final long LEAST_SMALL_LOAD_ROWS = 250;
+
   /**
    * A load waits this long for its layout, and a little more for each point of a worker's share.
    */
@@ -72,6 +75,11 @@ public final class ControlClient implements LoadPreparation {
       Duration limit = PREPARE_LIMIT.plus(PREPARE_LIMIT_PER_POINT.multipliedBy(share));
       announce(new LoadAnnouncement(load, rows.get()), limit);
     }
+  }
+
+  @Override
+  public boolean isWorthAnnouncing(long rows) {
+    return rows >= Math.max(LEAST_SMALL_LOAD_ROWS, LEAST_FRACTION * catalog.layout().rowWeight());
   }
 
   /**

@@ -28,6 +28,9 @@ public final class SegmentProtocol {
 
   public record Held(long incarnation, KeyRanges keys) {}
 
+  /** A worker's share of an epoch, as whole segment files, and the probe that goes with it. */
+  public record Append(List<Chunk> files, Parts probe) {}
+
   record Share(long part, KeyRanges ranges) {}
 
   record FilesOf(long part) {}
@@ -57,6 +60,10 @@ public final class SegmentProtocol {
   /** The first chunk is empty. The answer comes once the file is synced. */
   public static final RpcMethod.ClientStreaming<Chunk, Inventory> RECEIVE =
       new RpcMethod.ClientStreaming<>("segment/Receive", Chunk.class, Inventory.class);
+
+  /** The answer comes once all the files are synced, and is that of {@link #PROBE}. */
+  public static final RpcMethod.Unary<Append, Held> APPEND =
+      new RpcMethod.Unary<>("segment/Append", Append.class, Held.class);
 
   /** No chunk comes if none of the share is there. */
   static final RpcMethod.ServerStreaming<Share, Chunk> EXPORT =

@@ -111,6 +111,7 @@ public final class SegmentService implements AutoCloseable {
     this.coresAreBusy = coresAreBusy;
     this.peers = peers;
     server.serve(SegmentProtocol.RECEIVE, this::receive);
+    server.serve(SegmentProtocol.APPEND, this::append);
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
     server.serve(SegmentProtocol.ASSEMBLE, this::assemble);
     server.serve(
@@ -182,6 +183,20 @@ public final class SegmentService implements AutoCloseable {
     store.add(part, SegmentProtocol.receiving(call::next));
     afterReceiving.accept(part);
     return store.inventoryOf(part);
+  }
+
+  private SegmentProtocol.Held append(SegmentProtocol.Append epoch) {
+    if (!epoch.files().isEmpty()) {
+      on(receivers, () -> storeAll(epoch.files()));
+    }
+    return probe(epoch.probe());
+  }
+
+  private EmptyMessage storeAll(List<SegmentProtocol.Chunk> files) {
+    for (SegmentProtocol.Chunk file : files) {
+      store.add(file.part(), out -> out.write(file.bytes()));
+    }
+    return new EmptyMessage();
   }
 
   private EmptyMessage export(

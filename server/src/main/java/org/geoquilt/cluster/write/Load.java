@@ -25,16 +25,16 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.RowIdSpace;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * A transaction under snapshot isolation: one atomic write to any number of tables. It gathers a
- * {@link WriteSet}, whose rows are sorted at the gateway and go to the workers when the load reads
- * them, or when its {@link LoadCommitter} commits it. Those of a {@link ParallelWrite} never come
- * here. For one thread at a time; after any error it can only be closed, or go back to a {@link
- * #savepoint}.
+ * A transaction under snapshot isolation: one atomic write to any number of tables. A small one
+ * that only adds and deletes rows keeps them as they are, and takes part in a {@link GroupCommit}.
+ * Any other gathers a {@link WriteSet}, whose rows are sorted at the gateway and go to the workers
+ * when the load reads them, or when its {@link LoadCommitter} commits it. Those of a {@link
+ * ParallelWrite} never come here. For one thread at a time; after any error it can only be closed,
+ * or go back to a {@link #savepoint}.
  */
 public final class Load implements AutoCloseable {
   private final Catalog catalog;
@@ -43,11 +43,12 @@ public final class Load implements AutoCloseable {
   private final WriteSet writes;
   private final UniqueKeyCheck keys;
   private final LoadCommitter committer;
+  private final GroupCommit group;
 
   /** The tables that are kept from compaction, each with the snapshot from which on. */
   private final Map<Long, Snapshot> frozen = new TreeMap<>();
 
-  /** Opened before any part takes its id, which keeps garbage collection away from them. */
+  /** It is stored before any part takes its id, which keeps garbage collection away from them. */
   private final Lease lease;
 
   private Sample expected = Sample.NONE;
@@ -60,21 +61,20 @@ public final class Load implements AutoCloseable {
       String label,
       LoadPreparation preparation,
       Transport transport,
-      SortSpace room) {
+      SortSpace room,
+      Committers committers) {
     long began = System.nanoTime();
     this.catalog = catalog;
     writes = new WriteSet(base);
     this.transport = transport;
-    lease = catalog.openLoad(label);
+    lease = catalog.openLoadLazily(label);
     sorters =
         new PartSorters(
-            catalog,
-            lease.id(),
-            room,
-            (table, part) -> writes.put(writes.edit(table).adding(part)));
+            catalog, lease, room, (table, part) -> writes.put(writes.edit(table).adding(part)));
     keys = new UniqueKeyCheck(writes, room);
     committer =
         new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
+    group = new GroupCommit(catalog, committers, writes, sorters, keys);
   }
 
   /** All that this load has left so far, though some of its rows may be lacking. */
@@ -92,6 +92,7 @@ public final class Load implements AutoCloseable {
       if (RowConflicts.arePossible(writes, later)) {
         committer.checkDeletions(queries);
       }
+      group.checkDeletions(later, queries);
       writes.rebase(later);
     }
     frozen.replaceAll((_, _) -> later);
@@ -102,7 +103,7 @@ public final class Load implements AutoCloseable {
     completeEdits();
     try {
       writes.validate(later);
-      return false;
+      return group.mayConflictWith(later);
     } catch (SqlException _) {
       return true;
     }
@@ -151,6 +152,8 @@ public final class Load implements AutoCloseable {
 
   /** An id for storage, such as a sequence's counter. */
   public long newId() {
+    // Garbage collection spares only the ids that were taken after an open lease's own.
+    long _ = lease.id();
     return catalog.newId();
   }
 
@@ -309,9 +312,13 @@ public final class Load implements AutoCloseable {
 
   /** Adds valid rows, with all the table's columns. */
   public void append(long table, Batch rows) {
-    sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows, PartSorter::append);
+    sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows);
     keys.noteRows(table, rows);
-    writes.statistics().add(writes.edit(table).table(), rows);
+    if (sorters.unsorted().isPresent()) {
+      writes.statistics().addLazily(writes.edit(table).table(), rows);
+    } else {
+      writes.statistics().add(writes.edit(table).table(), rows);
+    }
   }
 
   /** The same, with ids that were reserved. */
@@ -350,11 +357,7 @@ public final class Load implements AutoCloseable {
    * commit fails with 40001 if another load has deleted one of them since this one's snapshot.
    */
   public void delete(long table, Batch rows) {
-    sorters.add(
-        new PartSorters.Target(table, true),
-        SegmentSchema.TOMBSTONES,
-        rows,
-        PartSorter::appendTombstones);
+    sorters.add(new PartSorters.Target(table, true), SegmentSchema.TOMBSTONES, rows);
   }
 
   public GivenColumnValues givenValues() {
@@ -412,11 +415,12 @@ public final class Load implements AutoCloseable {
    */
   public LoadRecord commit(LoadRequest request, LoadQueries queries) {
     try {
-      LoadRecord committed = committer.commit(request, queries);
+      LoadRecord committed =
+          tryGroupCommit(request, queries).orElseGet(() -> committer.commit(request, queries));
       onCommit.accept(committed.version());
       return committed;
     } catch (RuntimeException | OutOfMemoryError failure) {
-      if (failure instanceof SqlException || !committer.mayBeVisible()) {
+      if (failure instanceof SqlException || !(committer.mayBeVisible() || group.mayBeVisible())) {
         throw failure;
       }
       throw new SqlException(
@@ -430,6 +434,15 @@ public final class Load implements AutoCloseable {
   /** For a load of no user's, whose tables have no keys. */
   public LoadRecord commit(String label) {
     return commit(LoadRequest.of(label), LoadQueries.NONE);
+  }
+
+  private Optional<LoadRecord> tryGroupCommit(LoadRequest request, LoadQueries queries) {
+    if (!group.isPossible() || !committer.mayShareCommit() || !lease.isHeld()) {
+      return Optional.empty();
+    }
+    lease.expectEnd();
+    givenValues().moveSequences(writes.base().namespace());
+    return group.commit(request, queries);
   }
 
   /**

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -48,6 +49,14 @@ final class LoadCommitter {
   /** A load that is slower to commit than a stream of others would lose every race for the head. */
   private static final int LOST_RACES = 30;
 
+  /** After so many validations others must wait, or a feed would outdate every one of them. */
+  private static final int VALIDATIONS_WITHOUT_PRIORITY = 2;
+
+  /** Makes the compare-and-set in the catalog, for a change that it decides on each attempt. */
+  interface CommitPoint<T> {
+    T commit(Function<Snapshot, CatalogChange> decide);
+  }
+
   /** Another load may have written the same rows or keys since the queries ran. */
   private static final class StaleValidationException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -69,6 +78,7 @@ final class LoadCommitter {
   private final long began;
   private boolean mayBeVisible;
   private boolean restores;
+  private boolean hasPriority;
 
   /** The load began at that time, on {@link System#nanoTime}'s scale. */
   LoadCommitter(
@@ -109,6 +119,13 @@ final class LoadCommitter {
     restores = true;
   }
 
+  /** Whether a small load needs nothing from the catalog or the controller that an epoch lacks. */
+  boolean mayShareCommit() {
+    return !restores
+        && catalog.isConnected()
+        && !preparation.isWorthAnnouncing(sorters.unsorted().orElseThrow().rows());
+  }
+
   /** See {@link Load#commit(LoadRequest, LoadQueries)}. */
   LoadRecord commit(LoadRequest asked, LoadQueries queries) {
     catalog.checkNotCommitted(asked.label());
@@ -117,12 +134,37 @@ final class LoadCommitter {
         asked.withRows(writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
 
     List<StagedPart> staged = seal();
+    LoadRecord committed;
+    try {
+      committed = validateAndPublish(staged, request, queries);
+    } finally {
+      if (hasPriority) {
+        preparation.releasePriority();
+      }
+    }
+    List<Part> added = staged.stream().map(StagedPart::part).toList();
+    preparation.awaitMerging(added, writes.base(), Duration.ofNanos(System.nanoTime() - began));
+    return committed;
+  }
+
+  /** Commits the rows of an epoch, whose loads were checked against each other and the head. */
+  <T> T commitUnchecked(CommitPoint<T> point) {
+    sorters.sealAll();
+    return replicateAndPublish(staged(), point);
+  }
+
+  private LoadRecord validateAndPublish(
+      List<StagedPart> staged, LoadRequest request, LoadQueries queries) {
     for (int round = 0; round < MAX_VALIDATIONS; round++) {
+      if (round >= VALIDATIONS_WITHOUT_PRIORITY) {
+        hasPriority = true;
+        preparation.claimPriority();
+      }
       if (round > 0 || needsQueries(catalog.latest())) {
         runQueries(staged, request.label(), queries);
       }
       try {
-        return replicateAndPublish(staged, request);
+        return replicateAndPublish(staged, decide -> catalog.commit(lease, request, decide));
       } catch (StaleValidationException _) {
         LOG.debug("load {} is validated again", lease.id());
       }
@@ -188,16 +230,15 @@ final class LoadCommitter {
     throw overtaken();
   }
 
-  private LoadRecord replicateAndPublish(List<StagedPart> staged, LoadRequest request) {
+  private <T> T replicateAndPublish(List<StagedPart> staged, CommitPoint<T> point) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       replicate(staged);
       writer.confirm(staged, writes::keptParts);
-      preparation.yieldToCutover();
+      if (!hasPriority) {
+        preparation.yieldToCutover();
+      }
       try {
-        LoadRecord committed = publish(staged, request);
-        List<Part> added = staged.stream().map(StagedPart::part).toList();
-        preparation.awaitMerging(added, writes.base(), Duration.ofNanos(System.nanoTime() - began));
-        return committed;
+        return publish(staged, point);
       } catch (QuorumLostException _) {
         LOG.debug("load {} was overtaken by a move or a restart", lease.id());
       }
@@ -216,7 +257,9 @@ final class LoadCommitter {
   private List<StagedPart> seal() {
     sorters.sealAll();
     Sampler rows = sorters.takeSampler();
-    prepare(rows.weight(), rows::sample);
+    if (sorters.unsorted().isEmpty()) {
+      prepare(rows.weight(), rows::sample);
+    }
     return staged();
   }
 
@@ -274,13 +317,11 @@ final class LoadCommitter {
   }
 
   /** The commit point. The quorum is checked again, against the very version that is followed. */
-  private LoadRecord publish(List<StagedPart> staged, LoadRequest request) {
+  private <T> T publish(List<StagedPart> staged, CommitPoint<T> point) {
     mayBeVisible = true;
     AtomicInteger attempts = new AtomicInteger();
     try {
-      return catalog.commit(
-          lease,
-          request,
+      return point.commit(
           head -> {
             if (attempts.incrementAndGet() > LOST_RACES) {
               preparation.claimPriority();

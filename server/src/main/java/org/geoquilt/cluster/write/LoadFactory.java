@@ -3,6 +3,8 @@ package org.geoquilt.cluster.write;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
@@ -12,6 +14,7 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.disk.Volume;
 
 /** Starts a gateway's loads. */
@@ -20,6 +23,7 @@ public final class LoadFactory {
   private final RpcClient client;
   private final LoadPreparation preparation;
   private final SortSpace room;
+  private final RpcCommitters committers;
 
   /** Loads that outgrow their share of the heap spill to the scratch directory. */
   public LoadFactory(
@@ -28,6 +32,15 @@ public final class LoadFactory {
     this.client = client;
     this.preparation = preparation;
     room = new SortSpace(scratch);
+    Map<String, Long> openBytes = new ConcurrentHashMap<>();
+    EpochCommitter own =
+        new EpochCommitter(catalog, preparation, () -> new EpochTransport(client, openBytes), room);
+    committers = new RpcCommitters(catalog, client, new EpochQueue(own::commit));
+  }
+
+  /** Lets the gateway of this name share one committer of small loads with the others. */
+  public void serveOn(RpcServer server, String name) {
+    committers.serveOn(server, name);
   }
 
   /**
@@ -35,7 +48,8 @@ public final class LoadFactory {
    * label, which may be null, is what {@code system.loads} shows while it runs.
    */
   public Load begin(Snapshot snapshot, String label) {
-    return new Load(catalog, snapshot, label, preparation, new RpcTransport(client), room);
+    return new Load(
+        catalog, snapshot, label, preparation, new RpcTransport(client), room, committers);
   }
 
   /**

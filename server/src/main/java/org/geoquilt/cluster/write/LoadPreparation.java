@@ -14,6 +14,11 @@ public interface LoadPreparation {
    */
   void prepare(long load, double weight, Supplier<Sample> rows);
 
+  /** Whether so many rows of a small load are enough to {@link #prepare} the tiles for. */
+  default boolean isWorthAnnouncing(long rows) {
+    return false;
+  }
+
   /** Called before a commit, so that a stream of small loads cannot starve a move. */
   void yieldToCutover();
 

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.StatisticsCollector;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
 
 /** The sketches of the rows that a load adds, which its commit merges into those of the tables. */
 final class LoadStatistics {
@@ -18,6 +20,23 @@ final class LoadStatistics {
 
   private final Map<Long, StatisticsCollector> ofGateway = new HashMap<>();
   private final Map<Long, TableStatistics> ofWorkers = new HashMap<>();
+
+  /** Rows that are sketched only if their load commits by itself. */
+  private record Deferred(Table table, Batch rows) {}
+
+  private final List<Deferred> deferred = new ArrayList<>();
+  private long deferredBytes;
+
+  /** Adds rows of a small load. An epoch sketches its rows itself, so these mostly need none. */
+  void addLazily(Table table, Batch rows) {
+    // Rollbacks to a savepoint can keep a load small, however many rows it is given.
+    deferredBytes += HeapSize.of(rows);
+    if (deferredBytes <= UnsortedRows.MAX_BYTES) {
+      deferred.add(new Deferred(table, rows.flat()));
+    } else {
+      add(table, rows);
+    }
+  }
 
   void add(Table table, Batch rows) {
     ofGateway.computeIfAbsent(table.id(), _ -> new StatisticsCollector(table.columns())).add(rows);
@@ -29,6 +48,7 @@ final class LoadStatistics {
 
   /** The rows that were added to it so far are gone. */
   void forget(long table) {
+    deferred.removeIf(each -> each.table().id() == table);
     ofGateway.remove(table);
     ofWorkers.remove(table);
   }
@@ -37,6 +57,8 @@ final class LoadStatistics {
    * The version that the edits have made. If they touch very many tables, the smallest get none.
    */
   Snapshot applyTo(Snapshot next, Collection<TableEdit> edits) {
+    deferred.forEach(each -> add(each.table(), each.rows()));
+    deferred.clear();
     List<Table> largestFirst =
         edits.stream()
             .flatMap(edit -> next.table(edit.table().id()).stream())

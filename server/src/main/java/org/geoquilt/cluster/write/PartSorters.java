@@ -13,6 +13,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Lease;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.PartFacts;
@@ -22,7 +23,8 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * External sorting: a load's sorters, one for each part, which share one budget of heap, and the
- * sample of the rows in them.
+ * sample of the rows in them. While the load is small and no part is asked for, its rows stay
+ * {@link UnsortedRows}.
  */
 final class PartSorters implements AutoCloseable {
   /** Which sorter a row goes to. */
@@ -42,12 +44,16 @@ final class PartSorters implements AutoCloseable {
   private static final long MAX_LOGGED_BYTES = 32 << 20;
 
   private final Catalog catalog;
-  private final long leaseId;
+  private final Lease lease;
   private final SortSpace room;
   private final BiConsumer<Long, Part> onSealed;
   private final Map<Target, PartSorter> open = new LinkedHashMap<>();
   private final Map<Long, PartSorter> sealed = new HashMap<>();
   private final Map<Long, Part> parts = new HashMap<>();
+  private final UnsortedRows unsorted = new UnsortedRows();
+
+  /** Whether rows go to sorters. Until they do, all are in {@link #unsorted}. */
+  private boolean sorting;
 
   /** Whether a failure has cut a change short, so that an open sorter may have lost rows. */
   private boolean torn;
@@ -59,22 +65,34 @@ final class PartSorters implements AutoCloseable {
   private long loggedBytes;
   private int sealsForSavepoints;
   private Sampler sampler;
-  private boolean leaseIdTaken;
+
   private long cachedBytes;
 
   /** {@code onSealed} is given each finished part, with its table's id. */
-  PartSorters(Catalog catalog, long leaseId, SortSpace room, BiConsumer<Long, Part> onSealed) {
+  PartSorters(Catalog catalog, Lease lease, SortSpace room, BiConsumer<Long, Part> onSealed) {
     this.catalog = catalog;
-    this.leaseId = leaseId;
+    this.lease = lease;
     this.room = room;
     room.enter();
     this.onSealed = onSealed;
+  }
+
+  /** Adds tombstones, or rows that are yet to get their ids. */
+  void add(Target target, SegmentSchema schema, Batch rows) {
+    if (rows.size() > 0 && (sorting || !unsorted.add(target, schema, rows))) {
+      add(
+          target,
+          schema,
+          rows,
+          target.tombstones() ? PartSorter::appendTombstones : PartSorter::append);
+    }
   }
 
   void add(Target target, SegmentSchema schema, Batch rows, BiConsumer<PartSorter, Batch> append) {
     if (rows.size() == 0) {
       return;
     }
+    startSorting();
     if (open.containsKey(target) && open.get(target).isFull(rows)) {
       seal(target);
     }
@@ -86,7 +104,7 @@ final class PartSorters implements AutoCloseable {
             target,
             _ ->
                 new PartSorter(
-                    PartIdentity.draw(catalog.cluster(), newPartId()),
+                    PartIdentity.draw(catalog.cluster(), lease.newPartId()),
                     schema,
                     room.directory(),
                     this::weigh));
@@ -109,23 +127,35 @@ final class PartSorters implements AutoCloseable {
     torn = wasTorn;
   }
 
+  /** Returns all the load's rows, unless any has gone to a sorter. */
+  Optional<UnsortedRows> unsorted() {
+    return sorting ? Optional.empty() : Optional.of(unsorted);
+  }
+
+  private void startSorting() {
+    if (!sorting) {
+      sorting = true;
+      unsorted.drain().forEach(entry -> add(entry.target(), entry.schema(), entry.rows()));
+    }
+  }
+
+  /** A load that has no rows yet may still turn out small. */
+  private void sortAnyRows() {
+    if (unsorted.rows() > 0) {
+      startSorting();
+    }
+  }
+
   private void endLog(Target target) {
     RedoLog ended = logs.remove(target);
     loggedBytes += ended == null ? 0 : ended.bytes();
   }
 
-  /** The first part takes the lease's own id, which saves most loads a write to the catalog. */
-  private long newPartId() {
-    long id = leaseIdTaken ? catalog.newId() : leaseId;
-    leaseIdTaken = true;
-    return id;
-  }
-
   /** Ids that are greater than those of all rows so far, and less than those of any to come. */
   long takeIds(long count) {
+    startSorting();
     sealAll();
-    leaseIdTaken = true;
-    return catalog.newIds(count);
+    return lease.newIds(count);
   }
 
   private void weigh(Geometry geometry, Presence presence) {
@@ -137,6 +167,7 @@ final class PartSorters implements AutoCloseable {
 
   /** Of the rows that were added since the last call. */
   Sampler takeSampler() {
+    sortAnyRows();
     Sampler taken = sampler == null ? new Sampler(1) : sampler;
     sampler = null;
     return taken;
@@ -144,6 +175,7 @@ final class PartSorters implements AutoCloseable {
 
   /** Turns every open sorter into a part. */
   void sealAll() {
+    sortAnyRows();
     List.copyOf(open.keySet()).forEach(this::seal);
   }
 
@@ -153,7 +185,7 @@ final class PartSorters implements AutoCloseable {
 
   /** Those that have rows which are not yet in a part. */
   List<Long> openTables() {
-    return open.keySet().stream().map(Target::table).toList();
+    return sorting ? open.keySet().stream().map(Target::table).toList() : unsorted.tables();
   }
 
   private void seal(Target target) {
@@ -188,7 +220,11 @@ final class PartSorters implements AutoCloseable {
           RedoLog log = logs.get(target);
           marks.put(target, new Mark(sorter, sorter.rows(), log, log == null ? 0 : log.length()));
         });
+    boolean wasSorting = sorting;
+    Runnable ofUnsorted = unsorted.savepoint();
     return () -> {
+      sorting = wasSorting;
+      ofUnsorted.run();
       for (Target target : List.copyOf(open.keySet())) {
         if (torn || !marks.containsKey(target) || !marks.get(target).describes(open.get(target))) {
           discard(target);
@@ -231,6 +267,7 @@ final class PartSorters implements AutoCloseable {
 
   /** Throws away a table's rows that are not yet in a part. */
   void abandon(long table) {
+    sortAnyRows();
     for (Target target : List.of(new Target(table, false), new Target(table, true))) {
       endLog(target);
       discard(target);

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,18 +39,6 @@ import org.geoquilt.tiling.Tile;
 final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
 
-  /** How long a tile may look out of reach; enough for a worker's restart or a small repair. */
-  private static final Duration UNREACHABLE_LIMIT = Duration.ofSeconds(8);
-
-  /** How long nothing at all may move; it ends the wait for a disk that hangs. */
-  private static final Duration STALL = Duration.ofSeconds(18);
-
-  /** How long the witnesses have before all workers are probed. */
-  private static final Duration WITNESS_LIMIT = Duration.ofMillis(300);
-
-  /** The third replica gets this much, and half the time that the other two took. */
-  private static final Duration GRACE = Duration.ofMillis(500);
-
   /** For how long after a request its answer shows that the worker is still there. */
   private static final Duration FRESH = Duration.ofSeconds(1);
 
@@ -72,6 +61,7 @@ final class QuorumWriter {
 
   private final Catalog catalog;
   private final Transport transport;
+  private final WritePatience patience;
   private final Map<String, ReplicaState> replicas = new TreeMap<>();
   private Map<String, Member> members = Map.of();
   private Layout layout;
@@ -80,6 +70,7 @@ final class QuorumWriter {
   private long started;
 
   QuorumWriter(Catalog catalog, Transport transport) {
+    patience = transport.patience();
     this.catalog = catalog;
     this.transport = transport;
   }
@@ -160,22 +151,25 @@ final class QuorumWriter {
       Optional<Tile> unproved = unreached(false);
       if (unproved.isPresent()
           && (!awaitsAny(unproved.get(), probed)
-              || transport.nanoTime() - started > WITNESS_LIMIT.toNanos())) {
+              || transport.nanoTime() - started > patience.witnesses().toNanos())) {
         probed = assigned.keySet();
       }
       Optional<Tile> awaited = unsaved(staged).or(() -> unproved);
       Optional<Tile> lost = unsavable(staged).or(() -> unproved.flatMap(_ -> unreached(true)));
-      if (hopeless.lasted(lost.isPresent()).compareTo(UNREACHABLE_LIMIT) > 0) {
+      if (hopeless.lasted(lost.isPresent()).compareTo(patience.unreachable()) > 0) {
         throw refusal(lost.orElseThrow(), latest);
       }
       dispatch(staged, kept.apply(latest), probed, lost.isPresent());
       Duration waited = saved.lasted(awaited.isEmpty());
-      Duration grace = GRACE.plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
+      Duration grace =
+          patience
+              .thirdReplica()
+              .plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
       if (awaited.isEmpty() && (!awaitsThird || !anyShipping() || waited.compareTo(grace) > 0)) {
         return;
       }
       boolean moved = absorbReports();
-      if (stalled.lasted(!moved).compareTo(STALL) > 0 && awaited.isPresent()) {
+      if (stalled.lasted(!moved).compareTo(patience.stall()) > 0 && awaited.isPresent()) {
         throw refusal(awaited.get(), latest);
       }
       if (sinceRead.lasted(true).compareTo(ROUND) >= 0) {
@@ -365,13 +359,18 @@ final class QuorumWriter {
 
   private boolean anyShipping() {
     return members.values().stream()
-        .anyMatch(member -> member.up() && stateOf(member.name()).isShipping());
+        .anyMatch(
+            member ->
+                member.up()
+                    && stateOf(member.name()).isShipping()
+                    && !transport.isLagging(member.name()));
   }
 
   /** Waits for a round at most, and says whether any segment got further. */
   private boolean absorbReports() {
     boolean shipped = false;
-    for (ReplicaRequest.Report report : transport.await(ROUND)) {
+    for (ReplicaRequest.Report report :
+        transport.await(Comparators.min(ROUND, patience.thirdReplica()))) {
       String worker = report.request().worker();
       Member member = catalog.members().named(worker).orElseThrow(() -> forgotten(worker));
       stateOf(worker).absorb(report, member, transport.nanoTime());

@@ -19,6 +19,15 @@ interface Transport extends AutoCloseable {
 
   long nanoTime();
 
+  default WritePatience patience() {
+    return WritePatience.LOAD;
+  }
+
+  /** Whether the worker has yet to answer an earlier write, and so is not worth waiting for. */
+  default boolean isLagging(String worker) {
+    return false;
+  }
+
   /** Asks a worker to delete parts that will never commit. It neither waits nor insists. */
   void retract(String worker, Set<Long> parts);
 

@@ -1,10 +1,13 @@
 package org.geoquilt.cluster.write;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
 
 /**
  * A primary key or a unique constraint, resolved against its table's columns.
@@ -22,6 +25,14 @@ record UniqueKey(String name, List<String> columns, List<Integer> positions, Lis
     List<Integer> positions = Column.positions(table.columns(), columns);
     List<Type> types = positions.stream().map(at -> table.columns().get(at).type()).toList();
     return new UniqueKey(key.name(), columns, positions, types);
+  }
+
+  /** Returns the key's hash in each of these whole rows, but for those where it has a NULL. */
+  LongStream hashes(Batch rows) {
+    Batch values = rows.select(positions).flat();
+    return IntStream.range(0, values.size())
+        .filter(row -> !KeyFilter.hasNull(values, row))
+        .mapToLong(row -> KeyFilter.hash(this, values, row));
   }
 
   /** Whether one definition of a table has a key that another lacks, whatever their names. */

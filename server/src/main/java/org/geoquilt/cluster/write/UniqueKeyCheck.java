@@ -1,8 +1,10 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
@@ -218,6 +220,38 @@ final class UniqueKeyCheck implements AutoCloseable {
         progress.put(id, new Progress(current(edit, head), known.chosen, Unchecked.NONE));
       }
     }
+  }
+
+  /** Whether the statements have checked all the keys that the load has written. */
+  boolean areAllChecked() {
+    return progress.values().stream().allMatch(known -> known.unchecked == Unchecked.NONE);
+  }
+
+  /** Returns what the table's new keys were checked against, or nothing if it has none. */
+  Optional<SmallLoad.CheckedKeys> checked(long table) {
+    return Optional.ofNullable(progress.get(table))
+        .map(
+            known ->
+                new SmallLoad.CheckedKeys(
+                    SmallLoad.RowState.of(known.seen), known.seen.keyWrites(), known.chosen));
+  }
+
+  /**
+   * Checks all the new rows of a small load against the table as the head has it. Returns false,
+   * and changes nothing, if one of their keys may be taken.
+   */
+  boolean tryAdvance(Table now, List<Batch> rows, Snapshot head, LoadQueries queries) {
+    Progress known = progress.get(now.id());
+    List<Part> since = partsSince(known.seen, now);
+    for (UniqueKey key : since.isEmpty() ? List.<UniqueKey>of() : UniqueKey.of(now)) {
+      Batch values =
+          Batch.concat(key.types(), Lists.transform(rows, each -> each.select(key.positions())));
+      if (new KeySearch(queries, head, now, key).findsAny(new Wanted.Listed(values), since)) {
+        return false;
+      }
+    }
+    progress.put(now.id(), new Progress(now, known.chosen, known.unchecked));
+    return true;
   }
 
   /** A merged part counts as new, since it may hold new rows beside the old ones. */

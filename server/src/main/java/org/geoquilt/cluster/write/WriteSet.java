@@ -147,6 +147,19 @@ final class WriteSet {
     guarded.add(earlier);
   }
 
+  /** Whether it has no part, changes no definition, and asks nothing of other loads' rows. */
+  boolean isBlank() {
+    return objectEdits.isEmpty()
+        && guarded.isEmpty()
+        && edits.values().stream().allMatch(WriteSet::isBlank);
+  }
+
+  private static boolean isBlank(TableEdit edit) {
+    return edit.kind() == TableEdit.Kind.KEEP
+        && edit.added().isEmpty()
+        && edit.table().definedAs(edit.defined()).equals(edit.table());
+  }
+
   /** For the snapshot that the commit follows. */
   void requireGuarded(Snapshot head) {
     for (Table earlier : guarded) {

@@ -29,6 +29,11 @@ public interface MetadataStore extends AutoCloseable {
 
   Optional<Entry> read(String path);
 
+  /** Reads some small entries in the given order, with one round trip if the store can do that. */
+  default List<Optional<Entry>> readAll(List<String> paths) {
+    return paths.stream().map(this::read).toList();
+  }
+
   /** The names of the entries directly under a path that exists. */
   List<String> list(String path);
 

@@ -1,9 +1,11 @@
 package org.geoquilt.metadata.zookeeper;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,6 +18,7 @@ import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
@@ -38,6 +41,7 @@ public final class ZooKeeperStore implements MetadataStore {
   /** Room to replace a layout of several times production size in one transaction. */
   public static final int MAX_TRANSACTION_BYTES = 16 << 20;
 
+  private static final int READS_PER_REQUEST = 256;
   private static final String PROBE = "/geoquilt-probe";
   private static final Duration LEAST_WAIT = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(10);
@@ -180,6 +184,35 @@ public final class ZooKeeperStore implements MetadataStore {
             return Optional.empty();
           }
         });
+  }
+
+  @Override
+  public List<Optional<Entry>> readAll(List<String> paths) {
+    List<Optional<Entry>> entries = new ArrayList<>();
+    for (List<String> some : Lists.partition(paths, READS_PER_REQUEST)) {
+      entries.addAll(
+          send(zooKeeper -> entriesOf(zooKeeper.multi(Lists.transform(some, Op::getData)))));
+    }
+    return entries;
+  }
+
+  private static List<Optional<Entry>> entriesOf(List<OpResult> results) throws KeeperException {
+    List<Optional<Entry>> entries = new ArrayList<>();
+    for (OpResult result : results) {
+      if (result instanceof OpResult.GetDataResult found) {
+        Stat stat = found.getStat();
+        entries.add(
+            Optional.of(new Entry(found.getData(), stat.getVersion(), stat.getEphemeralOwner())));
+        continue;
+      }
+      KeeperException.Code code =
+          KeeperException.Code.get(((OpResult.ErrorResult) result).getErr());
+      if (code != KeeperException.Code.NONODE) {
+        throw KeeperException.create(code);
+      }
+      entries.add(Optional.empty());
+    }
+    return entries;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadPreparation;
+import org.geoquilt.cluster.write.SimulatedCommitters;
 import org.geoquilt.cluster.write.SimulatedTransport;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -30,7 +32,9 @@ import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.tiling.sampling.Sample;
 import org.locationtech.jts.geom.Point;
 
@@ -46,10 +50,14 @@ final class Client implements LoadPreparation {
   private final Referee referee;
   private final Link link;
   private final Catalog catalog;
-  private Referee.Intent intent;
+  private final Optional<SimulatedCommitters> committers;
+
+  /** The referee's number for the attempt at hand, or 0 before it has begun to write. */
   private long load;
 
-  Client(World world) {
+  /** Without committers, each of its loads commits by itself. */
+  Client(World world, Optional<SimulatedCommitters> committers) {
+    this.committers = committers;
     this.world = world;
     referee = world.referee();
     link = world.connect();
@@ -63,8 +71,16 @@ final class Client implements LoadPreparation {
 
   /** Writes a few values, and retries under the same label. Says whether it was acknowledged. */
   boolean write() {
+    return write(drawValues(world.random()));
+  }
+
+  static Set<Long> drawValues(RandomGenerator random) {
+    return new TreeSet<>(random.longs(random.nextInt(1, 5)).boxed().toList());
+  }
+
+  /** The same for these values, which are also the label. */
+  boolean write(Set<Long> values) {
     RandomGenerator random = world.random();
-    Set<Long> values = new TreeSet<>(random.longs(random.nextInt(1, 5)).boxed().toList());
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       load = 0;
       try (SnapshotPin pin = catalog.pin()) {
@@ -89,31 +105,40 @@ final class Client implements LoadPreparation {
     int kind = world.random().nextInt(6);
     List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();
-    try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this)) {
-      boolean inParallel = world.random().nextBoolean();
+    try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this, committers)) {
+      boolean inParallel = committers.isEmpty() && world.random().nextBoolean();
       if (kind == 3) {
         writes.truncate(table);
       } else {
         removed = removed.stream().filter(row -> row.value() % 2 == 0).toList();
       }
       List<SimulatedRow> deleted = kind == 3 ? List.of() : removed;
-      intent =
+      Referee.Intent intent =
           new Referee.Intent(
               label, values, removed.stream().map(SimulatedRow::value).collect(Collectors.toSet()));
+      load = referee.attempted(intent);
       if (inParallel) {
         new SimulatedStatement(world, writes, table).run(values, Client::keyOf, deleted);
       } else {
         writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
         writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       }
-      referee.acknowledged(label, writes.id(), writes.commit(LoadRequest.of(label), this::count));
+      LoadRequest request = new LoadRequest(label, true, null, Long.toString(load), List.of(), 0);
+      referee.acknowledged(
+          label,
+          load,
+          writes.commit(request, (plan, head, _, answer) -> count(plan, head, deleted, answer)));
     }
   }
 
-  /** The table has no key, so a commit's only query is the count that finds row conflicts. */
-  private void count(Plan plan, Snapshot snapshot, String purpose, Consumer<Batch> answer) {
+  /**
+   * The table has no key, so a commit only counts rows to find conflicts: all, or those it deletes.
+   */
+  private void count(
+      Plan plan, Snapshot snapshot, List<SimulatedRow> deleted, Consumer<Batch> answer) {
     referee.count("searches for conflicts");
-    long rows = scan(snapshot).size();
+    boolean all = ((Aggregate) plan).input() instanceof Scan;
+    long rows = scan(snapshot).stream().filter(row -> all || deleted.contains(row)).count();
     answer.accept(new Batch(1, List.of(Vector.of(Type.BIGINT, rows))));
   }
 
@@ -134,10 +159,7 @@ final class Client implements LoadPreparation {
   }
 
   @Override
-  public void prepare(long lease, double weight, Supplier<Sample> rows) {
-    load = lease;
-    referee.attempted(lease, intent);
-  }
+  public void prepare(long lease, double weight, Supplier<Sample> rows) {}
 
   @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {}
@@ -196,6 +218,7 @@ final class Client implements LoadPreparation {
   void maintain() {
     try {
       catalog.maintain();
+      committers.ifPresent(SimulatedCommitters::maintain);
     } catch (SqlException _) {
       // A node tries again every second.
     }

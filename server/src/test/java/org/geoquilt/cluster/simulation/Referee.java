@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -38,6 +37,7 @@ final class Referee {
   private final TreeMap<Long, Set<Long>> valuesAt = new TreeMap<>(Map.of(0L, Set.of()));
   private Snapshot head;
   private long acknowledged;
+  private long attempts;
   private final Map<String, Long> counts = new TreeMap<>();
 
   Referee(Catalog catalog, Map<String, SimulatedWorker> workers, SimulatedWorker victim) {
@@ -69,12 +69,18 @@ final class Referee {
     counts.merge(what, 1L, Long::sum);
   }
 
-  void attempted(long load, Intent intent) {
-    undecided.put(load, intent);
+  /** Returns a number for the attempt, which its load must give as its digest. */
+  long attempted(Intent intent) {
+    undecided.put(++attempts, intent);
+    return attempts;
+  }
+
+  private static long attemptOf(LoadRecord load) {
+    return Long.parseLong(load.digest());
   }
 
   void acknowledged(String label, long load, LoadRecord outcome) {
-    require(outcome.id() == load, "a retry was acknowledged, though its rows are not stored");
+    require(attemptOf(outcome) == load, "a retry was acknowledged, though its rows are not stored");
     require(
         Long.valueOf(outcome.version()).equals(committedAt.get(label)),
         "a load was acknowledged that did not commit at that version");
@@ -106,13 +112,14 @@ final class Referee {
     if (head.version() == before.version()) {
       return;
     }
-    Optional<LoadRecord> load =
+    List<LoadRecord> loads =
         undecided.values().stream()
             .flatMap(intent -> catalog.load(intent.label).stream())
             .filter(each -> each.version() == head.version())
-            .findAny();
-    load.ifPresent(this::committed);
-    if (load.isEmpty() && !head.parts().equals(before.parts())) {
+            .distinct()
+            .toList();
+    loads.forEach(this::committed);
+    if (loads.isEmpty() && !head.parts().equals(before.parts())) {
       count("compactions");
     } else if (!head.layout().equals(before.layout())) {
       count("layouts");
@@ -122,8 +129,8 @@ final class Referee {
   }
 
   private void committed(LoadRecord load) {
-    require(!failed.contains(load.id()), "a load failed and yet committed");
-    Intent intent = undecided.remove(load.id());
+    require(!failed.contains(attemptOf(load)), "a load failed and yet committed");
+    Intent intent = undecided.remove(attemptOf(load));
     require(committedAt.put(intent.label, load.version()) == null, "a label loaded twice");
     Set<Long> values = new HashSet<>(valuesAt.lastEntry().getValue());
     require(values.containsAll(intent.removed), "two loads deleted one row");

@@ -4,15 +4,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.geoquilt.cluster.controller.SimulatedController;
+import org.geoquilt.cluster.write.SimulatedCommitters;
 
 /**
  * One seed. Two clients write and one queries, while two controllers compete to move tiles and the
  * nemesis strikes. When the writers are done the faults stop, and the cluster must recover fully,
  * now and then without one worker that stays up but out of reach, or that can fetch nothing.
+ *
+ * <p>Each seed then runs again with a feed: more writers, whose small loads share epochs, and who
+ * now and then send the same load at once.
  */
 final class Run {
   private static final int WRITERS = 2;
+  private static final int FEED_WRITERS = 4;
   private static final int LOADS_PER_WRITER = 3;
   private static final long LONGEST_OUTAGE = 5000;
   private static final int RECOVERY_SECONDS = 120;
@@ -20,16 +27,27 @@ final class Run {
   private final World world;
   private final Timeline time;
   private final List<Client> clients = new ArrayList<>();
-  private int writing = WRITERS;
+  private final boolean feeds;
+  private Optional<SimulatedCommitters> committers = Optional.empty();
+  private Set<Long> lastValues = Set.of(1L);
+  private int writing;
 
-  private Run(long seed) {
+  private Run(long seed, boolean feeds) {
+    this.feeds = feeds;
+    writing = feeds ? FEED_WRITERS : WRITERS;
     world = new World(seed);
     time = world.time();
   }
 
   /** Returns how often each kind of thing happened, or throws an error that names the seed. */
   static Map<String, Long> of(long seed) {
-    Run run = new Run(seed);
+    Map<String, Long> counts = new TreeMap<>(of(seed, false));
+    of(seed, true).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    return counts;
+  }
+
+  private static Map<String, Long> of(long seed, boolean feeds) {
+    Run run = new Run(seed, feeds);
     run.time.spawn(run::start);
     Optional<Throwable> failure = run.time.run();
     if (failure.isPresent()) {
@@ -44,9 +62,12 @@ final class Run {
 
   private void start() {
     world.begin(empty -> Client.withTable(empty).withLayout(world.shuffled(empty.layout())));
-    for (int writer = 0; writer < WRITERS; writer++) {
+    if (feeds) {
+      committers = Optional.of(new SimulatedCommitters(world, world.referee()::count));
+    }
+    for (int writer = 0; writer < writing; writer++) {
       Client client = newClient();
-      time.spawn(() -> write(client));
+      time.spawn(feeds ? () -> feed(client) : () -> write(client));
     }
     for (String name : List.of("first", "second")) {
       SimulatedController controller = new SimulatedController(name, world);
@@ -65,7 +86,7 @@ final class Run {
   }
 
   private Client newClient() {
-    clients.add(new Client(world));
+    clients.add(new Client(world, committers));
     return clients.getLast();
   }
 
@@ -73,6 +94,17 @@ final class Run {
     for (int load = 0; load < LOADS_PER_WRITER; load++) {
       time.sleep(world.random().nextLong(world.random().nextBoolean() ? 100 : 3000));
       client.write();
+    }
+    writing--;
+  }
+
+  private void feed(Client client) {
+    for (int load = 0; load < LOADS_PER_WRITER; load++) {
+      time.sleep(world.random().nextLong(100));
+      if (world.random().nextInt(6) > 0) {
+        lastValues = Client.drawValues(world.random());
+      }
+      client.write(lastValues);
     }
     writing--;
   }

@@ -22,6 +22,13 @@ class SimulationTest {
           .containsKeys(
               "compactions",
               "layouts",
+              "epochs of several loads",
+              "verdicts Committed",
+              "verdicts EpochFailed",
+              "verdicts Fenced",
+              "verdicts InDoubt",
+              "verdicts Outdated",
+              "verdicts Refused",
               "loads repeated",
               "parallel writes",
               "spools lost",

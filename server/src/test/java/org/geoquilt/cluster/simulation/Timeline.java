@@ -46,7 +46,7 @@ public final class Timeline {
     events.add(new Event(now + delay, scheduled++, action));
   }
 
-  void spawn(Runnable actor) {
+  public void spawn(Runnable actor) {
     after(
         0,
         () -> {

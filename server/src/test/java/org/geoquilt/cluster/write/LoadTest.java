@@ -241,7 +241,8 @@ class LoadTest {
             null,
             new ControlClient(catalog, client),
             new Overtaken(new RpcTransport(client), () -> place("w2", "w3"), new HashSet<>()),
-            new SortSpace(Volume.of(directory)))) {
+            new SortSpace(Volume.of(directory)),
+            Committers.NONE)) {
       long keyed =
           load.create(
                   RelationIdentity.inPublic(load.newOid(), "keyed"),
@@ -272,7 +273,14 @@ class LoadTest {
     Overtaken transport = new Overtaken(new RpcTransport(client), () -> {}, new HashSet<>());
     SortSpace space = new SortSpace(Volume.of(directory));
     try (Load load =
-        new Load(own, own.latest(), null, new ControlClient(own, client), transport, space)) {
+        new Load(
+            own,
+            own.latest(),
+            null,
+            new ControlClient(own, client),
+            transport,
+            space,
+            Committers.NONE)) {
       load.append(table, points(0, 100));
       load.snapshot();
       store.setFaults(

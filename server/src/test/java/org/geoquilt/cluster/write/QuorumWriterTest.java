@@ -43,6 +43,7 @@ class QuorumWriterTest {
                           new ReplicaRequest.Done((ReplicaRequest) arguments[0], 1, KeyRanges.ALL));
                   case "await" -> reports;
                   case "nanoTime" -> 0L;
+                  case "patience" -> WritePatience.LOAD;
                   default -> throw new AssertionError(method);
                 });
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
@@ -29,7 +30,7 @@ import org.geoquilt.storage.write.TestSegments;
 
 /** Takes a real {@link Load}'s requests to simulated workers, late or not at all. */
 public final class SimulatedTransport implements Transport {
-  private static final SortSpace ROOM =
+  static final SortSpace ROOM =
       new SortSpace(Volume.of(Path.of(System.getProperty("java.io.tmpdir"))));
 
   private final World world;
@@ -38,14 +39,33 @@ public final class SimulatedTransport implements Transport {
   private final List<ReplicaRequest.Report> reports = new ArrayList<>();
   private final PriorityQueue<Long> arrivals = new PriorityQueue<>();
 
-  private SimulatedTransport(World world) {
+  private final WritePatience patience;
+
+  SimulatedTransport(World world, WritePatience patience) {
+    this.patience = patience;
     this.world = world;
     time = world.time();
   }
 
   public static Load begin(
-      World world, Catalog catalog, Snapshot snapshot, LoadPreparation control) {
-    return new Load(catalog, snapshot, null, control, new SimulatedTransport(world), ROOM);
+      World world,
+      Catalog catalog,
+      Snapshot snapshot,
+      LoadPreparation control,
+      Optional<SimulatedCommitters> committers) {
+    return new Load(
+        catalog,
+        snapshot,
+        null,
+        control,
+        new SimulatedTransport(world, WritePatience.LOAD),
+        ROOM,
+        committers.<Committers>map(each -> each::submit).orElse(Committers.NONE));
+  }
+
+  @Override
+  public WritePatience patience() {
+    return patience;
   }
 
   @Override

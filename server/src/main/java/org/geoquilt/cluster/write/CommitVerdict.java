@@ -1,0 +1,33 @@
+package org.geoquilt.cluster.write;
+
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * A committer's answer to a {@link SmallLoad}. After all but the first two, it has not committed.
+ */
+sealed interface CommitVerdict {
+  record Committed(long version) implements CommitVerdict {}
+
+  /** It may have committed, or may do so yet. The catalog's fence settles that. */
+  record InDoubt() implements CommitVerdict {}
+
+  /** It can never commit. */
+  record Refused(SqlState state, String message, String hint) implements CommitVerdict {
+    static Refused of(SqlException error) {
+      return new Refused(error.state(), error.getMessage(), error.hint());
+    }
+  }
+
+  /** Its token was revoked. It may be sent again with this one. */
+  record Fenced(long token) implements CommitVerdict {}
+
+  /** The committer does not know all that was written since the load's checks. */
+  record Outdated() implements CommitVerdict {}
+
+  /** Its epoch could not be stored, which may be the fault of any load or of the committer. */
+  record EpochFailed() implements CommitVerdict {}
+
+  /** It must commit by itself, which finds the exact error if there is one. */
+  record Declined() implements CommitVerdict {}
+}

@@ -1,0 +1,155 @@
+package org.geoquilt.cluster.write;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.PartSorter;
+
+/**
+ * One attempt to commit some small loads as a single write: each table gets at most one part of
+ * rows and one of tombstones, and the catalog one version.
+ */
+final class Epoch implements AutoCloseable {
+  private final Catalog catalog;
+  private final Transport transport;
+  private final Map<Long, LoadRequest> requests = new LinkedHashMap<>();
+  private final Map<Long, List<SmallLoad.Edit>> editsByTable = new TreeMap<>();
+  private final Lease lease;
+  private final WriteSet writes;
+  private final PartSorters sorters;
+  private final LoadCommitter committer;
+
+  /** The head that the last attempt followed, and what that attempt made of it. */
+  private Snapshot before;
+
+  private Snapshot after;
+
+  /** The loads must have been admitted together at this head. It closes the transport. */
+  Epoch(
+      Catalog catalog,
+      Snapshot head,
+      List<SmallLoad> loads,
+      LoadPreparation preparation,
+      Transport transport,
+      SortSpace room) {
+    this.catalog = catalog;
+    this.transport = transport;
+    for (SmallLoad load : loads) {
+      requests.put(load.ticket().id(), load.request());
+      load.edits()
+          .forEach(
+              edit ->
+                  editsByTable
+                      .computeIfAbsent(edit.table().id(), _ -> new ArrayList<>())
+                      .add(edit));
+    }
+    lease =
+        catalog.openWrite(countParts(SmallLoad.Edit::added) + countParts(SmallLoad.Edit::deleted));
+    writes = new WriteSet(head);
+    sorters =
+        new PartSorters(
+            catalog, lease, room, (table, part) -> writes.put(writes.edit(table).adding(part)));
+    committer =
+        new LoadCommitter(
+            catalog,
+            lease,
+            writes,
+            sorters,
+            new UniqueKeyCheck(writes, room),
+            preparation,
+            transport,
+            System.nanoTime());
+  }
+
+  private int countParts(Function<SmallLoad.Edit, List<Batch>> kind) {
+    return (int)
+        editsByTable.values().stream()
+            .filter(edits -> edits.stream().anyMatch(edit -> !kind.apply(edit).isEmpty()))
+            .count();
+  }
+
+  /**
+   * Returns the version that shows the loads.
+   *
+   * @param check is given each head that the epoch is about to follow, and throws to give up
+   */
+  long commit(EpochStatistics statistics, Consumer<Snapshot> check) {
+    editsByTable.forEach((id, edits) -> sort(writes.edit(id).table(), edits, statistics));
+    return committer.commitUnchecked(
+        decide ->
+            catalog.commitEpoch(
+                lease,
+                requests,
+                head -> {
+                  check.accept(head);
+                  CatalogChange change = decide.apply(head);
+                  before = head;
+                  after = countKeyWrites(change.next());
+                  return new CatalogChange(after, change.reliedOn());
+                }));
+  }
+
+  private void sort(Table table, List<SmallLoad.Edit> edits, EpochStatistics statistics) {
+    SegmentSchema schema = SegmentSchema.of(table.columns());
+    List<Batch> added = edits.stream().flatMap(edit -> edit.added().stream()).toList();
+    if (!added.isEmpty()) {
+      Batch rows = Batch.concat(schema.types(), added);
+      sorters.add(new PartSorters.Target(table.id(), false), schema, rows, PartSorter::append);
+      statistics.add(table, rows).ifPresent(due -> writes.statistics().add(table.id(), due));
+    }
+    for (SmallLoad.Edit edit : edits) {
+      for (Batch rows : edit.deleted()) {
+        sorters.add(
+            new PartSorters.Target(table.id(), true),
+            SegmentSchema.TOMBSTONES,
+            rows,
+            PartSorter::appendTombstones);
+      }
+    }
+  }
+
+  private Snapshot countKeyWrites(Snapshot next) {
+    for (Map.Entry<Long, List<SmallLoad.Edit>> each : editsByTable.entrySet()) {
+      if (each.getValue().stream()
+          .flatMap(edit -> edit.keys().stream())
+          .anyMatch(SmallLoad.CheckedKeys::chosen)) {
+        next = next.withTable(next.table(each.getKey()).orElseThrow().counting(0, 1));
+      }
+    }
+    return next;
+  }
+
+  /** Tells the validator what was written. The epoch must have committed. */
+  void reportTo(EpochValidator validator) {
+    editsByTable.forEach(
+        (id, edits) ->
+            validator.remember(
+                before.table(id).orElseThrow(), after.table(id).orElseThrow(), edits));
+    validator.trim(after);
+  }
+
+  /** Whether it has committed, or may have. */
+  boolean mayBeVisible() {
+    return committer.mayBeVisible();
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    lease.close();
+    committer.retractUnlessVisible();
+    sorters.close();
+  }
+}

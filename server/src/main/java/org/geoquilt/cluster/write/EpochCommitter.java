@@ -1,0 +1,154 @@
+package org.geoquilt.cluster.write;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Group commit, as the committer sees it: it turns waiting loads into an {@link Epoch}. It keeps
+ * nothing that safety depends on, so any number of committers may run, and any may die at any
+ * moment. It is only fastest if all gateways use the same one. For one thread.
+ */
+final class EpochCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochCommitter.class);
+
+  /** A load that has been put off so often goes back to its sender. */
+  private static final int MAX_ROUNDS = 8;
+
+  /** A load that waits for its verdict. */
+  static final class Submission {
+    final SmallLoad load;
+    final CompletableFuture<CommitVerdict> verdict = new CompletableFuture<>();
+    private int rounds;
+
+    Submission(SmallLoad load) {
+      this.load = load;
+    }
+  }
+
+  private final Catalog catalog;
+  private final LoadPreparation preparation;
+  private final Supplier<Transport> transports;
+  private final SortSpace room;
+  private final EpochValidator validator;
+  private final EpochStatistics statistics = new EpochStatistics();
+
+  EpochCommitter(
+      Catalog catalog,
+      LoadPreparation preparation,
+      Supplier<Transport> transports,
+      SortSpace room) {
+    this.catalog = catalog;
+    this.preparation = preparation;
+    this.transports = transports;
+    this.room = room;
+    validator = new EpochValidator(catalog);
+  }
+
+  /** Commits one epoch, and returns the loads that must wait for the next. It never fails. */
+  List<Submission> commit(List<Submission> waiting) {
+    Round round = new Round(waiting);
+    try {
+      round.run();
+    } catch (RuntimeException | VirtualMachineError failure) {
+      round.fail(failure);
+    }
+    for (Submission each : waiting) {
+      if (++each.rounds == MAX_ROUNDS) {
+        each.verdict.complete(new CommitVerdict.Declined());
+      }
+    }
+    return waiting.stream().filter(each -> !each.verdict.isDone()).toList();
+  }
+
+  /** The work for one epoch. Only the first verdict that a load is given counts. */
+  private final class Round {
+    private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
+    private List<SmallLoad> admitted = List.of();
+    private long checkedVersion;
+    private long token;
+    private Epoch epoch;
+
+    /** Whether another commit, or a revoked token, has made an admitted load unfit. */
+    private boolean overtaken;
+
+    Round(List<Submission> waiting) {
+      waiting.forEach(each -> byTicket.put(each.load.ticket().id(), each));
+    }
+
+    void run() {
+      List<SmallLoad> loads = byTicket.values().stream().map(each -> each.load).toList();
+      Snapshot head = readHead(loads);
+      admitted = admit(loads, head);
+      if (admitted.isEmpty()) {
+        return;
+      }
+      epoch = new Epoch(catalog, head, admitted, preparation, transports.get(), room);
+      try (Epoch _ = epoch) {
+        settle(new CommitVerdict.Committed(epoch.commit(statistics, this::requireStillFit)));
+        epoch.reportTo(validator);
+      }
+    }
+
+    /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
+    private Snapshot readHead(List<SmallLoad> loads) {
+      Snapshot head = catalog.latest();
+      token = catalog.fence().lastToken();
+      if (loads.stream()
+          .map(SmallLoad::ticket)
+          .allMatch(ticket -> ticket.token() == token && ticket.after() <= head.version())) {
+        return head;
+      }
+      catalog.mark();
+      token = catalog.fence().readToken();
+      return catalog.latest();
+    }
+
+    private List<SmallLoad> admit(List<SmallLoad> loads, Snapshot head) {
+      EpochValidator.Decision decision = validator.decide(loads, head, token);
+      decision
+          .rejected()
+          .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
+      checkedVersion = head.version();
+      return decision.admitted();
+    }
+
+    /** This runs within the compare-and-set, and so decides. The first check only saves work. */
+    private void requireStillFit(Snapshot head) {
+      long checkedToken = token;
+      token = catalog.fence().readToken();
+      if ((head.version() != checkedVersion || token != checkedToken)
+          && admit(admitted, head).size() < admitted.size()) {
+        overtaken = true;
+        throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the epoch was overtaken");
+      }
+    }
+
+    private void settle(CommitVerdict verdict) {
+      admitted.forEach(load -> byTicket.get(load.ticket().id()).verdict.complete(verdict));
+    }
+
+    /** Any one load may be the cause, so each is left to commit, or to fail, by itself. */
+    void fail(Throwable failure) {
+      if (epoch != null && epoch.mayBeVisible()) {
+        settle(new CommitVerdict.InDoubt());
+      }
+      if (!overtaken) {
+        byTicket.values().forEach(each -> each.verdict.complete(new CommitVerdict.EpochFailed()));
+        LOG.warn(
+            "an epoch of {} loads failed: {}",
+            byTicket.size(),
+            failure.getMessage(),
+            failure instanceof SqlException ? null : failure);
+      }
+    }
+  }
+}

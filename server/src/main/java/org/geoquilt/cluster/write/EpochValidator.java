@@ -1,0 +1,200 @@
+package org.geoquilt.cluster.write;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
+
+/**
+ * Backward validation of small loads, without a query: it checks each against the commits since its
+ * snapshot and against the loads before it in its epoch, by definition, label, row and key. It
+ * remembers the rows and keys of the epochs that it is told of. For one thread.
+ */
+final class EpochValidator {
+  /** About 12 MiB: a dozen seconds of 20,000 new keys a second. */
+  private static final long MAX_REMEMBERED = 1 << 18;
+
+  /** What is remembered of one table. Deletions are ordered by {@link Table#deletions}. */
+  private record History(WriteHistory<Long> deletedRows, WriteHistory<SmallLoad.RowState> keys) {
+    long size() {
+      return deletedRows.size() + keys.size();
+    }
+  }
+
+  /** Something that only one load of an epoch may write. */
+  private sealed interface Claim {}
+
+  private record LabelClaim(String label) implements Claim {}
+
+  private record RowClaim(long table, long rowId) implements Claim {}
+
+  private record KeyClaim(long table, long hash) implements Claim {}
+
+  /**
+   * What is to become of some loads. Those that are in neither part collide with an admitted one,
+   * and must be checked again once its fate is known.
+   *
+   * @param rejected by the ids of their tickets
+   */
+  record Decision(List<SmallLoad> admitted, Map<Long, CommitVerdict> rejected) {}
+
+  private final Catalog catalog;
+  private final Map<Long, History> histories = new HashMap<>();
+
+  EpochValidator(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Decides which loads may follow the head together. The token was read after the head. */
+  Decision decide(List<SmallLoad> loads, Snapshot head, long token) {
+    Map<String, LoadRecord> labelled =
+        catalog
+            .loadRecords()
+            .labelled(
+                loads.stream()
+                    .map(load -> load.request().label())
+                    .filter(Objects::nonNull)
+                    .toList());
+    Decision decision = new Decision(new ArrayList<>(), new LinkedHashMap<>());
+    Set<Claim> taken = new HashSet<>();
+    for (SmallLoad load : loads) {
+      Optional<CommitVerdict> objection =
+          load.ticket().token() != token
+              ? Optional.of(new CommitVerdict.Fenced(token))
+              : checkLabel(load.request(), labelled)
+                  .or(
+                      () ->
+                          load.edits().stream()
+                              .flatMap(edit -> check(edit, head).stream())
+                              .findFirst());
+      if (objection.isPresent()) {
+        decision.rejected().put(load.ticket().id(), objection.get());
+        continue;
+      }
+      List<Claim> claims = claims(load, head);
+      if (claims.stream().noneMatch(taken::contains)) {
+        taken.addAll(claims);
+        decision.admitted().add(load);
+      }
+    }
+    return decision;
+  }
+
+  private Optional<CommitVerdict> checkLabel(
+      LoadRequest request, Map<String, LoadRecord> labelled) {
+    if (labelled.containsKey(request.label())) {
+      return Optional.of(
+          CommitVerdict.Refused.of(labelled.get(request.label()).alreadyCommitted()));
+    }
+    try {
+      if (request.label() != null && request.recordsLabel()) {
+        catalog.loadRecords().checkRoomForLabel();
+      }
+      return Optional.empty();
+    } catch (SqlException full) {
+      return Optional.of(CommitVerdict.Refused.of(full));
+    }
+  }
+
+  private Optional<CommitVerdict> check(SmallLoad.Edit edit, Snapshot head) {
+    Table table = head.table(edit.table().id()).orElse(null);
+    if (table == null || !SmallLoad.Definition.of(table).equals(edit.table())) {
+      return Optional.of(new CommitVerdict.Declined());
+    }
+    History history = historyAt(table);
+    return switch (history
+        .deletedRows()
+        .since(edit.seenDeletions(), SmallLoad.rowIds(edit.deleted()))) {
+      case WRITTEN -> Optional.of(CommitVerdict.Refused.of(GroupCommit.rowConflict(table)));
+      case UNKNOWN -> Optional.of(new CommitVerdict.Outdated());
+      case UNTOUCHED -> edit.keys().flatMap(checked -> checkKeys(edit, checked, table, history));
+    };
+  }
+
+  private static Optional<CommitVerdict> checkKeys(
+      SmallLoad.Edit edit, SmallLoad.CheckedKeys checked, Table table, History history) {
+    // Numbers that came fresh from a counter can collide only with values that a client chose.
+    if (!checked.chosen() && checked.keyWrites() == table.keyWrites()) {
+      return Optional.empty();
+    }
+    return switch (history.keys().since(checked.state(), keyHashes(edit, table))) {
+      // Two keys may share a hash, and the other row may have been deleted again.
+      case WRITTEN -> Optional.of(new CommitVerdict.Declined());
+      case UNKNOWN -> Optional.of(new CommitVerdict.Outdated());
+      case UNTOUCHED -> Optional.empty();
+    };
+  }
+
+  private static List<Claim> claims(SmallLoad load, Snapshot head) {
+    List<Claim> claims = new ArrayList<>();
+    Optional.ofNullable(load.request().label()).map(LabelClaim::new).ifPresent(claims::add);
+    for (SmallLoad.Edit edit : load.edits()) {
+      long table = edit.table().id();
+      for (long rowId : SmallLoad.rowIds(edit.deleted())) {
+        claims.add(new RowClaim(table, rowId));
+      }
+      for (long hash : keyHashes(edit, head.table(table).orElseThrow())) {
+        claims.add(new KeyClaim(table, hash));
+      }
+    }
+    return claims;
+  }
+
+  private static long[] keyHashes(SmallLoad.Edit edit, Table table) {
+    return edit.keys().isEmpty()
+        ? new long[0]
+        : UniqueKey.of(table).stream()
+            .flatMapToLong(key -> edit.added().stream().flatMapToLong(key::hashes))
+            .toArray();
+  }
+
+  private History historyAt(Table table) {
+    SmallLoad.RowState state = SmallLoad.RowState.of(table);
+    History history =
+        histories.computeIfAbsent(
+            table.id(),
+            _ -> new History(new WriteHistory<>(table.deletions()), new WriteHistory<>(state)));
+    history.deletedRows().observe(table.deletions());
+    history.keys().observe(state);
+    return history;
+  }
+
+  /** Remembers what an epoch that has committed did to one table. */
+  void remember(Table before, Table after, List<SmallLoad.Edit> edits) {
+    History history = historyAt(before);
+    history
+        .deletedRows()
+        .add(
+            after.deletions(),
+            SmallLoad.rowIds(edits.stream().flatMap(edit -> edit.deleted().stream()).toList()));
+    history
+        .keys()
+        .add(
+            SmallLoad.RowState.of(after),
+            edits.stream().flatMapToLong(edit -> Arrays.stream(keyHashes(edit, before))).toArray());
+  }
+
+  /** Forgets the tables that are gone, and an eighth of every history while they are too large. */
+  void trim(Snapshot head) {
+    histories.keySet().removeIf(id -> head.table(id).isEmpty());
+    while (histories.values().stream().mapToLong(History::size).sum() > MAX_REMEMBERED) {
+      for (History history : histories.values()) {
+        Stream.of(history.deletedRows(), history.keys())
+            .forEach(each -> each.trimTo(each.size() * 7 / 8));
+      }
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package org.geoquilt.cluster.write;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Values;
+
+/**
+ * Group commit, as one load sees it: its {@link UnsortedRows} go to a committer, which writes them
+ * with those of other loads as one epoch. Whatever the committer cannot decide, the load does by
+ * itself, so that it holds up no other and fails alone.
+ */
+final class GroupCommit {
+  /** After so many verdicts that ask for another attempt, the load commits by itself. */
+  private static final int MAX_ATTEMPTS = 8;
+
+  private final Catalog catalog;
+  private final Committers committers;
+  private final WriteSet writes;
+  private final PartSorters sorters;
+  private final UniqueKeyCheck keys;
+  private boolean mayBeVisible;
+
+  GroupCommit(
+      Catalog catalog,
+      Committers committers,
+      WriteSet writes,
+      PartSorters sorters,
+      UniqueKeyCheck keys) {
+    this.catalog = catalog;
+    this.committers = committers;
+    this.writes = writes;
+    this.sorters = sorters;
+    this.keys = keys;
+  }
+
+  /** Whether the load is small, and does nothing but add and delete rows. */
+  boolean isPossible() {
+    return sorters.unsorted().isPresent() && writes.isBlank() && keys.areAllChecked();
+  }
+
+  boolean mayBeVisible() {
+    return mayBeVisible;
+  }
+
+  /** Whether others have deleted from a table in which the load has unsorted deletions. */
+  boolean mayConflictWith(Snapshot later) {
+    return !contested(writes.base(), later).isEmpty();
+  }
+
+  /** Fails with 40001 if a row that an unsorted deletion names is gone in the later snapshot. */
+  void checkDeletions(Snapshot later, LoadQueries queries) {
+    checkDeletions(writes.base(), later, queries);
+  }
+
+  private void checkDeletions(Snapshot seen, Snapshot later, LoadQueries queries) {
+    for (Table table : contested(seen, later)) {
+      long[] ids = SmallLoad.rowIds(rows().of(table.id(), true));
+      if (countRows(table, ids, later, queries) != ids.length) {
+        throw rowConflict(table);
+      }
+    }
+  }
+
+  static SqlException rowConflict(Table table) {
+    return TableEdit.conflict("updated or deleted the same row of", table);
+  }
+
+  private List<Table> contested(Snapshot seen, Snapshot later) {
+    return sorters.unsorted().map(UnsortedRows::tables).orElse(List.of()).stream()
+        .flatMap(id -> later.table(id).stream())
+        .filter(
+            now ->
+                seen.table(now.id())
+                    .filter(then -> then.deletions() != now.deletions())
+                    .isPresent())
+        .filter(now -> !rows().of(now.id(), true).isEmpty())
+        .toList();
+  }
+
+  private static long countRows(Table table, long[] ids, Snapshot snapshot, LoadQueries queries) {
+    List<Type> types = List.of(Type.BIGINT);
+    Plan stored = new Scan(table.id(), table.name(), List.of(Scan.ROW_ID), types, Expr.TRUE);
+    Expr id = PlanBuilder.lastColumn(stored);
+    LongSummaryStatistics span = Arrays.stream(ids).summaryStatistics();
+    Plan near =
+        PlanBuilder.filter(
+            stored,
+            List.of(
+                Expressions.call(">=", id, PlanBuilder.bigint(span.getMin())),
+                Expressions.call("<=", id, PlanBuilder.bigint(span.getMax()))));
+    Batch wanted =
+        Batch.ofRows(types, Arrays.stream(ids).mapToObj(each -> new Object[] {each}).toList());
+    Plan found =
+        new Join(
+            JoinKind.SEMI,
+            near,
+            new Values(types, wanted),
+            Expressions.call("=", id, PlanBuilder.columns(types, 1).getFirst()));
+    Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    String purpose = "search for conflicts in " + table.name();
+    return (Long) queries.firstRows(count, snapshot, purpose).orElseThrow().column(0).get(0);
+  }
+
+  private UnsortedRows rows() {
+    return sorters.unsorted().orElseThrow();
+  }
+
+  /** Returns nothing if the load has not committed, and must do so by itself. */
+  Optional<LoadRecord> commit(LoadRequest request, LoadQueries queries) {
+    Snapshot seen = writes.base();
+    boolean locally = false;
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      SmallLoad load = describe(request, seen);
+      CommitVerdict verdict = submit(load, locally);
+      switch (verdict) {
+        case CommitVerdict.Committed(long version) -> {
+          return Optional.of(LoadRecord.committed(load.ticket().id(), version, load.request()));
+        }
+        case CommitVerdict.Refused(SqlState state, String message, String hint) ->
+            throw new SqlException(state, message, hint, null);
+        case CommitVerdict.InDoubt _ -> locally = true;
+        case CommitVerdict.Fenced(long token) -> catalog.fence().learn(token);
+        case CommitVerdict.Outdated _ -> {
+          try (SnapshotPin pin = catalog.pin()) {
+            if (!checkAgain(load, seen, pin.snapshot(), queries)) {
+              return Optional.empty();
+            }
+            seen = pin.snapshot();
+          }
+        }
+        case CommitVerdict.Declined _, CommitVerdict.EpochFailed _ -> {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A load that is still said to be in doubt when this returns has been fenced off for good. */
+  private CommitVerdict submit(SmallLoad load, boolean locally) {
+    mayBeVisible = true;
+    CommitVerdict verdict = committers.submit(load, locally);
+    if (verdict instanceof CommitVerdict.InDoubt) {
+      verdict =
+          catalog
+              .fence()
+              .resolve(load.ticket())
+              .<CommitVerdict>map(found -> new CommitVerdict.Committed(found.version()))
+              .orElse(verdict);
+    }
+    mayBeVisible = verdict instanceof CommitVerdict.Committed;
+    return verdict;
+  }
+
+  private SmallLoad describe(LoadRequest request, Snapshot seen) {
+    UnsortedRows rows = rows();
+    List<SmallLoad.Edit> edits =
+        rows.tables().stream()
+            .map(
+                id ->
+                    new SmallLoad.Edit(
+                        SmallLoad.Definition.of(writes.edit(id).table()),
+                        rows.of(id, false),
+                        rows.of(id, true),
+                        seen.table(id).orElseThrow().deletions(),
+                        keys.checked(id)))
+            .toList();
+    long added = edits.stream().mapToLong(SmallLoad.Edit::addedRows).sum();
+    return new SmallLoad(catalog.fence().newTicket(), request.withRows(added), edits, rows.bytes());
+  }
+
+  /** Repeats the load's checks by queries. Returns false if only its own commit can tell. */
+  private boolean checkAgain(SmallLoad load, Snapshot seen, Snapshot head, LoadQueries queries) {
+    catalog.checkNotCommitted(load.request().label());
+    for (SmallLoad.Edit edit : load.edits()) {
+      Optional<Table> now =
+          head.table(edit.table().id())
+              .filter(table -> SmallLoad.Definition.of(table).equals(edit.table()));
+      if (now.isEmpty()
+          || (edit.keys().isPresent()
+              && !keys.tryAdvance(now.get(), edit.added(), head, queries))) {
+        return false;
+      }
+    }
+    checkDeletions(seen, head, queries);
+    return true;
+  }
+}

@@ -1,0 +1,78 @@
+package org.geoquilt.cluster.write;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.metadata.CommitFence;
+import org.geoquilt.metadata.LoadRequest;
+
+/**
+ * A load as it travels to a committer, with all that is needed to check it there.
+ *
+ * @param bytes about how much of the heap its rows take
+ */
+record SmallLoad(CommitFence.Ticket ticket, LoadRequest request, List<Edit> edits, long bytes) {
+  /**
+   * What it does to one table.
+   *
+   * @param deleted as {@link Load#delete} takes them
+   * @param seenDeletions the {@link Table#deletions} at which the deleted rows were all there
+   * @param keys empty if the added rows have no new key
+   */
+  record Edit(
+      Definition table,
+      List<Batch> added,
+      List<Batch> deleted,
+      long seenDeletions,
+      Optional<CheckedKeys> keys) {
+    long addedRows() {
+      return added.stream().mapToLong(Batch::size).sum();
+    }
+  }
+
+  /** What the rows rely on in their table's definition; see {@link Table#isDefinedAs}. */
+  record Definition(
+      long id, long schema, String name, List<Column> columns, List<TableRule> rules) {
+    static Definition of(Table table) {
+      return new Definition(
+          table.id(), table.schema(), table.name(), table.columns(), table.bindingRules());
+    }
+  }
+
+  /**
+   * Says that the load's keys were new at one state of the table.
+   *
+   * @param keyWrites the {@link Table#keyWrites} of that state
+   * @param chosen whether any value did not come fresh from a counter
+   */
+  record CheckedKeys(RowState state, long keyWrites, boolean chosen) {}
+
+  /**
+   * Names a state of one table's rows. Later states are greater, since a commit that deletes
+   * nothing can only add rows.
+   */
+  record RowState(long deletions, long rows) implements Comparable<RowState> {
+    static RowState of(Table table) {
+      return new RowState(table.deletions(), table.rows());
+    }
+
+    @Override
+    public int compareTo(RowState other) {
+      return deletions != other.deletions
+          ? Long.compare(deletions, other.deletions)
+          : Long.compare(rows, other.rows);
+    }
+  }
+
+  /** Returns the ids of the rows that these batches of tombstones name. */
+  static long[] rowIds(List<Batch> deleted) {
+    return deleted.stream()
+        .flatMapToLong(batch -> Arrays.stream(((LongVector) batch.column(0).flat()).values()))
+        .toArray();
+  }
+}

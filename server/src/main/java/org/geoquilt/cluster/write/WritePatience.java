@@ -1,0 +1,30 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+
+/**
+ * How long a {@link QuorumWriter} waits for each thing.
+ *
+ * @param unreachable how long a tile may look out of reach
+ * @param stall how long nothing at all may move; it ends the wait for a disk that hangs
+ * @param witnesses how long the witnesses have before all workers are probed
+ * @param thirdReplica the third replica gets this much, and half the time that the other two took
+ */
+record WritePatience(
+    Duration unreachable, Duration stall, Duration witnesses, Duration thirdReplica) {
+  /** A load outwaits a worker's restart or a small repair. */
+  static final WritePatience LOAD =
+      new WritePatience(
+          Duration.ofSeconds(8),
+          Duration.ofSeconds(18),
+          Duration.ofMillis(300),
+          Duration.ofMillis(500));
+
+  /** All small loads wait behind an epoch, so it soon leaves its loads to commit by themselves. */
+  static final WritePatience EPOCH =
+      new WritePatience(
+          Duration.ofSeconds(1),
+          Duration.ofMillis(2500),
+          Duration.ofMillis(50),
+          Duration.ofMillis(30));
+}
