@@ -13,7 +13,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.LayoutDrift;
 import org.geoquilt.tiling.placement.Placement;
-import org.geoquilt.tiling.routing.ReplicaSelector;
+import org.geoquilt.tiling.placement.UrgentRepair;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +71,7 @@ final class Balancer {
   private Inputs settled;
   private EligibleWorkers lastEligible;
   private long nextLookAt;
+  private long nextUrgentRepairAt;
 
   Balancer(
       Catalog catalog,
@@ -88,10 +89,12 @@ final class Balancer {
     this.minTiles = minTiles;
     this.nanos = nanos;
     nextLookAt = nanos.getAsLong();
+    nextUrgentRepairAt = nextLookAt;
   }
 
   /** Rebalances if the workers or the rows have changed enough. It is cheap when they have not. */
   void watch() {
+    repairUrgently();
     Snapshot snapshot = look();
     EligibleWorkers eligible = detector.eligibleWithinGrace(snapshot.layout());
     long started = nanos.getAsLong();
@@ -116,8 +119,32 @@ final class Balancer {
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
   }
 
+  /** Gives a second replica to the tiles that are on their last, at full speed. */
+  private void repairUrgently() {
+    Layout layout = catalog.latest().layout();
+    Set<String> missed = detector.urgentlyMissed(layout);
+    long started = nanos.getAsLong();
+    if (started - nextUrgentRepairAt < 0) {
+      return;
+    }
+    mover.noteUrgentRepair(missed);
+    if (missed.isEmpty()) {
+      return;
+    }
+    settled = null;
+    Layout target = UrgentRepair.plan(layout, missed, detector.takers());
+    if (!target.equals(layout) && mover.move(target, CopyRate.UNLIMITED)) {
+      LOG.info(
+          "gave a second replica to the tiles that {} had left with one, in {} ms",
+          missed,
+          Duration.ofNanos(nanos.getAsLong() - started).toMillis());
+    } else {
+      nextUrgentRepairAt = nanos.getAsLong() + PAUSE.toNanos();
+    }
+  }
+
   private static boolean inStep(Layout layout, EligibleWorkers eligible) {
-    return ReplicaSelector.workersOf(layout).equals(eligible.hosts().keySet());
+    return layout.workers().equals(eligible.hosts().keySet());
   }
 
   private CopyRate unhurried(EligibleWorkers eligible) {

@@ -11,11 +11,15 @@ import java.util.stream.Collectors;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Members;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.placement.UrgentRepair;
 
 /**
  * Failure detection with a grace period: knows for how long each worker has been absent: down,
  * sick, or up but out of reach by every route or unable to fetch its rows. Every coordinator keeps
  * count, so that an election does not start the wait again. One thread only.
+ *
+ * <p>There are two exceptions to the grace period. A tile on its last replica does not wait for it.
+ * And it does not run for a zone that is absent as a whole, which the others may have no room for.
  */
 final class FailureDetector {
   /** More sick workers than one in so many are not given up. */
@@ -24,17 +28,32 @@ final class FailureDetector {
   /** After so many grace periods, a worker that lost its tiles for failed copies is tried again. */
   private static final int GRACE_PERIODS_TO_RETRY = 4;
 
+  /** A failure domain is a zone if it has several workers, and more than one in so many. */
+  private static final int MOST_ZONES = 4;
+
+  /** A tile on its last replica waits this long, so that one lost call starts no repair. */
+  private static final Duration URGENT_PERIOD = Duration.ofMillis(2500);
+
+  /** After most workers were absent, as in a restart, the last ones have this long to return. */
+  private static final Duration RESTART_PERIOD = Duration.ofSeconds(20);
+
   private final Members members;
   private final WorkerFanOut fanOut;
   private final Duration gracePeriod;
   private final LongSupplier nanos;
   private final Map<String, Long> absentSince = new HashMap<>();
 
+  /** When each zone was last seen to be absent as a whole. Its grace period starts then. */
+  private final Map<String, Long> zoneLostAt = new HashMap<>();
+
+  private long urgentRepairsFrom;
+
   FailureDetector(Members members, WorkerFanOut fanOut, Duration gracePeriod, LongSupplier nanos) {
     this.members = members;
     this.fanOut = fanOut;
     this.gracePeriod = gracePeriod;
     this.nanos = nanos;
+    urgentRepairsFrom = nanos.getAsLong();
   }
 
   /** Notes who is absent now, and returns the workers, with the absent ones as down. */
@@ -90,11 +109,64 @@ final class FailureDetector {
   EligibleWorkers eligibleWithinGrace(Layout layout) {
     retryFailing(layout, gracePeriod.multipliedBy(GRACE_PERIODS_TO_RETRY));
     List<Member> workers = poll();
+    noteLostZones(placed(workers, layout));
     Set<String> awaited =
-        absentSince.keySet().stream()
-            .filter(worker -> !isAbsentFor(worker, gracePeriod))
+        workers.stream()
+            .filter(worker -> !isAbsentFor(worker.name(), gracePeriod) || isInLostZone(worker))
+            .map(Member::name)
             .collect(Collectors.toSet());
     return EligibleWorkers.of(workers, layout.workers(), Sets.union(awaited, spared(workers)));
+  }
+
+  private static List<Member> placed(List<Member> workers, Layout layout) {
+    return workers.stream().filter(worker -> layout.workers().contains(worker.name())).toList();
+  }
+
+  private void noteLostZones(List<Member> placed) {
+    placed.stream()
+        .collect(Collectors.groupingBy(Member::host))
+        .forEach(
+            (domain, workers) -> {
+              boolean isZone = workers.size() > Math.max(1, placed.size() / MOST_ZONES);
+              if (isZone && workers.stream().noneMatch(Member::isAlive)) {
+                zoneLostAt.put(domain, nanos.getAsLong());
+              }
+            });
+  }
+
+  private boolean isInLostZone(Member worker) {
+    Long lostAt = zoneLostAt.get(worker.host());
+    return lostAt != null && nanos.getAsLong() - lostAt < gracePeriod.toNanos();
+  }
+
+  /**
+   * The absent workers, if they have left some tile on its last replica. It is empty while most
+   * workers are absent, since the others could not hold their tiles.
+   */
+  Set<String> urgentlyMissed(Layout layout) {
+    List<Member> workers = poll();
+    Set<String> absent = Sets.intersection(absentSince.keySet(), layout.workers());
+    if (2 * absent.size() > layout.workers().size()) {
+      urgentRepairsFrom = nanos.getAsLong() + RESTART_PERIOD.toNanos();
+    }
+    if (absent.isEmpty() || nanos.getAsLong() - urgentRepairsFrom < 0) {
+      return Set.of();
+    }
+    Set<String> missed =
+        Sets.difference(absent, spared(workers)).stream()
+            .filter(worker -> isAbsentFor(worker, URGENT_PERIOD))
+            .collect(Collectors.toSet());
+    boolean urgent =
+        layout.replicaSets().stream()
+            .anyMatch(set -> UrgentRepair.isOnLastReplica(set.replicas(), missed));
+    return urgent ? missed : Set.of();
+  }
+
+  /** The failure domain of each worker that could take a tile at this moment. */
+  Map<String, String> takers() {
+    return poll().stream()
+        .filter(worker -> worker.up() && !worker.draining())
+        .collect(Collectors.toMap(Member::name, Member::host));
   }
 
   /** Of the workers that answer now. */

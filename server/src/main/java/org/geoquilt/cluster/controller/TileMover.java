@@ -22,7 +22,7 @@ import org.geoquilt.tiling.Layout;
  * copies are left to garbage collection.
  *
  * <p>Copying may take hours, and repair must not wait for it. So a move fails with 58000, to be
- * planned anew, when a worker is given up meanwhile.
+ * planned anew, when a worker is given up meanwhile, or a tile is left on its last replica.
  */
 final class TileMover {
   /** Rounds of catching up with loads that commit during the move. */
@@ -33,6 +33,7 @@ final class TileMover {
   private final WorkerFanOut fanOut;
   private final FailureDetector detector;
   private final Consumer<Layout> meanwhile;
+  private Set<String> missedAtLastRepair = Set.of();
 
   /** Calls {@code meanwhile} often while it waits for copies, with the layout that they are for. */
   TileMover(
@@ -46,6 +47,14 @@ final class TileMover {
     this.fanOut = fanOut;
     this.detector = detector;
     this.meanwhile = meanwhile;
+  }
+
+  /**
+   * Says for which absent workers an urgent repair has been tried. Moves do not give way for those
+   * again, or a repair that cannot succeed would stop them all.
+   */
+  void noteUrgentRepair(Set<String> missed) {
+    missedAtLastRepair = missed;
   }
 
   /**
@@ -140,6 +149,10 @@ final class TileMover {
 
   private void supervise(Layout current, Layout target, Set<String> givenUpBefore) {
     meanwhile.accept(target);
+    if (!missedAtLastRepair.containsAll(detector.urgentlyMissed(current))) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE, "a move gives way to the tiles that are on their last replica");
+    }
     Set<String> givenUp = detector.givenUp(current);
     if (!givenUp.isEmpty()
         && (!givenUpBefore.containsAll(givenUp)

@@ -163,6 +163,63 @@ class HealingTest implements Replicas {
   }
 
   @Test
+  void testTileOnItsLastReplicaIsRepairedWithinTheGracePeriod() {
+    place("a", "b", "c", "d", "e", "f");
+    Layout before = layout();
+    List<String> dead = before.tiles().getFirst().replicas().subList(0, 2);
+    dead.forEach(worker -> sessions.get(worker).close());
+
+    pass(STEP.multipliedBy(2));
+
+    assertThat(fewestHealthyReplicas()).isEqualTo(2);
+    assertThat(layout().tiles())
+        .containsAll(
+            before.tiles().stream().filter(tile -> !tile.replicas().containsAll(dead)).toList());
+  }
+
+  @Test
+  void testLostZoneIsNotRebuiltEvenWhileItReturns() {
+    place("a1", "a2", "b1", "b2", "c1", "c2");
+    Layout before = layout();
+    List.of("a1", "a2").forEach(worker -> sessions.get(worker).close());
+
+    pass(GRACE.multipliedBy(3));
+    join("a1");
+    pass(GRACE.dividedBy(2));
+    assertThat(layout().rangesByWorker()).isEqualTo(before.rangesByWorker());
+
+    pass(GRACE);
+    assertThat(layout().workers()).doesNotContain("a2");
+    assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void testLastReplicaIsRepairedWhileAZoneIsLost() {
+    place("a1", "a2", "b1", "b2", "c1", "c2");
+    List.of("a1", "a2").forEach(worker -> sessions.get(worker).close());
+    pass(GRACE.multipliedBy(2));
+    sessions.get("b1").close();
+
+    pass(STEP.multipliedBy(2));
+
+    assertThat(fewestHealthyReplicas()).isEqualTo(2);
+  }
+
+  @Test
+  void testStaggeredRestartOfAllWorkersMovesNothing() {
+    place("a", "b", "c", "d", "e", "f");
+    Layout before = layout();
+    sessions.values().forEach(Catalog::close);
+    for (String worker : before.workers()) {
+      pass(STEP);
+      Map<Long, KeyRanges> disk = disks.get(worker);
+      join(worker);
+      disks.put(worker, disk);
+      assertThat(layout().rangesByWorker()).isEqualTo(before.rangesByWorker());
+    }
+  }
+
+  @Test
   void nobodyIsBlamedForRowsThatAllHaveLost() {
     place("a", "b", "c", "d");
     disks.values().forEach(Map::clear);
@@ -292,10 +349,14 @@ class HealingTest implements Replicas {
     }
   }
 
+  /** The first letter of a worker's name is its failure domain. */
   private void join(String name) {
     disks.put(name, new ConcurrentHashMap<>());
     sessions.put(name, new Catalog(ensemble.connect()));
-    sessions.get(name).members().join(new Registration(name, Member.Role.WORKER, name, name, 1));
+    sessions
+        .get(name)
+        .members()
+        .join(new Registration(name, Member.Role.WORKER, name, name.substring(0, 1), 1));
   }
 
   private void load(long rows) {
@@ -322,10 +383,13 @@ class HealingTest implements Replicas {
   }
 
   private boolean isWhole() {
+    return fewestHealthyReplicas() == Math.min(3, layout().workers().size());
+  }
+
+  private int fewestHealthyReplicas() {
     Snapshot now = loader.latest();
     ReplicaReports reports = new WorkerFanOut(loader.members(), this).reports();
-    return Arrays.stream(reports.healthyReplicas(now.layout(), now.parts()))
-        .allMatch(healthy -> healthy == Math.min(3, now.layout().workers().size()));
+    return Arrays.stream(reports.healthyReplicas(now.layout(), now.parts())).min().orElseThrow();
   }
 
   @Override
