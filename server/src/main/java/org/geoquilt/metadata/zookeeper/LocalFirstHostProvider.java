@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.HostProvider;
 
@@ -18,11 +19,16 @@ final class LocalFirstHostProvider implements HostProvider {
   /** Longer than an election, and well short of a session. */
   private static final Duration LOCAL_ONLY = Duration.ofSeconds(3);
 
+  /** A server that the {@link ServerWatchdog} found silent is passed over for so long. */
+  private static final Duration AVOIDANCE = Duration.ofSeconds(5);
+
   private final List<InetSocketAddress> servers;
   private final boolean firstIsOwn;
   private int current;
   private boolean searching;
   private long searchBegan;
+  private Set<InetSocketAddress> silent = Set.of();
+  private long foundSilentAt;
 
   LocalFirstHostProvider(String list, boolean firstIsOwn) {
     this.firstIsOwn = firstIsOwn;
@@ -43,8 +49,25 @@ final class LocalFirstHostProvider implements HostProvider {
     }
     boolean localOnly = firstIsOwn && System.nanoTime() - searchBegan < LOCAL_ONLY.toNanos();
     current = localOnly ? 0 : (current + 1) % servers.size();
+    while (silent.contains(servers.get(current))
+        && System.nanoTime() - foundSilentAt < AVOIDANCE.toNanos()) {
+      current = (current + 1) % servers.size();
+    }
     InetSocketAddress server = servers.get(current);
     return new InetSocketAddress(server.getHostString(), server.getPort());
+  }
+
+  List<InetSocketAddress> servers() {
+    return List.copyOf(servers);
+  }
+
+  /**
+   * Passes over some of the servers for a while, and says whether the current one is among them.
+   */
+  synchronized boolean avoid(Set<InetSocketAddress> found) {
+    silent = Set.copyOf(found);
+    foundSilentAt = System.nanoTime();
+    return silent.contains(servers.get(current));
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.zookeeper.MetadataStore.Outcome;
 import org.geoquilt.runtime.FailStop;
 import org.geoquilt.security.Certificates;
 
@@ -52,6 +53,7 @@ public final class ZooKeeperStore implements MetadataStore {
 
   private final String servers;
   private final LocalFirstHostProvider choice;
+  private final ServerWatchdog watchdog;
   private final Duration timeout;
   private final Optional<Certificates> certificates;
   private final List<Watch> watches = new CopyOnWriteArrayList<>();
@@ -84,6 +86,7 @@ public final class ZooKeeperStore implements MetadataStore {
       String servers, boolean firstIsOwn, Duration timeout, Optional<Certificates> certificates) {
     this.certificates = certificates;
     choice = new LocalFirstHostProvider(servers, firstIsOwn);
+    watchdog = new ServerWatchdog(choice, this::disconnect);
     this.servers = servers;
     this.timeout = timeout;
     handle();
@@ -293,6 +296,19 @@ public final class ZooKeeperStore implements MetadataStore {
 
   /** Sends the request once there is a connection, and again for as long as it throws. */
   private <T> T send(Request<T> request) {
+    return watchdog.during(() -> sendUntilAnswered(request));
+  }
+
+  /** This keeps the session. The client offers no other way to leave a server. */
+  private void disconnect() {
+    try {
+      handle().getTestable().closeSocket();
+    } catch (IOException | SqlException _) {
+      // The socket or the store is closed already.
+    }
+  }
+
+  private <T> T sendUntilAnswered(Request<T> request) {
     long start = System.nanoTime();
     Exception failure = null;
     while (isWorthWaiting(start) && !Thread.currentThread().isInterrupted()) {
