@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /**
  * One end of one call on a {@link Connection}, with credit-based flow control: it sends no more
@@ -41,6 +42,7 @@ final class CallStream {
   private int offset;
 
   private int credit = WireFormat.WINDOW_BYTES;
+  private Supplier<byte[]> header;
   private boolean scheduled;
   private boolean closed;
 
@@ -74,6 +76,12 @@ final class CallStream {
     }
   }
 
+  /** Begins the call. The header is made only if it is written, and at that moment. */
+  void enqueueOpen(Supplier<byte[]> header) {
+    this.header = header;
+    enqueue(Frame.Kind.OPEN, Frame.EMPTY);
+  }
+
   void enqueue(Frame.Kind kind, byte[] payload) {
     if (!closed) {
       outbox.add(new Frame(kind, id, payload));
@@ -98,6 +106,10 @@ final class CallStream {
       Frame frame = outbox.element();
       if (frame.kind() == Frame.Kind.MESSAGE) {
         writePiece(frame, out);
+      } else if (frame.kind() == Frame.Kind.OPEN) {
+        Frame open = new Frame(outbox.remove().kind(), id, header.get());
+        open.writeTo(out);
+        mailbox.addSent(open.payload().length);
       } else {
         outbox.remove().writeTo(out);
       }

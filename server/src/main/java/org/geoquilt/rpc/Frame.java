@@ -25,7 +25,7 @@ record Frame(Kind kind, int call, byte[] payload) {
     PONG,
     /** The caller declares a method, once for each connection. Methods are numbered from 0. */
     METHOD,
-    /** The caller begins a call, with its method's number and perhaps {@link Incarnations}. */
+    /** The caller begins a call, with a {@link CallHeader}. */
     OPEN,
     /** A piece of a message that goes on in a later frame. */
     PART,

@@ -2,6 +2,7 @@ package org.geoquilt.rpc;
 
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
@@ -25,13 +26,15 @@ public final class IncomingCall<Q, A> {
   private final RpcMethod<Q, A> method;
   private final Connection connection;
   private final CallStream stream;
+  private final List<byte[]> attachments;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
   /** It belongs to the event loop, and runs once. */
   private Runnable whenRequestsEnd = () -> {};
 
   /** Joins the connection. It is called on the event loop. */
-  IncomingCall(RpcMethod<Q, A> method, Connection connection, int id) {
+  IncomingCall(RpcMethod<Q, A> method, Connection connection, int id, List<byte[]> attachments) {
+    this.attachments = attachments;
     this.method = method;
     this.connection = connection;
     stream = new CallStream(connection, id, CALLER, new Events());
@@ -85,7 +88,10 @@ public final class IncomingCall<Q, A> {
   /** The next request of a client-streaming call, or null once the caller has finished. */
   public Q next() {
     byte[] message = stream.take();
-    return message == null ? null : RecordCodec.of(method.request()).decode(message);
+    Q request = message == null ? null : RecordCodec.of(method.request()).decode(message);
+    return request instanceof HasAttachments<?> bare && !attachments.isEmpty()
+        ? method.request().cast(bare.withAttachments(attachments))
+        : request;
   }
 
   /** Sends the next answer of a server-streaming call, and waits until the caller has room. */

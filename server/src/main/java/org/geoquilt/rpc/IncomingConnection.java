@@ -22,6 +22,7 @@ final class IncomingConnection extends Connection {
   final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final RpcServer server;
   private final List<MethodDeclaration> methods = new ArrayList<>();
+  private final AttachmentTable attachments = new AttachmentTable();
   private boolean draining;
 
   IncomingConnection(EventLoop loop, RpcServer server) {
@@ -33,7 +34,7 @@ final class IncomingConnection extends Connection {
   void onConnectionFrame(Frame frame) {
     switch (frame.kind()) {
       case METHOD -> methods.add(MethodDeclaration.decode(frame.payload()));
-      case OPEN -> open(frame.call(), CallHeader.decode(frame.payload()));
+      case OPEN -> open(frame.call(), CallHeader.decode(frame.payload(), attachments));
       default -> throw new IllegalStateException("a caller sent a frame of kind " + frame.kind());
     }
   }
@@ -45,7 +46,7 @@ final class IncomingConnection extends Connection {
             ? server.refusal(method, header.incarnations())
             : "it has " + MAX_CALLS + " calls from this node already";
     if (refusal == null) {
-      server.start(method, this, call);
+      server.start(method, this, call, header.attachments());
     } else {
       sendControl(Frame.Kind.ABORT, call, refusal.getBytes(UTF_8));
     }

@@ -139,6 +139,10 @@ final class Mailbox {
     unsentBytes += bytes;
   }
 
+  synchronized void addSent(int bytes) {
+    bytesSent += bytes;
+  }
+
   synchronized void removeUnsent(int bytes) {
     boolean senderWaits = unsentBytes > Frame.MAX_PAYLOAD_BYTES;
     unsentBytes -= bytes;

@@ -3,11 +3,14 @@ package org.geoquilt.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.rpc.HasAttachments.Attachment;
 
 /**
  * The caller's end of a call. One thread at a time sends and receives; any may close it. Its
@@ -49,7 +52,24 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
    * @param request the only one, or null if the caller streams them
    * @param limit null for none
    */
-  void start(Optional<Incarnations> incarnations, byte[] request, Duration limit) {
+  void start(Optional<Incarnations> incarnations, Q request, Duration limit) {
+    RecordCodec<Q> codec = RecordCodec.of(method.request());
+    if (request instanceof HasAttachments<?> whole) {
+      List<Attachment> attachments = whole.attachments();
+      if (AttachmentTable.fit(attachments)) {
+        Object bare = whole.withAttachments(Collections.nCopies(attachments.size(), Frame.EMPTY));
+        open(incarnations, codec.encode(method.request().cast(bare)), attachments, limit);
+        return;
+      }
+    }
+    open(incarnations, request == null ? null : codec.encode(request), List.of(), limit);
+  }
+
+  private void open(
+      Optional<Incarnations> incarnations,
+      byte[] request,
+      List<Attachment> attachments,
+      Duration limit) {
     if (request != null) {
       mailbox.addUnsent(request.length);
       whenSent = LargeRequests.admit(request.length);
@@ -63,7 +83,7 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
                     limit.toNanos(),
                     TimeUnit.NANOSECONDS);
           }
-          connection.open(stream, method, incarnations);
+          connection.open(stream, method, incarnations, attachments);
           if (request != null) {
             stream.enqueue(Frame.Kind.MESSAGE, request);
             stream.enqueue(Frame.Kind.END, Frame.EMPTY);

@@ -11,10 +11,12 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.geoquilt.rpc.HasAttachments.Attachment;
 
 /**
  * The caller's end of a connection. It sends a ping, and nothing else until the peer has answered.
@@ -38,6 +40,7 @@ final class OutgoingConnection extends Connection {
   private final long created = System.nanoTime();
   private final AtomicInteger lastCall = new AtomicInteger();
   private final Map<RpcMethod<?, ?>, Integer> methods = new HashMap<>();
+  private final AttachmentTable sentAttachments = new AttachmentTable();
 
   /** Whether calls fail at once, since the last connection waited in vain for this peer. */
   private boolean failsFast;
@@ -114,12 +117,21 @@ final class OutgoingConnection extends Connection {
     return lastCall.incrementAndGet();
   }
 
-  void open(CallStream call, RpcMethod<?, ?> method, Optional<Incarnations> incarnations) {
+  void open(
+      CallStream call,
+      RpcMethod<?, ?> method,
+      Optional<Incarnations> incarnations,
+      List<Attachment> attachments) {
     if (failsFast) {
       call.abort("it cannot be reached");
       return;
     }
     add(call);
+    int number = numberOf(method);
+    call.enqueueOpen(() -> CallHeader.encode(number, incarnations, attachments, sentAttachments));
+  }
+
+  private int numberOf(RpcMethod<?, ?> method) {
     Integer number = methods.get(method);
     if (number == null) {
       number = methods.size();
@@ -127,7 +139,7 @@ final class OutgoingConnection extends Connection {
       var declaration = new MethodDeclaration(method.name(), WireFormat.versionOf(method), peer);
       sendControl(Frame.Kind.METHOD, 0, declaration.encode());
     }
-    call.enqueue(Frame.Kind.OPEN, new CallHeader(number, incarnations).encode());
+    return number;
   }
 
   /** Takes no more calls, and hangs up when those in progress have ended. */

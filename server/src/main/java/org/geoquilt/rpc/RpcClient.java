@@ -11,7 +11,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.security.Certificates;
@@ -55,8 +54,7 @@ public final class RpcClient implements AutoCloseable {
 
   /** Waits for the answer, at most for the time limit. */
   public <Q, A> A call(String peer, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
-    byte[] message = RecordCodec.of(method.request()).encode(request);
-    try (OutgoingCall<Q, A> call = start(peer, method, message, limit, _ -> {})) {
+    try (OutgoingCall<Q, A> call = start(peer, method, request, limit, _ -> {})) {
       return call.onlyAnswer();
     }
   }
@@ -107,7 +105,7 @@ public final class RpcClient implements AutoCloseable {
       RpcMethod.ServerStreaming<Q, A> method,
       Q request,
       Consumer<OutgoingCall<Q, A>> onArrival) {
-    return start(peer, method, RecordCodec.of(method.request()).encode(request), null, onArrival);
+    return start(peer, method, request, null, onArrival);
   }
 
   /** Starts a call that goes on with {@link OutgoingCall#send} and {@link OutgoingCall#finish}. */
@@ -118,7 +116,7 @@ public final class RpcClient implements AutoCloseable {
   private <Q, A> OutgoingCall<Q, A> start(
       String peer,
       RpcMethod<Q, A> method,
-      byte[] request,
+      Q request,
       Duration limit,
       Consumer<OutgoingCall<Q, A>> onArrival) {
     OutgoingCall<Q, A> call = new OutgoingCall<>(connectionTo(peer), method, onArrival);

@@ -33,8 +33,8 @@ public final class RpcServer implements AutoCloseable {
       String version,
       Predicate<Incarnations> admitted,
       Consumer<IncomingCall<Q, A>> starter) {
-    void start(Connection connection, int call) {
-      starter.accept(new IncomingCall<>(method, connection, call));
+    void start(Connection connection, int call, List<byte[]> attachments) {
+      starter.accept(new IncomingCall<>(method, connection, call, attachments));
     }
   }
 
@@ -126,8 +126,8 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** Starts a call for which there is no {@link #refusal}. */
-  void start(MethodDeclaration method, Connection connection, int call) {
-    services.get(method.name()).start(connection, call);
+  void start(MethodDeclaration method, Connection connection, int call, List<byte[]> attachments) {
+    services.get(method.name()).start(connection, call, attachments);
   }
 
   /** Returns null if the call is meant for this node, and in a version that it speaks. */

@@ -24,11 +24,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.node.FreePorts;
+import org.geoquilt.rpc.HasAttachments.Attachment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -200,6 +202,45 @@ class RpcTest {
     try (ExecutorService threads = Executors.newFixedThreadPool(16)) {
       for (Future<Void> caller : threads.invokeAll(callers)) {
         caller.get();
+      }
+    }
+  }
+
+  private record Letter(byte[] enclosure) implements HasAttachments<Letter> {
+    @Override
+    public List<Attachment> attachments() {
+      return List.of(new Attachment(1, enclosure));
+    }
+
+    @Override
+    public Letter withAttachments(List<byte[]> blocks) {
+      return new Letter(blocks.getFirst());
+    }
+  }
+
+  @Test
+  void testAttachmentsSurviveCancelledAndRefusedCallsAndRestarts() {
+    var echo = new RpcMethod.ServerStreaming<>("test/Echo", Letter.class, Block.class);
+    var unknown = new RpcMethod.ServerStreaming<>("test/Unknown", Letter.class, Block.class);
+    Random random = new Random(1);
+    byte[] bytes = new byte[5000];
+    Supplier<Letter> edited =
+        () -> {
+          bytes[random.nextInt(bytes.length)]++;
+          return new Letter(bytes.clone());
+        };
+    for (int round = 0; round < 200; round++) {
+      if (round % 100 == 0) {
+        server.close();
+        assertThatThrownBy(() -> next("peer")).isInstanceOf(RpcException.class);
+        server = new RpcServer("peer", address, Optional.empty());
+        server.serve(echo, (letter, call) -> call.send(new Block(letter.enclosure)));
+      }
+      client.open("peer", echo, edited.get()).close();
+      try (var _ = client.open("peer", unknown, edited.get());
+          OutgoingCall<Letter, Block> call = client.open("peer", echo, edited.get())) {
+        assertThat(Arrays.mismatch(call.next().bytes, bytes)).isEqualTo(-1);
+        assertThat(call.bytesSent()).isLessThan(100);
       }
     }
   }

@@ -1,8 +1,14 @@
 package org.geoquilt.cluster.dispatch;
 
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.HasAttachments;
+import org.geoquilt.rpc.HasAttachments.Attachment;
 import org.geoquilt.rpc.RpcMethod;
 
 /**
@@ -34,11 +40,46 @@ public record Task(
     KeyRanges ranges,
     double shares,
     boolean acknowledge,
-    Set<String> unreached) {
+    Set<String> unreached)
+    implements HasAttachments<Task> {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
 
   /** The same, in a process apart from the worker's, for a task that may be what kills workers. */
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN_IN_SANDBOX =
       new RpcMethod.ServerStreaming<>("query/RunTaskInSandbox", Task.class, TaskReply.class);
+
+  /**
+   * Returns the tables by id, and then the plan. A gateway's plans of one length, over the same
+   * tables, mostly differ only in their constants. A delegated plan holds rows, and never recurs.
+   */
+  @Override
+  public List<Attachment> attachments() {
+    List<Attachment> all = new ArrayList<>();
+    new TreeMap<>(tables).forEach((id, table) -> all.add(new Attachment(id.hashCode(), table)));
+    int shape = depth == 0 ? (plan.length << Short.SIZE) + tables.keySet().hashCode() : 0;
+    all.add(new Attachment(~shape, plan));
+    return all;
+  }
+
+  @Override
+  public Task withAttachments(List<byte[]> blocks) {
+    Iterator<byte[]> next = blocks.iterator();
+    Map<Long, byte[]> others = new TreeMap<>(tables);
+    others.replaceAll((_, _) -> next.next());
+    return new Task(
+        query,
+        principal,
+        queryAgeNanos,
+        queryCpuNanos,
+        narrow,
+        depth,
+        snapshot,
+        others,
+        next.next(),
+        ranges,
+        shares,
+        acknowledge,
+        unreached);
+  }
 }
