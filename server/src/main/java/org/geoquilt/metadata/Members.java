@@ -78,6 +78,25 @@ public final class Members {
     return all().stream().filter(member -> member.role() == Member.Role.WORKER).toList();
   }
 
+  /**
+   * Reads the incarnations with which all members last joined, in a few requests. It keeps and
+   * watches nothing, so every worker of a large cluster can afford it.
+   */
+  public List<Long> incarnations() {
+    List<String> paths =
+        store.list(CatalogEntries.MEMBERS).stream()
+            .map(name -> CatalogEntries.path(CatalogEntries.MEMBERS, name))
+            .toList();
+    return store.readAll(paths).stream()
+        .flatMap(Optional::stream)
+        .map(
+            entry ->
+                EntryFormat.decode(
+                    CatalogEntries.MEMBERS, entry.data(), CatalogProto.Member.parser()))
+        .map(CatalogProto.Member::getIncarnation)
+        .toList();
+  }
+
   /** The names of the workers that are up. */
   public List<String> workersUp() {
     return workers().stream().filter(Member::up).map(Member::name).toList();

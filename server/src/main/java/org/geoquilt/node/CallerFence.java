@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.Optional;
 import java.util.Set;
-import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.Incarnations;
 
 /**
@@ -31,8 +30,7 @@ final class CallerFence {
   /** Once more when the worker has joined, since others may have done so meanwhile. */
   void noteMembers() {
     elders =
-        node.retryUntilPresent(() -> Optional.of(node.catalog().members().all())).stream()
-            .map(Member::incarnation)
+        node.retryUntilPresent(() -> Optional.of(node.catalog().members().incarnations())).stream()
             .filter(known -> known != Incarnations.NOT_JOINED)
             .collect(toUnmodifiableSet());
   }
