@@ -11,25 +11,13 @@ import org.postgresql.copy.PGCopyOutputStream;
 
 /** Rows on their way into a table, in one COPY for as long as they fill the same columns. */
 final class CsvCopy {
-  private static final QuoteStrategy ALL_BUT_NULL =
-      new QuoteStrategy() {
-        @Override
-        public boolean quoteEmpty(int line, int field) {
-          return true;
-        }
-
-        @Override
-        public boolean quoteValue(int line, int field, String value) {
-          return true;
-        }
-      };
+  private static final int PIECE_BYTES = 1 << 16;
 
   private final TargetTable target;
   private List<Column> columns;
-  private PGCopyOutputStream copy;
 
-  /** Never closed, since that would end the COPY as if it were complete. */
-  private CsvWriter csv;
+  /** It is never closed, since that would end the COPY as if it were complete. */
+  private PGCopyOutputStream copy;
 
   private long taken;
 
@@ -50,17 +38,45 @@ final class CsvCopy {
     }
   }
 
-  void write(String[] row) {
+  /** Appends a row as a line of COPY's CSV. */
+  static void encode(String[] row, StringBuilder lines) {
+    for (int at = 0; at < row.length; at++) {
+      if (at > 0) {
+        lines.append(',');
+      }
+      if (row[at] != null && needsQuotes(row[at])) {
+        lines.append('"').append(row[at].replace("\"", "\"\"")).append('"');
+      } else if (row[at] != null) {
+        lines.append(row[at]);
+      }
+    }
+    lines.append('\n');
+  }
+
+  /** Without quotes, an empty field is NULL, and a backslash may start the end-of-data mark. */
+  private static boolean needsQuotes(String value) {
+    return value.isEmpty()
+        || value.charAt(0) == '\\'
+        || value.indexOf(',') >= 0
+        || value.indexOf('"') >= 0
+        || value.indexOf('\n') >= 0
+        || value.indexOf('\r') >= 0;
+  }
+
+  /** Sends encoded lines, in UTF-8. */
+  void write(byte[] lines) {
     try {
-      csv.writeRecord(row);
-    } catch (UncheckedIOException e) {
+      // The stream would send a longer piece as one message, and messages are limited in size.
+      for (int from = 0; from < lines.length; from += PIECE_BYTES) {
+        copy.write(lines, from, Math.min(PIECE_BYTES, lines.length - from));
+      }
+    } catch (IOException e) {
       throw brokenOff(e);
     }
   }
 
   /** How many rows the gateway took. */
   long end() throws IOException, SQLException {
-    csv.flush();
     taken += copy.endCopy();
     return taken;
   }
@@ -68,7 +84,6 @@ final class CsvCopy {
   private void begin(List<Column> filled) throws SQLException {
     columns = filled;
     copy = target.copy(filled);
-    csv = CsvWriter.builder().quoteStrategy(ALL_BUT_NULL).build(copy);
   }
 
   private static IllegalStateException brokenOff(Exception cause) {

@@ -1,5 +1,9 @@
 package org.geoquilt.client.load;
 
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -12,12 +16,21 @@ import org.geoquilt.error.SqlException;
 
 /** Sends the good rows of some files. */
 record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable onRow) {
+  private record BadRow(InputRow row, SqlException reason) {}
+
+  /**
+   * A batch of rows, ready to be sent.
+   *
+   * @param failure what ends the load after these rows, or null
+   */
+  private record Fitted(int rows, ByteBuffer lines, List<BadRow> badRows, RuntimeException failure) {}
+
   /** How many rows the gateway took. */
   long send(FileLoad load, List<InputFile> files, ColumnNaming naming)
       throws IOException, SQLException {
     CsvCopy copy = new CsvCopy(target, columns);
     for (InputFile file : files) {
-      file.read(visitor(file, new RowFitter(load, file, columns, naming), copy));
+      ParallelRowReader.read(file, stages(file, new RowFitter(load, file, columns, naming), copy));
     }
     return copy.end();
   }
@@ -26,12 +39,16 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
   static void send(TargetTable target, List<Column> columns, List<String[]> rows)
       throws IOException, SQLException {
     CsvCopy copy = new CsvCopy(target, columns);
-    rows.forEach(copy::write);
+    for (String[] row : rows) {
+      StringBuilder line = new StringBuilder();
+      CsvCopy.encode(row, line);
+      copy.write(line.toString().getBytes(StandardCharsets.UTF_8));
+    }
     copy.end();
   }
 
-  private RowVisitor visitor(InputFile file, RowFitter fitter, CsvCopy copy) {
-    return new RowVisitor() {
+  private ParallelRowReader.Stages<Fitted> stages(InputFile file, RowFitter fitter, CsvCopy copy) {
+    return new ParallelRowReader.Stages<>() {
       @Override
       public void heading(Heading heading) {
         fitter.heading(heading);
@@ -39,14 +56,36 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
       }
 
       @Override
-      public void row(InputRow row) {
-        onRow.run();
-        try {
-          copy.write(fitter.fit(row));
-        } catch (SqlException e) {
-          bad.add(file.path(), row, e);
+      public Supplier<Fitted> task(List<InputRow> rows) {
+        return () -> fit(fitter, rows);
+      }
+
+      @Override
+      public void accept(Fitted fitted) {
+        fitted.badRows.forEach(each -> bad.add(file.path(), each.row, each.reason));
+        if (fitted.failure != null) {
+          throw fitted.failure;
+        }
+        copy.write(fitted.lines.array());
+        for (int row = 0; row < fitted.rows; row++) {
+          onRow.run();
         }
       }
     };
+  }
+
+  private static Fitted fit(RowFitter fitter, List<InputRow> rows) {
+    StringBuilder lines = new StringBuilder();
+    List<BadRow> badRows = new ArrayList<>();
+    for (InputRow row : rows) {
+      try {
+        CsvCopy.encode(fitter.fit(row), lines);
+      } catch (SqlException reason) {
+        badRows.add(new BadRow(row, reason));
+      } catch (RuntimeException failure) {
+        return new Fitted(0, ByteBuffer.allocate(0), badRows, failure);
+      }
+    }
+    return new Fitted(rows.size(), ByteBuffer.wrap(lines.toString().getBytes(StandardCharsets.UTF_8)), badRows, null);
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -29,60 +30,15 @@ import org.locationtech.jts.geom.Point;
  * Schema inference: a first reading of all the rows, which finds the columns of a table that can
  * hold them.
  */
-final class SchemaInference implements RowVisitor {
-  private static final Pattern NOT_FINITE = Pattern.compile("(?i)\\s*(nan|[-+]?inf(inity)?)\\s*");
+final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.Findings> {
+  /** What decides the type of the geometry column, of one shape. */
+  record ShapeKind(Dimensions dimensions, boolean isPoint, boolean hasEdges) {}
 
-  /**
-   * Such as a dash, a question mark or a spreadsheet's error. Only its author knows what it means.
-   */
-  private static final Pattern PLACEHOLDER =
-      Pattern.compile("(?i)\\s*([-\u2013\u2014.?*_]+|#[A-Z/0]+[!?]|n\\.[ad]\\.|missing|nil)\\s*");
-
-  /**
-   * Digits in groups that are as likely a telephone number, a list or an IP address as a quantity.
-   */
-  private static final Pattern CODE =
-      Pattern.compile("\\s*(\\d{3}(\\h\\d{3}|(\\D\\d{3}){2,}+)|\\d{1,3}(\\.[12]\\d\\d){3})\\s*");
-
-  /** A number that shows neither a code nor a quantity, such as 17 or 101,102. */
-  private static final Pattern BARE_DIGITS = Pattern.compile("\\s*(\\d+|\\d{3}[,.]\\d{3})\\s*");
-
-  /** What is known of one column. */
-  private static final class Guess {
-    Type type = Type.UNKNOWN;
-    boolean isNamed;
-    boolean hasValue;
-
-    /** Whether it has an integer that a double would round. */
-    boolean isWide;
-
-    boolean hasNotFinite;
-
-    /** A column with a code is one of numbers only if it also has a quantity, such as 12 500. */
-    boolean hasCode;
-
-    boolean hasQuantity;
-
-    /** The first placeholder, with its file and place; or null. */
-    String placeholder;
-
-    /** For each file, a check of its first value that may have two meanings in some type. */
-    final Map<InputFile, Consumer<Type>> doubts = new LinkedHashMap<>();
-
-    Type settled() {
-      if (hasCode && !hasQuantity) {
-        return Type.TEXT;
-      }
-      if (hasNotFinite) {
-        boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
-        return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
-      }
-      return type == Type.DOUBLE && isWide ? Type.NUMERIC : type == Type.UNKNOWN ? Type.TEXT : type;
-    }
-  }
+  /** What a batch of rows shows. */
+  record Findings(int rows, List<ColumnGuess> ofFields, Set<ShapeKind> shapes) {}
 
   private final RowCounter progress;
-  private final Map<String, Guess> guesses = new LinkedHashMap<>();
+  private final Map<String, ColumnGuess> guesses = new LinkedHashMap<>();
   private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
   private final Set<String> unusedTextColumns = new HashSet<>();
 
@@ -99,7 +55,7 @@ final class SchemaInference implements RowVisitor {
   private InputFile file;
   private ColumnNaming.OfFile naming;
   private Heading heading;
-  private List<Guess> ofFields;
+  private List<ColumnGuess> ofFields;
 
   SchemaInference(List<InputFile> files, RowCounter progress) {
     this.progress = progress;
@@ -108,7 +64,7 @@ final class SchemaInference implements RowVisitor {
     for (InputFile next : files) {
       file = next;
       naming = ofAll.nextFile();
-      file.read(this);
+      ParallelRowReader.read(file, this);
     }
     if (!unusedTextColumns.isEmpty()) {
       throw new IllegalArgumentException(
@@ -117,7 +73,7 @@ final class SchemaInference implements RowVisitor {
     guesses.forEach(SchemaInference::requireCertain);
   }
 
-  private static void requireCertain(String column, Guess guess) {
+  private static void requireCertain(String column, ColumnGuess guess) {
     Type type = guess.settled();
     if (guess.placeholder != null && type != Type.TEXT) {
       throw new IllegalArgumentException(
@@ -174,7 +130,7 @@ final class SchemaInference implements RowVisitor {
     ofFields = new ArrayList<>();
     for (String name : names) {
       Column field = heading.field(ofFields.size());
-      Guess guess = guesses.computeIfAbsent(name, _ -> new Guess());
+      ColumnGuess guess = guesses.computeIfAbsent(name, _ -> new ColumnGuess());
       boolean isText = textColumns.contains(name) || textColumns.contains(field.name());
       unusedTextColumns.remove(name);
       unusedTextColumns.remove(field.name());
@@ -185,71 +141,45 @@ final class SchemaInference implements RowVisitor {
   }
 
   @Override
-  public void row(InputRow row) {
-    rows++;
-    progress.row();
+  public Supplier<Findings> task(List<InputRow> batch) {
+    List<ColumnGuess> later = ofFields.stream().map(ColumnGuess::forLaterRows).toList();
+    return () -> {
+      Findings findings = new Findings(batch.size(), later, new HashSet<>());
+      batch.forEach(row -> examine(row, findings));
+      return findings;
+    };
+  }
+
+  private void examine(InputRow row, Findings findings) {
+    Geometry shape;
     try {
-      note(row.shape().get());
+      shape = row.shape().get();
     } catch (SqlException _) {
       // The second reading reports it.
       return;
     }
-    for (int at = 0; at < ofFields.size(); at++) {
-      String value = row.values().get(at);
-      if (value != null) {
-        ofFields.get(at).hasValue |= !value.isBlank();
-        if (ofFields.get(at).type != Type.TEXT) {
-          note(ofFields.get(at), at, value, row.place());
-        }
-      }
-    }
-  }
-
-  private void note(Guess guess, int at, String value, String place) {
-    Type type = heading.field(at).type();
-    Spellings spellings = file.spellings();
-    if (type == Type.UNKNOWN) {
-      type = spellings.typeOf(heading, at, value);
-      if (type == Type.TEXT && NOT_FINITE.matcher(value).matches()) {
-        guess.hasNotFinite = true;
-        return;
-      }
-      if (type == Type.TEXT && heading.csv() != null && PLACEHOLDER.matcher(value).matches()) {
-        if (guess.placeholder == null) {
-          guess.placeholder = "%s: %s: \"%s\"".formatted(file.path(), place, value);
-        }
-        return;
-      }
-      guess.type = TypeInference.common(guess.type, type);
-      if (!guess.hasQuantity && TypeInference.isNumber(type)) {
-        noteGroups(guess, value);
-      }
-    }
-    if (type == Type.BIGINT && value.length() > TypeInference.EXACT_DIGITS) {
-      guess.isWide |= !TypeInference.survivesDouble(value.replaceAll("[^-\\d]", ""));
-    }
-    if (!guess.doubts.containsKey(file) && Spellings.mayBeUnclear(value, type)) {
-      Heading ofValue = heading;
-      guess.doubts.put(
-          file, settled -> spellings.requireCertain(ofValue, at, value, settled, place));
-    }
-  }
-
-  private static void noteGroups(Guess guess, String number) {
-    if (!BARE_DIGITS.matcher(number).matches()) {
-      boolean isCode = CODE.matcher(number).matches();
-      guess.hasCode |= isCode;
-      guess.hasQuantity |= !isCode;
-    }
-  }
-
-  private void note(Geometry shape) {
     if (shape != null) {
-      dimensions.add(Dimensions.of(shape));
-      points |= shape instanceof Point;
-      otherShapes |= !(shape instanceof Point);
-      planarEdges |=
-          heading.declaredShape() != Type.GEOGRAPHY && shape.getDimension() > Dimension.P;
+      findings.shapes.add(new ShapeKind(Dimensions.of(shape), shape instanceof Point, shape.getDimension() > Dimension.P));
+    }
+    for (int at = 0; at < findings.ofFields.size(); at++) {
+      findings.ofFields.get(at).note(file, heading, at, row);
+    }
+  }
+
+  @Override
+  public void accept(Findings findings) {
+    rows += findings.rows;
+    for (int row = 0; row < findings.rows; row++) {
+      progress.row();
+    }
+    for (int at = 0; at < ofFields.size(); at++) {
+      ofFields.get(at).add(findings.ofFields.get(at));
+    }
+    for (ShapeKind kind : findings.shapes) {
+      dimensions.add(kind.dimensions);
+      points |= kind.isPoint;
+      otherShapes |= !kind.isPoint;
+      planarEdges |= kind.hasEdges && heading.declaredShape() != Type.GEOGRAPHY;
     }
   }
 }

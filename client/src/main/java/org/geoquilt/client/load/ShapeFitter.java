@@ -12,12 +12,13 @@ import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
-/** Brings the shapes of a file into the system of their column. For one thread. */
+/** Brings the shapes of a file into the system of their column. For any threads. */
 final class ShapeFitter {
   /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
   private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
 
-  private final GeometryConversions functions = new GeometryConversions();
+  private static final ThreadLocal<GeometryConversions> FUNCTIONS = ThreadLocal.withInitial(GeometryConversions::new);
+
   private final int srid;
   private final boolean makeValid;
   private final boolean round;
@@ -42,7 +43,7 @@ final class ShapeFitter {
     if (declared == Type.GEOGRAPHY && column == Type.GEOMETRY) {
       requireStraightEnough(shape);
     }
-    Geometry moved = functions.transform(shape, target);
+    Geometry moved = FUNCTIONS.get().transform(shape, target);
     if (declared == Type.GEOMETRY
         && column == Type.GEOGRAPHY
         && !round
@@ -59,7 +60,7 @@ final class ShapeFitter {
     // The planar repair would take a polygon across the antimeridian for one that crosses itself.
     boolean isPlanar = column == Type.GEOMETRY || declared != Type.GEOGRAPHY;
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
-        ? functions.makeValid(moved)
+        ? FUNCTIONS.get().makeValid(moved)
         : moved;
   }
 

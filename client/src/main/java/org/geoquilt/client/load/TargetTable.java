@@ -100,7 +100,7 @@ record TargetTable(Connection connection, String name) {
     new Statements(connection).execute("TRUNCATE " + sql());
   }
 
-  /** Takes CSV, in which only NULL has no quotes. */
+  /** Takes CSV, in which NULL is an empty field without quotes. */
   PGCopyOutputStream copy(List<Column> columns) throws SQLException {
     String names =
         columns.stream()

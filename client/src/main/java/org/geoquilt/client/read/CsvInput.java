@@ -1,5 +1,6 @@
 package org.geoquilt.client.read;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -49,7 +50,7 @@ final class CsvInput {
       if (!all.hasNext()) {
         throw new IllegalArgumentException("it is empty");
       }
-      List<String> names = fields(all.next());
+      List<String> names = List.copyOf(fields(all.next()));
       ShapeColumns shape = ShapeColumns.byName(names, hints);
       List<CsvRecord> first =
           ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
@@ -60,12 +61,11 @@ final class CsvInput {
       Iterator<CsvRecord> records = Iterators.concat(first.iterator(), all);
       while (records.hasNext()) {
         CsvRecord record = records.next();
-        List<String> fields = fields(record);
         // Under a header of one name, a blank line is a NULL.
-        if (names.size() == 1 || !record.getFields().stream().allMatch(String::isBlank)) {
+        if (names.size() == 1 || !isBlank(record)) {
           InputRow row = row(record, names, shape, hints.values().nulls());
           if (!records.hasNext() && !source.endsLine()) {
-            row = withoutLineEnd(row, fields, names.size(), shape);
+            row = withoutLineEnd(row, fields(record), names.size(), shape);
           }
           visitor.row(row);
         }
@@ -75,8 +75,21 @@ final class CsvInput {
     }
   }
 
+  private static boolean isBlank(CsvRecord record) {
+    for (int at = 0; at < record.getFieldCount(); at++) {
+      if (!record.getField(at).isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static List<String> fields(CsvRecord record) {
-    return Lists.transform(record.getFields(), field -> field.equals(EMPTY_TEXT) ? "" : field);
+    return Lists.transform(record.getFields(), CsvInput::text);
+  }
+
+  private static String text(String field) {
+    return field.equals(EMPTY_TEXT) ? "" : field;
   }
 
   /**
@@ -173,12 +186,15 @@ final class CsvInput {
   private static InputRow row(
       CsvRecord record, List<String> names, ShapeColumns shape, List<String> nulls) {
     String place = "line " + record.getStartingLineNumber();
-    List<String> fields = fields(record);
-    Supplier<String> original = () -> String.join("\t", fields);
-    boolean isHeader = names.size() > 1 && fields.equals(names);
-    if (fields.size() == names.size() && !isHeader) {
-      return shape.row(
-          place, Lists.transform(record.getFields(), field -> value(field, nulls)), original);
+    Supplier<String> original = () -> String.join("\t", fields(record));
+    boolean isHeader =
+        names.size() > 1 && text(record.getField(0)).equals(names.getFirst()) && fields(record).equals(names);
+    if (record.getFieldCount() == names.size() && !isHeader) {
+      List<String> values = new ArrayList<>(names.size());
+      for (int at = 0; at < record.getFieldCount(); at++) {
+        values.add(value(record.getField(at), nulls));
+      }
+      return shape.row(place, values, original);
     }
     Supplier<Geometry> failure =
         () -> {
@@ -186,13 +202,13 @@ final class CsvInput {
               isHeader
                   ? "it repeats the header"
                   : "it has %d fields, and the header has %d"
-                      .formatted(fields.size(), names.size()));
+                      .formatted(record.getFieldCount(), names.size()));
         };
     return new InputRow(place, List.of(), failure, original);
   }
 
   private static String value(String field, List<String> nulls) {
-    String text = field.equals(EMPTY_TEXT) ? "" : field;
+    String text = text(field);
     return field.isEmpty() || nulls.contains(text) ? null : text;
   }
 }

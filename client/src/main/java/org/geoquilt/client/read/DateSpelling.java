@@ -35,7 +35,7 @@ final class DateSpelling {
 
   /** Empty if the text means the same in every order, or is no date. */
   static Optional<DateSpelling> of(String text) {
-    if (YEAR_FIRST.matcher(text).lookingAt()) {
+    if (PlainText.startsWithIsoDate(text) || YEAR_FIRST.matcher(text).lookingAt()) {
       return Optional.empty();
     }
     Matcher found = (MONTH_NAME.matcher(text).find() ? NAMED : NUMERIC).matcher(text);

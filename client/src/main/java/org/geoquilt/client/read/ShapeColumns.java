@@ -1,6 +1,6 @@
 package org.geoquilt.client.read;
 
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -99,19 +99,41 @@ public record ShapeColumns(
   }
 
   InputRow row(String place, List<String> values, Supplier<String> original) {
-    List<String> ordered = others(values);
-    positions.forEach(at -> ordered.add(values.get(at)));
+    int others = countOthers(values.size());
+    List<String> ordered =
+        new AbstractList<>() {
+          @Override
+          public String get(int at) {
+            return values.get(fieldOf(at, others));
+          }
+
+          @Override
+          public int size() {
+            return others + positions.size();
+          }
+        };
     return new InputRow(place, ordered, () -> shape(place, values), original);
   }
 
-  private <T> List<T> others(List<T> all) {
-    List<T> others = new ArrayList<>(all.size());
-    for (int at = 0; at < all.size(); at++) {
-      if (!positions.contains(at)) {
-        others.add(all.get(at));
-      }
+  /** Returns the file's field for a position in a row, in which the geometry's fields come last. */
+  private int fieldOf(int at, int others) {
+    if (at >= others || !found()) {
+      return found() ? positions.get(at - others) : at;
     }
-    return others;
+    int low = Math.min(positions.getFirst(), positions.getLast());
+    int high = Math.max(positions.getFirst(), positions.getLast());
+    int field = at < low ? at : at + 1;
+    return high > low && field >= high ? field + 1 : field;
+  }
+
+  /** One field may be both the longitude and the latitude. */
+  private int countOthers(int width) {
+    return width - (!found() ? 0 : positions.getFirst().equals(positions.getLast()) ? 1 : 2);
+  }
+
+  private List<Column> others(List<Column> all) {
+    int others = countOthers(all.size());
+    return IntStream.range(0, others).mapToObj(at -> all.get(fieldOf(at, others))).toList();
   }
 
   private Geometry shape(String place, List<String> values) {

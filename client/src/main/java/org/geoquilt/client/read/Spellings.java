@@ -42,7 +42,7 @@ public final class Spellings {
   }
 
   static boolean meansNull(String text) {
-    return text.length() <= LONGEST_NULL && NULLS.contains(text.strip().toUpperCase(Locale.ROOT));
+    return text.length() <= LONGEST_NULL && !PlainText.endsInDigit(text) && NULLS.contains(text.strip().toUpperCase(Locale.ROOT));
   }
 
   /**
@@ -160,7 +160,7 @@ public final class Spellings {
   }
 
   private String number(String field, String text, CsvLayout csv, String place) {
-    if (isPlain(text) && !mayGroupByPoint(field, text, csv)) {
+    if (PlainText.isSmallInteger(text) || (isPlain(text) && !mayGroupByPoint(field, text, csv))) {
       return text;
     }
     String withPoint = DecimalMark.POINT.read(text);
@@ -205,6 +205,9 @@ public final class Spellings {
   }
 
   private String date(String field, String text, String place) {
+    if (PlainText.startsWithIsoDate(text)) {
+      return text;
+    }
     DateSpelling date = DateSpelling.of(text).orElse(null);
     if (date == null) {
       if (!FULL_YEAR_FIRST.matcher(text).lookingAt() && !meansOneDay(text)) {

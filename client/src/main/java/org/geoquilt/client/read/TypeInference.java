@@ -45,6 +45,12 @@ public final class TypeInference {
     if (text == null) {
       return Type.UNKNOWN;
     }
+    if (PlainText.isSmallInteger(text)) {
+      return Type.BIGINT;
+    }
+    if (PlainText.isIsoDate(text)) {
+      return ifItParses(Type.DATE, text);
+    }
     if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
       return Type.BOOLEAN;
     }
@@ -94,14 +100,13 @@ public final class TypeInference {
     if (first == Type.UNKNOWN) {
       return second;
     }
-    Set<Type> both = EnumSet.of(first, second);
     if (first.isInteger() && second.isInteger()) {
       return Type.BIGINT;
     }
-    if (both.stream().allMatch(TypeInference::isNumber)) {
-      return both.contains(Type.NUMERIC) ? Type.NUMERIC : Type.DOUBLE;
+    if (isNumber(first) && isNumber(second)) {
+      return first == Type.NUMERIC || second == Type.NUMERIC ? Type.NUMERIC : Type.DOUBLE;
     }
-    return both.equals(EnumSet.of(Type.DATE, Type.TIMESTAMP)) ? Type.TIMESTAMP : Type.TEXT;
+    return EnumSet.of(first, second).equals(EnumSet.of(Type.DATE, Type.TIMESTAMP)) ? Type.TIMESTAMP : Type.TEXT;
   }
 
   public static boolean isNumber(Type type) {

@@ -13,7 +13,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 
-/** Collects one column of a batch from its fields. Numbers and dates are never boxed. */
+/** Collects one column of a batch from its fields. Numbers, dates and most points are not boxed. */
 final class ColumnParser {
   private final Column column;
   private final Type type;
@@ -24,6 +24,9 @@ final class ColumnParser {
   private final double[] doubles;
   private final Object[] objects;
   private boolean[] nulls;
+
+  /** It holds all the rows of the batch so far, in place of {@link #objects}, or else is null. */
+  private HexPointRun points;
 
   ColumnParser(Column column, boolean stored) {
     this.stored = stored;
@@ -52,14 +55,29 @@ final class ColumnParser {
     } else if (stored) {
       objects[row] = StoredValues.parse(type, bytes, from, to);
       StoredValueCheck.checkRestored(column, objects[row]);
-    } else {
+    } else if (points == null || !points.tryAdd(bytes, from, to)) {
+      endPoints();
       objects[row] = modifiers.coerce(TextFormat.parse(type, bytes, from, to));
       StoredValueCheck.check(column, objects[row]);
+      if (row == 0 && type == Type.GEOMETRY) {
+        points = HexPointRun.startingWith(objects[row], bytes, from, to);
+      }
+    }
+  }
+
+  private void endPoints() {
+    if (points != null) {
+      Vector earlier = points.points().flat();
+      points = null;
+      for (int row = 0; row < earlier.size(); row++) {
+        objects[row] = earlier.get(row);
+      }
     }
   }
 
   void setNull(int row) {
     StoredValueCheck.check(column, null);
+    endPoints();
     if (unboxed) {
       nulls = nulls == null ? new boolean[Batch.TARGET_ROWS] : nulls;
       nulls[row] = true;
@@ -68,6 +86,12 @@ final class ColumnParser {
 
   /** Hands over the rows so far, and starts again at row 0. */
   Vector take(int rows) {
+    if (points != null) {
+      Vector all = points.points();
+      points = null;
+      objects[0] = null;
+      return all;
+    }
     if (!unboxed) {
       Object[] values = Arrays.copyOf(objects, rows);
       Arrays.fill(objects, 0, rows, null);

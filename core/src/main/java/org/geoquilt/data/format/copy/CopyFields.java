@@ -41,10 +41,7 @@ final class CopyFields {
 
   void advance() {
     start = position;
-    int at = start;
-    while (at < lineEnd && bytes[at] != delimiter && bytes[at] != special) {
-      at++;
-    }
+    int at = ByteSearch.indexOfAny(bytes, start, lineEnd, delimiter, special, special);
     position = at;
     end = at;
     quoted = false;

@@ -101,14 +101,7 @@ final class LineReader {
   }
 
   private int skipPlainBytes(int from) {
-    byte[] buffer = bytes;
-    for (int at = from; at < filled; at++) {
-      byte next = buffer[at];
-      if (next == '\n' || next == '\r' || next == shield) {
-        return at;
-      }
-    }
-    return filled;
+    return ByteSearch.indexOfAny(bytes, from, filled, shield, (byte) '\r', (byte) '\n');
   }
 
   private int skipEscaped(int offset) throws IOException {
@@ -116,7 +109,7 @@ final class LineReader {
   }
 
   private int skipQuoted(int from) throws IOException {
-    int offset = from;
+    int offset = skipPlainQuoted(from);
     for (int next = peek(offset); next >= 0; next = peek(offset)) {
       offset++;
       if (next == format.escape() && format.isEscapable(peek(offset))) {
@@ -126,8 +119,13 @@ final class LineReader {
       } else if (next == '\n') {
         number++;
       }
+      offset = skipPlainQuoted(offset);
     }
     throw new SqlException(SqlState.BAD_COPY_FORMAT, "unterminated CSV quoted field");
+  }
+
+  private int skipPlainQuoted(int offset) {
+    return ByteSearch.indexOfAny(bytes, start + offset, filled, shield, format.escape(), (byte) '\n') - start;
   }
 
   private int lineEndBytes(int offset) throws IOException {

@@ -1,5 +1,7 @@
 package org.geoquilt.data.format.copy;
 
+import com.google.common.primitives.Bytes;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -32,6 +34,57 @@ class CopyFormatsTest {
       List.of(
           new Column("id", Type.INTEGER, List.of(), true),
           new Column("geom", Type.GEOMETRY, List.of("Geometry", "4326"), false));
+
+  /** The point (1 2), with SRID 4326. */
+  private static final String HEX_POINT = "0101000020E6100000000000000000F03F0000000000000040";
+
+  @Test
+  void testFieldAfterHexPointsReadsAsItDoesAlone() {
+    String point = "1," + HEX_POINT + "\n";
+    for (String field :
+        List.of(
+            "0101000020E6100000545d1b85FFA15EC00000000000000080",
+            "0101000000545D1B85FFA15EC0FCA71B28F0F03940",
+            "0101000020E6100000000000000000F87F000000000000F87F",
+            "POINT(3 4)",
+            "")) {
+      String other = "2," + field + "\n";
+      List<Object> first = read(CSV, PLACES, point).getFirst();
+      List<Object> second = read(CSV, PLACES, "0,\n" + other).getLast();
+      assertThat(asText(read(CSV, PLACES, point + point + other + point)))
+          .isEqualTo(asText(List.of(first, first, second, first)));
+      assertThat(asText(read(CSV, PLACES, other + other))).isEqualTo(asText(List.of(second, second)));
+    }
+  }
+
+  @Test
+  void testBadFieldAfterHexPointsIsRefused() {
+    String start = "1," + HEX_POINT + "\n2,";
+    assertThat(failure(start + HEX_POINT.replace("F03F", "F07F"))).contains("line 2", "not finite");
+    assertThat(failure(start + HEX_POINT.replace("F03F", "G03F"))).contains("line 2", "hexadecimal");
+    assertThat(failure(start + HEX_POINT.replace("E610", "110F"))).contains("line 2", "SRID");
+  }
+
+  private static List<String> asText(List<List<Object>> places) {
+    return places.stream()
+        .map(row -> row.getLast() == null ? "" : TextFormat.print(Type.GEOMETRY, row.getLast()))
+        .toList();
+  }
+
+  @Test
+  void testByteSearchFindsFirstMatch() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 20_000; trial++) {
+      byte[] bytes = new byte[random.nextInt(200)];
+      byte[] wanted = new byte[3];
+      random.nextBytes(bytes);
+      random.nextBytes(wanted);
+      int from = random.nextInt(bytes.length + 1);
+      int to = random.nextInt(from, bytes.length + 1);
+      assertThat(ByteSearch.indexOfAny(bytes, from, to, wanted[0], wanted[1], wanted[2]))
+          .isEqualTo(IntStream.range(from, to).filter(at -> Bytes.contains(wanted, bytes[at])).findFirst().orElse(to));
+    }
+  }
 
   @Test
   void csvTellsNullFromTheEmptyString() {

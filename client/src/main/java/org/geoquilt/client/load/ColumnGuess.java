@@ -1,0 +1,133 @@
+package org.geoquilt.client.load;
+
+import java.util.function.Consumer;
+import org.geoquilt.client.read.Heading;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputRow;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.geoquilt.client.read.PlainText;
+import org.geoquilt.client.read.Spellings;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.client.read.TypeInference;
+/** What some rows show of the type of one column. For one thread. */
+final class ColumnGuess {
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)\\s*(nan|[-+]?inf(inity)?)\\s*");
+
+  /**
+   * Such as a dash, a question mark or a spreadsheet's error. Only its author knows what it means.
+   */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?i)\\s*([-\u2013\u2014.?*_]+|#[A-Z/0]+[!?]|n\\.[ad]\\.|missing|nil)\\s*");
+
+  /**
+   * Digits in groups that are as likely a telephone number, a list or an IP address as a quantity.
+   */
+  private static final Pattern CODE =
+      Pattern.compile("\\s*(\\d{3}(\\h\\d{3}|(\\D\\d{3}){2,}+)|\\d{1,3}(\\.[12]\\d\\d){3})\\s*");
+
+  /** A number that shows neither a code nor a quantity, such as 17 or 101,102. */
+  private static final Pattern BARE_DIGITS = Pattern.compile("\\s*(\\d+|\\d{3}[,.]\\d{3})\\s*");
+
+
+    Type type = Type.UNKNOWN;
+    boolean isNamed;
+    boolean hasValue;
+
+    /** Whether it has an integer that a double would round. */
+    boolean isWide;
+
+    boolean hasNotFinite;
+
+    /** A column with a code is one of numbers only if it also has a quantity, such as 12 500. */
+    boolean hasCode;
+
+    boolean hasQuantity;
+
+    /** The first placeholder, with its file and place; or null. */
+    String placeholder;
+
+    /** For each file, a check of its first value that may have two meanings in some type. */
+    final Map<InputFile, Consumer<Type>> doubts = new LinkedHashMap<>();
+
+    Type settled() {
+      if (hasCode && !hasQuantity) {
+        return Type.TEXT;
+      }
+      if (hasNotFinite) {
+        boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
+        return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
+      }
+      return type == Type.DOUBLE && isWide ? Type.NUMERIC : type == Type.UNKNOWN ? Type.TEXT : type;
+    }
+  
+  /** Returns a guess for later rows. It does not look at their values if the type is text already. */
+  ColumnGuess forLaterRows() {
+    ColumnGuess later = new ColumnGuess();
+    later.type = type;
+    later.hasQuantity = hasQuantity;
+    return later;
+  }
+
+  /** Adds what the rows after all its own have shown. */
+  void add(ColumnGuess later) {
+    type = TypeInference.common(type, later.type);
+    hasValue |= later.hasValue;
+    isWide |= later.isWide;
+    hasNotFinite |= later.hasNotFinite;
+    hasCode |= later.hasCode;
+    hasQuantity |= later.hasQuantity;
+    placeholder = placeholder == null ? later.placeholder : placeholder;
+    later.doubts.forEach(doubts::putIfAbsent);
+  }
+
+  /** Adds the value at this position of a row. */
+  void note(InputFile file, Heading heading, int at, InputRow row) {
+    String value = row.values().get(at);
+    if (value != null) {
+      hasValue = hasValue || !value.isBlank();
+      if (type != Type.TEXT) {
+        noteType(file, heading, at, value, row.place());
+      }
+    }
+  }
+
+  private void noteType(InputFile file, Heading heading, int at, String value, String place) {
+    Type ofValue = heading.field(at).type();
+    Spellings spellings = file.spellings();
+    if (ofValue == Type.UNKNOWN) {
+      ofValue = spellings.typeOf(heading, at, value);
+      if (ofValue == Type.TEXT && NOT_FINITE.matcher(value).matches()) {
+        hasNotFinite = true;
+        return;
+      }
+      if (ofValue == Type.TEXT && heading.csv() != null && PLACEHOLDER.matcher(value).matches()) {
+        if (placeholder == null) {
+          placeholder = "%s: %s: \"%s\"".formatted(file.path(), place, value);
+        }
+        return;
+      }
+      type = TypeInference.common(type, ofValue);
+      if (!hasQuantity && TypeInference.isNumber(ofValue)) {
+        noteGroups(value);
+      }
+    }
+    if (ofValue == Type.BIGINT && value.length() > TypeInference.EXACT_DIGITS) {
+      isWide |= !TypeInference.survivesDouble(value.replaceAll("[^-\\d]", ""));
+    }
+    if (!doubts.containsKey(file) && Spellings.mayBeUnclear(value, ofValue)) {
+      doubts.put(
+          file, settled -> spellings.requireCertain(heading, at, value, settled, place));
+    }
+  }
+
+  private void noteGroups(String number) {
+    if (!PlainText.isSmallInteger(number) && !BARE_DIGITS.matcher(number).matches()) {
+      boolean isCode = CODE.matcher(number).matches();
+      hasCode |= isCode;
+      hasQuantity |= !isCode;
+    }
+  }
+
+}

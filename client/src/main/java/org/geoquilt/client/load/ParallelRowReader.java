@@ -1,0 +1,117 @@
+package org.geoquilt.client.load;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.geoquilt.client.read.Heading;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputRow;
+import java.util.List;
+import java.util.Queue;
+import org.geoquilt.client.read.RowVisitor;
+import java.util.function.Supplier;
+import com.google.common.base.Throwables;
+/**
+ * An ordered pipeline: reads a file on the caller's thread, has batches of its rows processed on
+ * all cores, and hands their results back in the file's order. Failures come in that order too.
+ */
+final class ParallelRowReader<R> implements RowVisitor {
+  private static final int BATCH_ROWS = 2048;
+  private static final int BATCH_CHARACTERS = 1 << 17;
+  private static final int MOST_PENDING_BATCHES = 2 * Runtime.getRuntime().availableProcessors();
+
+  /** Parsed, a shape takes several times as much of the heap as its text. */
+  private static final long MOST_PENDING_CHARACTERS = Runtime.getRuntime().maxMemory() / 64;
+
+  /** What is done with a file's rows. All its methods are called on the reading thread. */
+  interface Stages<R> {
+    /** It is called when the results of all earlier rows have been accepted. */
+    void heading(Heading heading);
+
+    /** Returns the work for some rows, which may run on any thread. */
+    Supplier<R> task(List<InputRow> rows);
+
+    void accept(R result);
+  }
+
+  private record Pending<R>(CompletableFuture<R> result, long characters) {}
+
+  private final Stages<R> stages;
+  private final Queue<Pending<R>> pending = new ArrayDeque<>();
+  private long pendingCharacters;
+  private List<InputRow> batch = new ArrayList<>();
+  private long batchCharacters;
+  private boolean parallel;
+
+  private ParallelRowReader(Stages<R> stages) {
+    this.stages = stages;
+  }
+
+  static <R> void read(InputFile file, Stages<R> stages) {
+    ParallelRowReader<R> reader = new ParallelRowReader<>(stages);
+    try {
+      file.read(reader);
+    } finally {
+      // If the file is damaged, a failure in the rows before the damage takes its place.
+      file.blame(reader::finishAll);
+    }
+  }
+
+  @Override
+  public void heading(Heading heading) {
+    finishAll();
+    // A feature's shape has no known size, and only the thread that has read it can decode it.
+    parallel = !heading.located() || !heading.geometryFields().isEmpty();
+    stages.heading(heading);
+  }
+
+  @Override
+  public void row(InputRow row) {
+    if (!parallel) {
+      stages.accept(stages.task(List.of(row)).get());
+      return;
+    }
+    batch.add(row);
+    for (String value : row.values()) {
+      batchCharacters += value == null ? 1 : 1 + value.length();
+    }
+    // A malformed row has no values, and so does not show how long it is.
+    if (batch.size() == BATCH_ROWS || batchCharacters >= BATCH_CHARACTERS || row.values().isEmpty()) {
+      startBatch();
+      while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) {
+        finishOldest();
+      }
+    }
+  }
+
+  private void startBatch() {
+    pending.add(new Pending<>(CompletableFuture.supplyAsync(stages.task(batch)), batchCharacters));
+    pendingCharacters += batchCharacters;
+    batch = new ArrayList<>(batch.size());
+    batchCharacters = 0;
+  }
+
+  private void finishAll() {
+    if (!batch.isEmpty()) {
+      startBatch();
+    }
+    while (!pending.isEmpty()) {
+      finishOldest();
+    }
+  }
+
+  private void finishOldest() {
+    Pending<R> oldest = pending.remove();
+    pendingCharacters -= oldest.characters;
+    try {
+      stages.accept(oldest.result.join());
+    } catch (RuntimeException failure) {
+      pending.clear();
+      if (failure instanceof CompletionException) {
+        Throwables.throwIfUnchecked(failure.getCause());
+      }
+      throw failure;
+    }
+  }
+}
