@@ -80,7 +80,8 @@ public final class Determinism {
     };
   }
 
-  private static boolean isRepeatableStep(Plan step) {
+  /** Whether one operator gives the same rows each time, if its inputs do. */
+  public static boolean isRepeatableStep(Plan step) {
     return switch (step) {
       // Pre-aggregated rows differ, but the groups that they are added to do not. So it is with the
       // rows that a group limit need not have kept.

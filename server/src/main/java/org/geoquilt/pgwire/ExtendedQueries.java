@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.pgwire.MessageWriter.Signal;
@@ -74,16 +75,14 @@ final class ExtendedQueries {
   }
 
   /** Returns whether it has committed a transaction. */
-  boolean execute(FrontendMessage message) throws IOException {
+  boolean execute(FrontendMessage message, Consumer<UnsentResult> unsent) throws IOException {
     Portal portal = portal(message.string());
     int maxRows = message.integer();
     message.requireEnd();
-    String tag = portal.execute(maxRows > 0 ? maxRows : Long.MAX_VALUE, input, writer);
-    if (tag == null) {
-      writer.send(Signal.PORTAL_SUSPENDED);
-    } else {
-      writer.commandComplete(tag);
-    }
+    long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+    String tag = portal.execute(limit, input, writer);
+    writer.endExecution(tag);
+    portal.takeUnsentResult().ifPresent(unsent);
     return "COMMIT".equals(tag);
   }
 

@@ -58,6 +58,11 @@ final class MessageWriter {
   /** Where the last whole message ends. What a failure left after it is never sent. */
   private int complete;
 
+  private long flushes;
+
+  /** A place between two messages. */
+  record Position(long flushes, int offset) {}
+
   MessageWriter(OutputStream socket, Runnable hangUp) {
     this.hangUp = hangUp;
     this.socket = socket;
@@ -137,6 +142,15 @@ final class MessageWriter {
       putString(tag);
     }
     end();
+  }
+
+  /** Answers an Execute. The tag is null if its limit of rows was reached. */
+  void endExecution(String tag) {
+    if (tag == null) {
+      send(Signal.PORTAL_SUSPENDED);
+    } else {
+      commandComplete(tag);
+    }
   }
 
   void describeParameters(List<Integer> oids) {
@@ -230,6 +244,7 @@ final class MessageWriter {
   void flush() throws IOException {
     buffer.truncate(complete);
     complete = 0;
+    flushes++;
     if (patience.isZero()) {
       drain();
       return;
@@ -270,6 +285,19 @@ final class MessageWriter {
     } finally {
       writing.unlock();
     }
+  }
+
+  Position position() {
+    return new Position(flushes, complete);
+  }
+
+  /** Discards the messages after a position, unless a flush has come since. */
+  boolean rewindTo(Position position) {
+    if (position.flushes != flushes) {
+      return false;
+    }
+    complete = position.offset;
+    return true;
   }
 
   boolean isFlushed() {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -18,6 +19,7 @@ import org.geoquilt.session.query.Cursor;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.StatementDescription;
+import org.geoquilt.sql.statement.Statement;
 
 /** A command with its parameters. It runs once, and its rows may be fetched in several steps. */
 final class Portal implements AutoCloseable {
@@ -32,6 +34,8 @@ final class Portal implements AutoCloseable {
   private StatementResult result;
   private Cursor cursor;
   private boolean completed;
+  private boolean executed;
+  private UnsentResult unsent;
 
   /** For the simple protocol, which leaves the format to the command. */
   Portal(Session session, Command command) {
@@ -98,7 +102,14 @@ final class Portal implements AutoCloseable {
       session.authorize(command);
     }
     // Apart from the rest, which can be cancelled: this may be a commit.
-    if (start() instanceof StatementResult.Done done) {
+    StatementResult started = start();
+    if (!executed && command.statement() instanceof Statement.Change) {
+      List<Column> columns =
+          started instanceof StatementResult.Rows rows ? rows.columns() : List.of();
+      unsent = new UnsentResult(writer, columns, formats, maxRows, origin != null);
+    }
+    executed = true;
+    if (started instanceof StatementResult.Done done) {
       completed = command.statement() != null;
       return done.tag();
     }
@@ -110,6 +121,13 @@ final class Portal implements AutoCloseable {
             throw new UncheckedIOException(broken);
           }
         });
+  }
+
+  /** Returns what the last {@link #execute} wrote, if that was the start of a change's result. */
+  Optional<UnsentResult> takeUnsentResult() {
+    Optional<UnsentResult> taken = Optional.ofNullable(unsent);
+    unsent = null;
+    return taken;
   }
 
   private String transfer(long maxRows, DataInputStream input, MessageWriter writer)

@@ -11,6 +11,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
@@ -20,6 +21,7 @@ import org.geoquilt.session.Session;
 import org.geoquilt.session.SessionListener;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.dml.ChangeResult;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.StatementObserver;
 import org.geoquilt.session.statement.Notice;
@@ -53,6 +55,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   /** Whether the client has not yet been told that it may go on after its COMMIT. */
   private boolean justCommitted;
+
+  /** The result of the last statement, if it changed rows and only its commit has followed. */
+  private Optional<UnsentResult> unsent = Optional.empty();
 
   ProtocolHandler(
       GatewayServices services,
@@ -147,6 +152,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   private void answer(int type, int length) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     skipping = false;
+    unsent = unsent.filter(_ -> type == 'S');
     try (HeapGuard guard = new HeapGuard()) {
       FrontendMessage message = receive(length);
       if (runsAnything(type)) {
@@ -211,7 +217,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       case 'P' -> extended.parse(message);
       case 'B' -> extended.bind(message);
       case 'D' -> extended.describe(message);
-      case 'E' -> justCommitted = extended.execute(message);
+      case 'E' -> justCommitted = extended.execute(message, result -> unsent = Optional.of(result));
       case 'C' -> extended.close(message);
       case 'H' -> writer.flush();
       case 'S' -> session.endImplicitTransaction();
@@ -227,16 +233,18 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       if (i > 0) {
         beginWork();
       }
+      unsent = Optional.empty();
       String tag;
       try (Portal portal = new Portal(session, commands.get(i))) {
         portal.start();
         portal.describe(writer);
         tag = portal.execute(Long.MAX_VALUE, input, writer);
+        unsent = portal.takeUnsentResult();
       }
       if (i == commands.size() - 1) {
         session.endImplicitTransaction();
       }
-      writer.commandComplete(tag);
+      writer.commandComplete(unsent.flatMap(UnsentResult::newTag).orElse(tag));
     }
   }
 
@@ -276,6 +284,11 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   @Override
   public void deallocate(String name) {
     extended.deallocate(name);
+  }
+
+  @Override
+  public boolean replaceLastResult(ChangeResult result) {
+    return session.interruptibly(() -> unsent.isPresent() && unsent.get().replace(result));
   }
 
   @Override

@@ -94,7 +94,7 @@ public record Command(Statement statement, String text, int keptCharacters) {
         || statement instanceof Statement.Show
         || statement instanceof Statement.DropGeometryTable
         || (statement instanceof Statement.AlterTable alter && alter.answer() != null)
-        || (statement instanceof Statement.Insert insert && !insert.returning().isEmpty())
+        || statement instanceof Statement.Returning
         || (statement instanceof Statement.Fetch fetch && !fetch.move());
   }
 }

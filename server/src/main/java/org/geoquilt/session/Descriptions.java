@@ -2,7 +2,6 @@ package org.geoquilt.session;
 
 import java.util.List;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.session.dml.Returning;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.query.QueryStatements;
 import org.geoquilt.session.state.Settings;
@@ -17,10 +16,6 @@ record Descriptions(StatementContext context, Settings settings, Cursors cursors
     return switch (statement) {
       case Statement.Temporary(Statement.CreateTableAs create) ->
           Planner.describe(create, context, declared);
-      case Statement.Insert insert ->
-          new StatementDescription(
-              Planner.describe(insert, context, declared).parameters(),
-              new Returning(insert, context.table(insert.table())).columns());
       case Statement.Plannable query -> Planner.describe(query, context, declared);
       case Statement.Explain explain ->
           new StatementDescription(

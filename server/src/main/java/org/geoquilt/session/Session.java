@@ -18,9 +18,9 @@ import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.dml.ChangeExecution;
 import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.dml.DmlStatements;
-import org.geoquilt.session.dml.Returning;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.query.QueryStatements;
 import org.geoquilt.session.state.Cancellation;
@@ -62,9 +62,6 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final SignalFunctions signals;
   private final SessionSequences sequences;
   private volatile boolean admitted;
-
-  /** The one statement of the implicit transaction, if it may run again; otherwise null. */
-  private LoneChange loneChange;
 
   /** Why it was ended from outside, or null. */
   private volatile SqlException termination;
@@ -239,6 +236,10 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
+    return control.replayingOnConflict(command.statement(), () -> describeOnce(command, declared));
+  }
+
+  private StatementDescription describeOnce(Command command, List<Type> declared) {
     try (StatementContext context = context(command, List.of())) {
       Descriptions descriptions = new Descriptions(context, settings, cursors);
       return interruptibly(() -> descriptions.of(command.statement(), declared));
@@ -250,12 +251,8 @@ public final class Session implements Backend.Target, AutoCloseable {
     return switch (command.statement()) {
       case Statement.Explain explain ->
           new StatementDescription(parameters, QueryStatements.columns(explain));
-      case Statement.Insert insert -> {
-        try (StatementContext context = context(command, List.of())) {
-          yield new StatementDescription(
-              parameters, new Returning(insert, context.table(insert.table())).columns());
-        }
-      }
+      case Statement.Returning returning ->
+          describe(new Command(returning.outputs(), command.text()), parameters);
       default -> describe(command, parameters);
     };
   }
@@ -277,23 +274,20 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
-    loneChange = null;
-    StatementResult result = run(command, parameters);
-    if ((command.statement() instanceof Statement.Update
-            || command.statement() instanceof Statement.Delete)
-        && !control.inBlock()
-        && control.transaction(access).mayRunAgain()) {
-      loneChange = new LoneChange(result, () -> run(command, parameters));
-    }
-    return result;
-  }
-
-  private StatementResult run(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
     if (!StatementKinds.tidiesUp(statement)) {
       cancellation.check();
     }
     expect(command);
+    try {
+      return control.replayingOnConflict(statement, () -> run(command, parameters));
+    } finally {
+      control.replay().ifPresent(replay -> replay.afterStatement(statement));
+    }
+  }
+
+  private StatementResult run(Command command, List<Expr.Constant> parameters) {
+    Statement statement = command.statement();
     try (StatementContext context = context(command, parameters)) {
       context.transaction().run(statement, control.inBlock());
       if (command.keptCharacters() > 0) {
@@ -305,6 +299,7 @@ public final class Session implements Backend.Target, AutoCloseable {
         // Nothing may stop a commit halfway, or fail it once it is made.
         case Statement.Commit _ -> run(statement, context);
         case Statement step when StatementKinds.tidiesUp(step) -> run(statement, context);
+        case Statement.Change _ -> change(command, parameters, context);
         default -> interruptibly(() -> run(statement, context));
       };
     }
@@ -326,10 +321,9 @@ public final class Session implements Backend.Target, AutoCloseable {
       }
       case Statement.Restoration step ->
           new DdlStatements(context, writes, client::notice).restore(step, this::checkpoint);
-      case Statement.Update update -> writes.update(update);
+      case Statement.Change _, Statement.ReturningList _, Statement.OverRows _ ->
+          throw new IllegalArgumentException("a change of rows is run by ChangeExecution");
       case Statement.Truncate truncate -> writes.truncate(truncate);
-      case Statement.Insert insert -> writes.insert(insert);
-      case Statement.Delete delete -> writes.delete(delete);
       case Statement.CopyFrom copy -> writes.copy(copy);
       case Statement.Declare declare -> cursors.declare(declare, context);
       case Statement.Fetch fetch -> cursors.fetch(fetch);
@@ -363,25 +357,46 @@ public final class Session implements Backend.Target, AutoCloseable {
     };
   }
 
+  private StatementResult change(
+      Command command, List<Expr.Constant> parameters, StatementContext context) {
+    Statement.Change change = (Statement.Change) command.statement();
+    Transaction transaction = context.transaction();
+    return control
+        .replay()
+        .orElseThrow()
+        .run(
+            change,
+            control.inBlock(),
+            parameters,
+            context,
+            () -> context(command, parameters, transaction),
+            each -> interruptibly(() -> new ChangeExecution(each, change, this::checkpoint).run()))
+        .forClient(memory);
+  }
+
   private static StatementResult done(String tag, Runnable effect) {
     effect.run();
     return new StatementResult.Done(tag);
   }
 
   private StatementContext context(Command command, List<Expr.Constant> parameters) {
-    Statement statement = command.statement();
-    control.admit(statement);
+    control.admit(command.statement());
     authorize(command);
+    return context(command, parameters, control.transaction(access));
+  }
+
+  private StatementContext context(
+      Command command, List<Expr.Constant> parameters, Transaction transaction) {
     return new StatementContext(
         services,
         settings,
         cancellation,
-        control.transaction(access),
+        transaction,
         temporaryTables,
         signals,
         sequences,
         memory,
-        statement,
+        command.statement(),
         command.text(),
         parameters);
   }
@@ -417,13 +432,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Commits, unless a block is open. */
   public void endImplicitTransaction() {
-    LoneChange change = loneChange;
-    loneChange = null;
-    if (change == null) {
-      control.endImplicitTransaction();
-    } else {
-      change.commit(control);
-    }
+    control.endImplicitTransaction();
   }
 
   /**
@@ -433,7 +442,6 @@ public final class Session implements Backend.Target, AutoCloseable {
    * @return the error to report, which is 23G01 if a retry has met its first attempt's effects
    */
   public SqlException fail(SqlException error) {
-    loneChange = null;
     return control.fail(error);
   }
 

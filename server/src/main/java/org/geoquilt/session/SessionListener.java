@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import org.geoquilt.session.dml.ChangeResult;
 import org.geoquilt.session.statement.Notice;
 
 /** What a session tells the protocol that carries it, on the thread that called it unless noted. */
@@ -13,6 +14,14 @@ public interface SessionListener {
    * The transaction is about to end or go back, and every result that is still open must be closed.
    */
   void transactionEnded();
+
+  /**
+   * Puts another result in place of the last statement's, which the commit has run again. Returns
+   * false if the client may have seen any of the first.
+   */
+  default boolean replaceLastResult(ChangeResult result) {
+    return false;
+  }
 
   /** The session must end. It comes on any thread, and must not block. */
   void terminated();

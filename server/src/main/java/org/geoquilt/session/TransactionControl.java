@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
@@ -34,6 +35,9 @@ final class TransactionControl {
   private final RefusedSystem refusedSystem = new RefusedSystem();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
+
+  /** It is null exactly when the transaction is. */
+  private TransactionReplay replay;
 
   TransactionControl(
       GatewayServices services,
@@ -91,8 +95,25 @@ final class TransactionControl {
   Transaction transaction(AccessControl access) {
     if (transaction == null) {
       transaction = new Transaction(services, settings, access, memory, queries.get());
+      replay = new TransactionReplay(transaction, memory, client);
     }
     return transaction;
+  }
+
+  Optional<TransactionReplay> replay() {
+    return Optional.ofNullable(replay);
+  }
+
+  /**
+   * Runs or describes a statement, whose newer snapshot may show that the transaction has lost a
+   * race. A savepoint refers to the changes that a replay would discard, and so prevents one.
+   */
+  <T> T replayingOnConflict(Statement statement, Supplier<T> work) {
+    boolean mayRepeat =
+        statement instanceof Statement.Change
+            || statement instanceof Statement.ReturningList
+            || statement instanceof Statement.Query;
+    return replay == null || hasSavepoint() || !mayRepeat ? work.get() : replay.retrying(work);
   }
 
   void begin() {
@@ -218,14 +239,16 @@ final class TransactionControl {
     savepoints.clear();
     lostWrites.endTransaction(false);
     client.transactionEnded();
-    try (Transaction ending = transaction) {
+    try (Transaction ending = transaction;
+        TransactionReplay replaying = replay) {
       transaction = null;
+      replay = null;
       if (ending != null) {
         if (ending.changesRows()) {
           cancellation.check();
         }
         cursors.materialise(cancellation::check);
-        ending.commit();
+        replaying.commit();
       }
       cursors.endTransaction(true);
       settings.commit();
@@ -237,8 +260,10 @@ final class TransactionControl {
     if (status == TransactionStatus.IDLE) {
       lostWrites.endTransaction(false);
     }
-    try (Transaction _ = transaction) {
+    try (Transaction _ = transaction;
+        TransactionReplay _ = replay) {
       transaction = null;
+      replay = null;
       client.transactionEnded();
       cursors.endTransaction(false);
       settings.rollback();

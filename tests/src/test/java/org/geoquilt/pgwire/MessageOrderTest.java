@@ -72,12 +72,17 @@ class MessageOrderTest {
   }
 
   @Test
-  void testUpdateDoesNotRunAgainUnlessItIsAloneAndReadsCommitted() throws Exception {
-    client.open("", "INSERT INTO nests VALUES (-1)").execute("").flush();
-    assertThat(raceWithUpdate("UPDATE nests SET id = 2 WHERE id > 0")).containsExactly("40001");
+  void testUpdateDoesNotRunAgainUnderRepeatableRead() throws Exception {
     client.query("SET default_transaction_isolation = 'repeatable read'");
     assertThat(raceWithUpdate("UPDATE nests SET id = 2")).containsExactly("40001");
-    assertThat(client.query(IDS)).containsExactly("21", "SELECT 1");
+    assertThat(client.query(IDS)).containsExactly("11", "SELECT 1");
+  }
+
+  @Test
+  void testPipelineRunsAgainAfterConflict() throws Exception {
+    client.open("", "INSERT INTO nests VALUES (-1)").execute("").flush();
+    assertThat(raceWithUpdate("UPDATE nests SET id = id * 2 WHERE id > 0")).isEmpty();
+    assertThat(client.query(IDS)).containsExactly("-1", "22", "SELECT 2");
   }
 
   /** Returns the answers to the Sync that commits it, after another client has added 10. */

@@ -91,7 +91,7 @@ class IsolationLevelsTest {
 
   @Test
   void aLaterStatementHidesNoConflict() throws SQLException {
-    ann.run("BEGIN; UPDATE nests SET id = id + 1");
+    ann.run("BEGIN; UPDATE nests SET id = id + 1 RETURNING id");
     bob.run("UPDATE nests SET id = id + 10");
     assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
     ann.run("ROLLBACK; BEGIN; INSERT INTO nests VALUES (2, NULL)");

@@ -92,7 +92,8 @@ class RowConflictsTest {
           SET geoquilt.small_write_rows = 0; UPDATE plots SET n = 1 | DELETE FROM plots WHERE id = 5 | true
           """)
   void testSameRowConflicts(String first, String second, boolean merged) throws SQLException {
-    ann.run("BEGIN; " + first);
+    // The query keeps the transaction from being replayed.
+    ann.run("BEGIN; " + first + "; SELECT 1");
     bob.run(second);
     List<String> stored = bob.run("SELECT * FROM plots ORDER BY id");
     if (merged) {

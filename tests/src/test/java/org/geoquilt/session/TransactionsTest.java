@@ -264,12 +264,12 @@ class TransactionsTest {
   }
 
   @Test
-  void ofTwoConcurrentUpdatesTheSecondToCommitFails() throws SQLException {
+  void testTwoConcurrentUpdatesBothTakeEffect() throws SQLException {
     ann.run("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)");
     ann.run("BEGIN; UPDATE counter SET n = n + 1");
     bob.run("UPDATE counter SET n = n + 10");
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
-    assertThat(ann.run("TABLE counter")).containsExactly("10");
+    ann.run("COMMIT");
+    assertThat(ann.run("TABLE counter")).containsExactly("11");
   }
 
   @Test

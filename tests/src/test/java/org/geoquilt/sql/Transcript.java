@@ -40,6 +40,7 @@ record Transcript(List<Exchange> exchanges) {
           "scalars",
           "letters",
           "changes",
+          "upserts",
           "namespace",
           "sequences",
           "privileges",

@@ -1,16 +1,17 @@
 package org.geoquilt.client.load;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.regex.Pattern;
 import org.geoquilt.client.read.PlainText;
 import org.geoquilt.client.read.Spellings;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.client.read.TypeInference;
+import org.geoquilt.data.type.Type;
+
 /** What some rows show of the type of one column. For one thread. */
 final class ColumnGuess {
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)\\s*(nan|[-+]?inf(inity)?)\\s*");
@@ -30,39 +31,40 @@ final class ColumnGuess {
   /** A number that shows neither a code nor a quantity, such as 17 or 101,102. */
   private static final Pattern BARE_DIGITS = Pattern.compile("\\s*(\\d+|\\d{3}[,.]\\d{3})\\s*");
 
+  Type type = Type.UNKNOWN;
+  boolean isNamed;
+  boolean hasValue;
 
-    Type type = Type.UNKNOWN;
-    boolean isNamed;
-    boolean hasValue;
+  /** Whether it has an integer that a double would round. */
+  boolean isWide;
 
-    /** Whether it has an integer that a double would round. */
-    boolean isWide;
+  boolean hasNotFinite;
 
-    boolean hasNotFinite;
+  /** A column with a code is one of numbers only if it also has a quantity, such as 12 500. */
+  boolean hasCode;
 
-    /** A column with a code is one of numbers only if it also has a quantity, such as 12 500. */
-    boolean hasCode;
+  boolean hasQuantity;
 
-    boolean hasQuantity;
+  /** The first placeholder, with its file and place; or null. */
+  String placeholder;
 
-    /** The first placeholder, with its file and place; or null. */
-    String placeholder;
+  /** For each file, a check of its first value that may have two meanings in some type. */
+  final Map<InputFile, Consumer<Type>> doubts = new LinkedHashMap<>();
 
-    /** For each file, a check of its first value that may have two meanings in some type. */
-    final Map<InputFile, Consumer<Type>> doubts = new LinkedHashMap<>();
-
-    Type settled() {
-      if (hasCode && !hasQuantity) {
-        return Type.TEXT;
-      }
-      if (hasNotFinite) {
-        boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
-        return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
-      }
-      return type == Type.DOUBLE && isWide ? Type.NUMERIC : type == Type.UNKNOWN ? Type.TEXT : type;
+  Type settled() {
+    if (hasCode && !hasQuantity) {
+      return Type.TEXT;
     }
-  
-  /** Returns a guess for later rows. It does not look at their values if the type is text already. */
+    if (hasNotFinite) {
+      boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
+      return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
+    }
+    return type == Type.DOUBLE && isWide ? Type.NUMERIC : type == Type.UNKNOWN ? Type.TEXT : type;
+  }
+
+  /**
+   * Returns a guess for later rows. It does not look at their values if the type is text already.
+   */
   ColumnGuess forLaterRows() {
     ColumnGuess later = new ColumnGuess();
     later.type = type;
@@ -117,8 +119,7 @@ final class ColumnGuess {
       isWide |= !TypeInference.survivesDouble(value.replaceAll("[^-\\d]", ""));
     }
     if (!doubts.containsKey(file) && Spellings.mayBeUnclear(value, ofValue)) {
-      doubts.put(
-          file, settled -> spellings.requireCertain(heading, at, value, settled, place));
+      doubts.put(file, settled -> spellings.requireCertain(heading, at, value, settled, place));
     }
   }
 
@@ -129,5 +130,4 @@ final class ColumnGuess {
       hasQuantity |= !isCode;
     }
   }
-
 }

@@ -1,17 +1,18 @@
 package org.geoquilt.client.load;
 
+import com.google.common.base.Throwables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
-import java.util.List;
-import java.util.Queue;
 import org.geoquilt.client.read.RowVisitor;
-import java.util.function.Supplier;
-import com.google.common.base.Throwables;
+
 /**
  * An ordered pipeline: reads a file on the caller's thread, has batches of its rows processed on
  * all cores, and hands their results back in the file's order. Failures come in that order too.
@@ -77,7 +78,9 @@ final class ParallelRowReader<R> implements RowVisitor {
       batchCharacters += value == null ? 1 : 1 + value.length();
     }
     // A malformed row has no values, and so does not show how long it is.
-    if (batch.size() == BATCH_ROWS || batchCharacters >= BATCH_CHARACTERS || row.values().isEmpty()) {
+    if (batch.size() == BATCH_ROWS
+        || batchCharacters >= BATCH_CHARACTERS
+        || row.values().isEmpty()) {
       startBatch();
       while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) {
         finishOldest();

@@ -1,16 +1,15 @@
 package org.geoquilt.client.load;
 
-import java.util.ArrayList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
-import org.geoquilt.client.read.RowVisitor;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 
@@ -23,7 +22,8 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
    *
    * @param failure what ends the load after these rows, or null
    */
-  private record Fitted(int rows, ByteBuffer lines, List<BadRow> badRows, RuntimeException failure) {}
+  private record Fitted(
+      int rows, ByteBuffer lines, List<BadRow> badRows, RuntimeException failure) {}
 
   /** How many rows the gateway took. */
   long send(FileLoad load, List<InputFile> files, ColumnNaming naming)
@@ -86,6 +86,10 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
         return new Fitted(0, ByteBuffer.allocate(0), badRows, failure);
       }
     }
-    return new Fitted(rows.size(), ByteBuffer.wrap(lines.toString().getBytes(StandardCharsets.UTF_8)), badRows, null);
+    return new Fitted(
+        rows.size(),
+        ByteBuffer.wrap(lines.toString().getBytes(StandardCharsets.UTF_8)),
+        badRows,
+        null);
   }
 }

@@ -1,6 +1,5 @@
 package org.geoquilt.client.load;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -8,14 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
-import org.geoquilt.client.read.RowVisitor;
-import org.geoquilt.client.read.Spellings;
 import org.geoquilt.client.read.TypeInference;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
@@ -159,7 +155,9 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
       return;
     }
     if (shape != null) {
-      findings.shapes.add(new ShapeKind(Dimensions.of(shape), shape instanceof Point, shape.getDimension() > Dimension.P));
+      findings.shapes.add(
+          new ShapeKind(
+              Dimensions.of(shape), shape instanceof Point, shape.getDimension() > Dimension.P));
     }
     for (int at = 0; at < findings.ofFields.size(); at++) {
       findings.ofFields.get(at).note(file, heading, at, row);

@@ -17,7 +17,8 @@ final class ShapeFitter {
   /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
   private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
 
-  private static final ThreadLocal<GeometryConversions> FUNCTIONS = ThreadLocal.withInitial(GeometryConversions::new);
+  private static final ThreadLocal<GeometryConversions> FUNCTIONS =
+      ThreadLocal.withInitial(GeometryConversions::new);
 
   private final int srid;
   private final boolean makeValid;

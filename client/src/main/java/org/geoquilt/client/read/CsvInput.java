@@ -1,6 +1,5 @@
 package org.geoquilt.client.read;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -21,6 +20,7 @@ import java.io.InputStreamReader;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -188,7 +188,9 @@ final class CsvInput {
     String place = "line " + record.getStartingLineNumber();
     Supplier<String> original = () -> String.join("\t", fields(record));
     boolean isHeader =
-        names.size() > 1 && text(record.getField(0)).equals(names.getFirst()) && fields(record).equals(names);
+        names.size() > 1
+            && text(record.getField(0)).equals(names.getFirst())
+            && fields(record).equals(names);
     if (record.getFieldCount() == names.size() && !isHeader) {
       List<String> values = new ArrayList<>(names.size());
       for (int at = 0; at < record.getFieldCount(); at++) {

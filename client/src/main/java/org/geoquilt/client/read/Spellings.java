@@ -42,7 +42,9 @@ public final class Spellings {
   }
 
   static boolean meansNull(String text) {
-    return text.length() <= LONGEST_NULL && !PlainText.endsInDigit(text) && NULLS.contains(text.strip().toUpperCase(Locale.ROOT));
+    return text.length() <= LONGEST_NULL
+        && !PlainText.endsInDigit(text)
+        && NULLS.contains(text.strip().toUpperCase(Locale.ROOT));
   }
 
   /**

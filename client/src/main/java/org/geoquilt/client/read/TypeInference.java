@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.format.TextFormat;
@@ -106,7 +105,9 @@ public final class TypeInference {
     if (isNumber(first) && isNumber(second)) {
       return first == Type.NUMERIC || second == Type.NUMERIC ? Type.NUMERIC : Type.DOUBLE;
     }
-    return EnumSet.of(first, second).equals(EnumSet.of(Type.DATE, Type.TIMESTAMP)) ? Type.TIMESTAMP : Type.TEXT;
+    return EnumSet.of(first, second).equals(EnumSet.of(Type.DATE, Type.TIMESTAMP))
+        ? Type.TIMESTAMP
+        : Type.TEXT;
   }
 
   public static boolean isNumber(Type type) {

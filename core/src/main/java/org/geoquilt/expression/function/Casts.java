@@ -47,6 +47,7 @@ import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
@@ -124,6 +125,15 @@ public final class Casts {
         || (from.isString() && from != BPCHAR && (to == TEXT || to == VARCHAR))
         || (from != DATE && to != DATE && TIMES.contains(from) && TIMES.contains(to))
         || (from == GEOGRAPHY && to == GEOMETRY);
+  }
+
+  /** Returns an expression without the casts around it that change no value. */
+  public static Expr withoutIdleCasts(Expr expression) {
+    return expression instanceof Expr.Call(String function, List<Expr> arguments, Type type)
+            && function.equals("cast")
+            && changesNothing(arguments.getFirst().type(), type)
+        ? withoutIdleCasts(arguments.getFirst())
+        : expression;
   }
 
   /** Converts a value that is not NULL, by a cast that {@link #allows} has. */

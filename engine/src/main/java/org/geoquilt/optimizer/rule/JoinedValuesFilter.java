@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.Casts;
@@ -44,8 +43,8 @@ public final class JoinedValuesFilter {
           && function.equals("=")
           && operands.getFirst().type().isUsedForIds()
           && TransitiveFilters.compareAlike(operands.getFirst().type(), operands.getLast().type())
-          && withoutCasts(operands.getFirst()) instanceof Expr.Input first
-          && withoutCasts(operands.getLast()) instanceof Expr.Input last
+          && Casts.withoutIdleCasts(operands.getFirst()) instanceof Expr.Input first
+          && Casts.withoutIdleCasts(operands.getLast()) instanceof Expr.Input last
           && (first.index() < width) != (last.index() < width)) {
         List<Expr> ordered = first.index() < width ? operands : operands.reversed();
         Expr leftKey = ordered.getFirst();
@@ -84,7 +83,7 @@ public final class JoinedValuesFilter {
       values.add(constant.value());
       return values.size() <= MOST_VALUES;
     }
-    if (!(withoutCasts(expression) instanceof Expr.Input column)) {
+    if (!(Casts.withoutIdleCasts(expression) instanceof Expr.Input column)) {
       return false;
     }
     return switch (plan) {
@@ -100,13 +99,5 @@ public final class JoinedValuesFilter {
           plan.inputs().stream().allMatch(input -> collectValues(input, column, values));
       default -> false;
     };
-  }
-
-  private static Expr withoutCasts(Expr expression) {
-    return expression instanceof Expr.Call(String function, List<Expr> arguments, Type type)
-            && function.equals("cast")
-            && Casts.changesNothing(arguments.getFirst().type(), type)
-        ? withoutCasts(arguments.getFirst())
-        : expression;
   }
 }

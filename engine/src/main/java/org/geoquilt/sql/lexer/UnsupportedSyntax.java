@@ -26,21 +26,19 @@ final class UnsupportedSyntax {
   private static final List<Feature> FEATURES =
       List.of(
           // Statements
-          feature("MERGE", "# merge into "),
           feature(
               "a change of data inside another statement",
-              "(\\(|(with|as|copy:) .*\\)) # (insert|delete|update) "),
+              "(\\(|(with|as|copy:) .*\\)) # (insert|delete|update|merge into) "),
           feature("SELECT INTO inside another statement", "# into "),
           feature("EXECUTE", "as # execute "),
           feature("OVERRIDING USER VALUE", "# overriding user "),
           feature("WHERE CURRENT OF", "where current # of "),
           feature(
               "assigning to an element or a field",
-              "^(insert|update|with|explain):.*\\w # [\\[.] "),
+              "^(insert|update|merge|with|explain):.*\\w # [\\[.] "),
           feature(
               "setting several columns from anything but a list of values",
               "(set|,) \\( [\\w ,]+\\) = (# |\\( .*\\) # )"),
-          feature("RETURNING anything but columns", "returning .*# "),
           feature("an argument of CALL that is not a literal", "^call:.*['\\d.] # [^,) ]"),
           feature("this old form of COPY", "^copy:.*(copy # binary|# (using )?delimiters) "),
           feature("a user mapping", "user mapping # "),

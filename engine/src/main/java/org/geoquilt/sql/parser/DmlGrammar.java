@@ -2,17 +2,13 @@ package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import org.geoquilt.data.format.Quoting;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
@@ -38,7 +34,7 @@ final class DmlGrammar {
     return query;
   }
 
-  /** Consumes a WITH clause if INSERT, UPDATE or DELETE follows it. */
+  /** Consumes a WITH clause if INSERT, UPDATE, DELETE or MERGE follows it. */
   static List<Token> leadingWith(Tokens tokens) {
     int end = 0;
     while (tokens.at("with") && tokens.peek(end).kind() != Token.Kind.END) {
@@ -58,10 +54,8 @@ final class DmlGrammar {
 
   static Statement insert(List<Token> with, Tokens tokens) {
     tokens.expect("insert", "into");
-    TableName table = TableName.parse(tokens);
-    if (tokens.accept("as")) {
-      tokens.name();
-    }
+    ChangeTarget target =
+        new ChangeTarget(TableName.parse(tokens), tokens.accept("as") ? tokens.name() : null);
     List<String> columns =
         QueryGrammar.atBracketedQuery(tokens) ? List.of() : tokens.optionalNames();
     boolean overriding = tokens.accept("overriding", "system", "value");
@@ -69,101 +63,94 @@ final class DmlGrammar {
         !overriding && tokens.accept("default", "values")
             ? new Statement.Query(Lexer.tokens("VALUES (DEFAULT)"))
             : query(tokens);
-    tokens.refuse("on", "conflict");
-    return new Statement.Insert(
-        table,
-        columns,
-        overriding,
-        with.isEmpty() ? rows : wholeQuery(PlanBuilder.concat(with, rows.tokens())),
-        tokens.accept("returning") ? returned(tokens) : List.of());
+    Statement.Insert insert =
+        new Statement.Insert(
+            target.table(),
+            columns,
+            overriding,
+            with.isEmpty() ? rows : wholeQuery(PlanBuilder.concat(with, rows.tokens())));
+    List<Token> visible = withIfSubqueryFollows(with, tokens);
+    Statement.Change change =
+        tokens.accept("on", "conflict")
+            ? UpsertGrammar.onConflict(visible, target, insert, tokens)
+            : insert;
+    return returning(with, target, change, false, tokens);
   }
 
-  private static List<String> returned(Tokens tokens) {
-    List<String> names =
-        tokens.list(() -> tokens.accept("*") ? "*" : tokens.dottedName().getLast());
-    if (!tokens.atEnd()) {
-      throw SqlException.unsupported("RETURNING anything but columns");
+  /** Only a subquery can read the queries of WITH, which are costly to plan again. */
+  private static List<Token> withIfSubqueryFollows(List<Token> with, Tokens tokens) {
+    return tokens.rest().stream().anyMatch(token -> token.is("select") || token.is("table"))
+        ? with
+        : List.of();
+  }
+
+  /** Parses the RETURNING clause of a change, if it has one. */
+  private static Statement.Change returning(
+      List<Token> with,
+      ChangeTarget target,
+      Statement.Change change,
+      boolean joined,
+      Tokens tokens) {
+    if (!tokens.accept("returning")) {
+      return change;
     }
-    return names;
+    QueryText select = new QueryText().tokens(withIfSubqueryFollows(with, tokens)).sql("SELECT");
+    select.tokens(tokens.consumedBy(() -> tokens.list(() -> output(tokens, joined))));
+    Statement.ReturningList outputs =
+        new Statement.ReturningList(
+            new QueryText().append(select).sql(target.from()).parse(),
+            select.sql("FROM").name(Statement.OverRows.NAME).sql(target.label()).parse(),
+            joined);
+    return new Statement.Returning(
+        change, outputs, Statement.Query.allTokensOf(List.of(change, outputs)));
+  }
+
+  /** Consumes one item of RETURNING, which is parsed later as an item of a select list. */
+  private static List<Token> output(Tokens tokens, boolean joined) {
+    if (joined && tokens.at("*")) {
+      throw Statement.ReturningList.otherTablesUnsupported();
+    } else if (tokens.atEnd() || tokens.atAny("distinct", "all")) {
+      throw tokens.unexpected();
+    }
+    int names = 0;
+    while (tokens.peek(2 * names + 1).is(".")) {
+      names++;
+    }
+    if (tokens.peek(2 * names).is("*")) {
+      return Stream.generate(tokens::next).limit(2L * names + 1).toList();
+    }
+    List<Token> value = expression(tokens);
+    if (tokens.accept("as") || (!tokens.atEnd() && !tokens.at(","))) {
+      tokens.label();
+    }
+    return value;
   }
 
   /** USING becomes EXISTS, in which a name that both sides have would not be ambiguous. */
-  static Statement.Delete delete(List<Token> with, Tokens tokens) {
+  static Statement delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
-    TableName table = TableName.parse(tokens);
-    String alias = tokens.accept("as") || tokens.atName() ? tokens.name() : null;
-    List<Token> select = selectRows(table, alias);
-    select.addAll(Lexer.tokens(from(table, alias)));
+    ChangeTarget target = ChangeTarget.parse(tokens, "using");
     boolean using = tokens.accept("using");
     List<Token> rest = remainder(tokens, using);
-    List<Token> start = PlanBuilder.concat(with, select);
-    return using
-        ? new Statement.Delete(
-            table,
-            around(start, "WHERE EXISTS (SELECT FROM", rest, ")"),
-            around(start, ",", rest, ""))
-        : new Statement.Delete(table, around(start, "", rest, ""), null);
-  }
-
-  private static Statement.Query around(
-      List<Token> start, String before, List<Token> rest, String after) {
-    return wholeQuery(
-        Stream.of(start, Lexer.tokens(before), rest, Lexer.tokens(after))
-            .flatMap(List::stream)
-            .toList());
+    BiFunction<String, String, Statement.Query> around =
+        (before, after) ->
+            target.selectRows(with).sql(target.from()).sql(before).tokens(rest).sql(after).parse();
+    Statement.Delete delete =
+        new Statement.Delete(
+            target.table(),
+            using ? around.apply("WHERE EXISTS (SELECT FROM", ")") : around.apply("", ""),
+            using ? around.apply(",", "") : null,
+            tokens.at("returning"));
+    return returning(with, target, delete, using, tokens);
   }
 
   static Statement update(List<Token> with, Tokens tokens) {
     tokens.expect("update");
-    TableName table = TableName.parse(tokens);
-    String alias = tokens.accept("as") || !tokens.at("set") ? tokens.name() : null;
-    tokens.expect("set");
-    String from = from(table, alias);
-    List<Token> select = selectRows(table, alias);
-    List<String> columns = new ArrayList<>();
-    int values = 0;
-    do {
-      boolean several = tokens.at("(");
-      columns.addAll(several ? tokens.optionalNames() : List.of(tokens.name()));
-      tokens.expect("=");
-      if (several && QueryGrammar.atBracketedQuery(tokens)) {
-        throw SqlException.unsupported("setting several columns from one subquery");
-      }
-      List<List<Token>> given =
-          several
-              ? tokens.bracketed(() -> tokens.list(() -> newValue(tokens)))
-              : List.of(newValue(tokens));
-      given.forEach(value -> select.addAll(PlanBuilder.concat(Lexer.tokens(","), value)));
-      values += given.size();
-      if (values != columns.size()) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
-      }
-    } while (tokens.accept(","));
+    ChangeTarget target = ChangeTarget.parse(tokens, "set");
+    Assignments assignments = Assignments.parse(tokens);
     boolean joined = tokens.accept("from");
-    select.addAll(Lexer.tokens(from + (joined ? "," : "")));
-    select.addAll(remainder(tokens, joined));
-    return new Statement.Update(
-        table, columns, wholeQuery(PlanBuilder.concat(with, select)), joined);
-  }
-
-  private static List<Token> newValue(Tokens tokens) {
-    tokens.refuse("default");
-    return expression(tokens);
-  }
-
-  /** The FROM for the table that is changed. The alias may be null. */
-  private static String from(TableName table, String alias) {
-    return "FROM " + table.asRelation().sql() + (alias == null ? "" : " " + Quoting.name(alias));
-  }
-
-  /** The start of a query for each row's id and columns. The written alias may be null. */
-  private static List<Token> selectRows(TableName table, String written) {
-    String alias = Quoting.name(Objects.requireNonNullElse(written, table.name()));
-    List<Token> select = new ArrayList<>(Lexer.tokens("SELECT " + alias + "."));
-    select.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
-    select.addAll(Lexer.tokens(", " + alias + ".*"));
-    return select;
+    QueryText rest = new QueryText().sql(joined ? "," : "").tokens(remainder(tokens, joined));
+    return returning(with, target, assignments.update(with, target, rest, joined), joined, tokens);
   }
 
   /**
@@ -174,8 +161,7 @@ final class DmlGrammar {
       throw tokens.unexpected();
     }
     List<Token> select = new ArrayList<>();
-    while (!tokens.atEnd()) {
-      tokens.refuse("returning");
+    while (!tokens.atEnd() && !tokens.at("returning")) {
       if (tokens.atAny(
           "group",
           "having",

@@ -23,17 +23,7 @@ public final class StatementParser {
   public static final long BYTES_PER_TOKEN = 600;
 
   private static final Set<String> ONLY_IN_POSTGRESQL =
-      Set.of(
-          "merge",
-          "do",
-          "prepare",
-          "execute",
-          "lock",
-          "listen",
-          "notify",
-          "load",
-          "import",
-          "security");
+      Set.of("do", "prepare", "execute", "lock", "listen", "notify", "load", "import", "security");
 
   private StatementParser() {}
 
@@ -93,6 +83,7 @@ public final class StatementParser {
       case "insert" -> DmlGrammar.insert(with, tokens);
       case "delete" -> DmlGrammar.delete(with, tokens);
       case "update" -> DmlGrammar.update(with, tokens);
+      case "merge" -> MergeGrammar.parse(with, tokens);
       case "alter" -> AlterGrammar.alter(tokens);
       case "refresh" -> DdlGrammar.refresh(tokens);
       case "copy" -> CopyGrammar.copy(tokens);

@@ -147,7 +147,7 @@ public final class TableBuilder implements TableDefinitionEditor {
     List<Token> tokens = new ArrayList<>(Lexer.tokens(query));
     tokens.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
     List<String> names = given.stream().map(i -> columns.get(i).name()).toList();
-    return new Statement.Insert(to, names, false, new Statement.Query(tokens), List.of());
+    return new Statement.Insert(to, names, false, new Statement.Query(tokens));
   }
 
   @Override

@@ -34,7 +34,10 @@ record DmlPlanner(QueryPlanner queries) {
     queries.bindings().access().beginChange(algebra.root(), table, Policy.Command.DELETE);
     int tiled = Column.tiledAmong(table.columns());
     return QueryPlanner.keep(
-        queries.select(algebra), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
+        queries.select(algebra),
+        PlanBuilder.concat(
+            tiled < 0 ? List.of(0) : List.of(0, 1 + tiled),
+            PlanBuilder.positions(1, delete.wholeRows() ? 1 + table.columns().size() : 1)));
   }
 
   PlannedQuery update(Statement.Update update) {

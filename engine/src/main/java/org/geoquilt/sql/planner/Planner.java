@@ -173,7 +173,16 @@ public final class Planner {
   }
 
   private static PlannedQuery dispatch(Statement.Plannable statement, QueryPlanner queries) {
+    CompoundDmlPlanner compound = new CompoundDmlPlanner(queries, part -> dispatch(part, queries));
     return switch (statement) {
+      case Statement.Upsert upsert -> compound.upsert(upsert);
+      case Statement.Merge merge -> compound.merge(merge);
+      case Statement.Returning returning -> compound.returning(returning);
+      case Statement.ReturningList outputs -> compound.outputs(outputs);
+      case Statement.OverRows over -> {
+        queries.bindings().bind(Statement.OverRows.NAME, over.columns(), over.rows());
+        yield dispatch(over.statement(), queries);
+      }
       case Statement.Insert insert -> new DmlPlanner(queries).insert(insert);
       case Statement.Delete delete -> new DmlPlanner(queries).delete(delete);
       case Statement.Update update -> new DmlPlanner(queries).update(update);

@@ -41,7 +41,11 @@ import org.geoquilt.sql.tree.TableName;
 record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   /** The rows that a client gets for a statement's query: no hidden column is among them. */
   PlannedQuery shown(Statement.Plannable statement) {
-    PlannedQuery all = select(statement.query());
+    return shown(algebra(statement.query()), statement);
+  }
+
+  PlannedQuery shown(RelationalAlgebra algebra, Statement.Plannable statement) {
+    PlannedQuery all = select(algebra);
     return keep(
         all,
         PlanBuilder.positions(0, all.columns().size()).stream()

@@ -181,11 +181,11 @@ final class TableAccess {
         : rows;
   }
 
-  /** An UPDATE or a DELETE also reads its table if it names any of that table's columns. */
+  /** An UPDATE or a DELETE also reads its table if it names a column, or has RETURNING. */
   private List<Policy.Command> commandsOf(BoundTable bound, TableScan mention) {
     if (!mention.equals(target)) {
       return List.of(Policy.Command.SELECT);
-    } else if (namedColumns(bound, mention).isEmpty()) {
+    } else if (namedColumns(bound, mention).isEmpty() && !rights.readsChangedRows()) {
       return List.of(targetCommand);
     }
     rights.noteReadsChangedRows();

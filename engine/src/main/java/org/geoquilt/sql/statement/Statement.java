@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.SequencePosition;
@@ -12,6 +13,8 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.tree.TableName;
 
@@ -19,7 +22,7 @@ import org.geoquilt.sql.tree.TableName;
 public sealed interface Statement {
   /** A statement that {@code Planner} turns into rows. */
   sealed interface Plannable extends Statement {
-    /** The query that yields them. */
+    /** The query that yields them. If there are several, it has {@link Query#allTokensOf} them. */
     Query query();
   }
 
@@ -37,6 +40,11 @@ public sealed interface Statement {
       return this;
     }
 
+    /** Joins the tokens of several queries, for those who search them. It cannot be parsed. */
+    public static Query allTokensOf(List<? extends Plannable> parts) {
+      return new Query(parts.stream().flatMap(part -> part.query().tokens.stream()).toList());
+    }
+
     /** The highest n of any {@code $n}. */
     public int parameterCount() {
       return tokens.stream()
@@ -47,26 +55,104 @@ public sealed interface Statement {
     }
   }
 
+  /** A statement that adds, changes or removes rows of one table. */
+  sealed interface Change extends Plannable {
+    TableName table();
+
+    default Change withoutReturning() {
+      return this instanceof Returning returning ? returning.change() : this;
+    }
+  }
+
   /**
    * With no columns named, the query fills the table's first ones.
    *
    * @param overriding whether an identity ALWAYS takes the values that it is given
-   * @param returning the columns that are sent back, if any; "*" means all
    */
-  record Insert(
-      TableName table,
-      List<String> columns,
-      boolean overriding,
-      Query query,
-      List<String> returning)
-      implements Plannable {}
+  record Insert(TableName table, List<String> columns, boolean overriding, Query query)
+      implements Change {}
 
   /**
    * The query selects each deleted row's id and columns, once.
    *
    * @param asJoin null without USING; otherwise a query that is valid only if the statement is
+   * @param wholeRows whether its plan ends with all the columns of each deleted row
    */
-  record Delete(TableName table, Query query, Query asJoin) implements Plannable {}
+  record Delete(TableName table, Query query, Query asJoin, boolean wholeRows) implements Change {}
+
+  /**
+   * INSERT ... ON CONFLICT. If it names neither columns nor a constraint, it handles every key.
+   *
+   * @param constraint null if none is named
+   * @param update null for DO NOTHING. Otherwise it is given the key's columns, and returns an
+   *     UPDATE that reads the proposed rows as those of an {@link OverRows}
+   * @param idleUpdate the same without the assignments and the condition
+   */
+  record Upsert(
+      Insert insert,
+      List<String> keyColumns,
+      String constraint,
+      Function<List<String>, Update> update,
+      Function<List<String>, Update> idleUpdate,
+      Query query)
+      implements Change {
+    @Override
+    public TableName table() {
+      return insert.table();
+    }
+
+    public boolean updates() {
+      return update != null;
+    }
+  }
+
+  /**
+   * MERGE, as one statement for each WHEN clause that changes rows. All must read one snapshot.
+   *
+   * @param choices the queries that decide which rows each action gets
+   */
+  record Merge(TableName table, List<Change> actions, List<Query> choices, Query query)
+      implements Change {
+    /** Selects a row's id once for each source row that would update or delete it. */
+    public Query changedRowIds() {
+      return choices.getFirst();
+    }
+  }
+
+  /** A change with a RETURNING clause. */
+  record Returning(Change change, ReturningList outputs, Query query) implements Change {
+    @Override
+    public TableName table() {
+      return change.table();
+    }
+  }
+
+  /**
+   * The expressions after RETURNING.
+   *
+   * @param query selects them from the changed table
+   * @param ofRows selects them from the rows of an {@link OverRows}
+   * @param besideOtherTables whether the change has a FROM or a USING clause
+   */
+  record ReturningList(Query query, Query ofRows, boolean besideOtherTables) implements Plannable {
+    public static SqlException otherTablesUnsupported() {
+      return SqlException.unsupported(
+          "RETURNING a column that is not the changed table's",
+          "Name only columns of that table. For all of them, write its name and then .*");
+    }
+  }
+
+  /** A part of a statement, in which the table {@link #NAME} means some rows at the gateway. */
+  record OverRows(List<Column> columns, List<Batch> rows, Plannable statement)
+      implements Plannable {
+    /** No SQL text can spell this name, since longer names than 63 bytes are truncated. */
+    public static final String NAME = "rows".repeat(16);
+
+    @Override
+    public Query query() {
+      return statement.query();
+    }
+  }
 
   record CreateSequence(TableName name, boolean ifNotExists, SequenceClauses clauses)
       implements Definition {}
@@ -80,7 +166,7 @@ public sealed interface Statement {
    * @param joined whether it may select a row more than once
    */
   record Update(TableName table, List<String> columns, Query query, boolean joined)
-      implements Plannable {}
+      implements Change {}
 
   /** The columns, if any, rename the query's first ones. */
   record CreateTableAs(

@@ -100,6 +100,19 @@ public record RelationTranslator(
         && !OpaqueCalls.find(project.getProjects(), SetFunctionTranslator::isOne).isEmpty();
   }
 
+  /** Whether its select list has a window function. */
+  public static boolean selectsWindows(RelNode node) {
+    return node instanceof LogicalProject project
+        && !OpaqueCalls.find(project.getProjects(), CallMeaning.Windowed.class::isInstance)
+            .isEmpty();
+  }
+
+  /** Whether its select list is computed from groups. */
+  public static boolean selectsAggregates(RelNode node) {
+    return (node instanceof LogicalProject project ? project.getInput() : node)
+        instanceof GroupingSets;
+  }
+
   static Plan convert(Plan plan, BiFunction<Integer, Expr, Expr> conversion) {
     Project top = asProject(plan);
     List<Expr> values = top.expressions();

@@ -12,7 +12,7 @@ class UnsupportedSyntaxTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "WITH n AS (SELECT 1) MERGE INTO plots USING n ON true WHEN MATCHED THEN DELETE",
+        "WITH n AS (SELECT 1) MERGE INTO plots USING n ON true WHEN NOT MATCHED BY SOURCE THEN DELETE",
         "COPY (DELETE FROM plots RETURNING id) TO STDOUT",
         "SELECT * FROM (SELECT 1 INTO kept) s",
         "CREATE TABLE kept AS EXECUTE question",
@@ -21,7 +21,7 @@ class UnsupportedSyntaxTest {
         "UPDATE plots SET tags[1] = 'wet'",
         "INSERT INTO plots (owner.name) VALUES ('Ada')",
         "UPDATE plots SET (a, b) = ROW(1, 2)",
-        "INSERT INTO plots VALUES (1) RETURNING plots.*",
+        "DELETE FROM plots USING others RETURNING *",
         "CALL system.drain('worker-' || 1)",
         "COPY BINARY plots TO STDOUT",
         "DROP USER MAPPING FOR ada SERVER far",

@@ -34,10 +34,10 @@ public final class RequiredRoles {
           case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.Fetch _ ->
               Role.READER;
           case Statement.Definition _,
-              Statement.Update _,
+              Statement.Change _,
+              Statement.ReturningList _,
+              Statement.OverRows _,
               Statement.Truncate _,
-              Statement.Insert _,
-              Statement.Delete _,
               Statement.CopyFrom _ ->
               Role.LOADER;
           case Statement.Explain explain -> neededFor(explain.statement(), user).orElseThrow();

@@ -1,23 +1,26 @@
 package org.geoquilt.session.dml;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.copy.CopyLines;
 import org.geoquilt.data.format.copy.CopyReader;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.session.statement.LazySource;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.NameResolver;
@@ -27,7 +30,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * Runs INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Each joins its transaction's load before it
+ * Runs TRUNCATE and COPY FROM, and fills new tables. Each joins its transaction's load before it
  * looks at anything, so that what it reads and what it writes belong to one snapshot.
  */
 public final class DmlStatements {
@@ -55,61 +58,18 @@ public final class DmlStatements {
   }
 
   private Table truncated(TableName name) {
-    Table table = target(name);
+    Table table = target(context, name);
     context.rights().require(Privilege.TRUNCATE, table);
     return table;
   }
 
   /** The table whose rows the statement changes. */
-  private Table target(TableName name) {
+  static Table target(StatementContext context, TableName name) {
     Table table = context.writable(name);
     if (!context.rights().canReadAll(table, context.snapshot().namespace())) {
       context.transaction().rights().concealKeys();
     }
     return context.noteRowsOf(table);
-  }
-
-  public StatementResult insert(Statement.Insert insert) {
-    Load load = context.transaction().load("INSERT");
-    Table table = target(insert.table());
-    PlannedQuery query = context.plan(insert);
-    if (insert.returning().isEmpty()) {
-      return new StatementResult.Done("INSERT 0 " + checked(appendAll(load, table, query)));
-    }
-    Returning returning = new Returning(insert, table);
-    context
-        .rights()
-        .require(Privilege.SELECT, table, returning.columns().stream().map(Column::name).toList());
-    context.rights().noteReadsChangedRows();
-    BatchSource rows =
-        new LazySource(
-            () -> {
-              checked(execution(load, insertion(table, query)).throughGateway(returning::keep));
-              return context.memory().holding(returning.rows());
-            },
-            () -> {});
-    return new StatementResult.Rows(returning.columns(), rows, false, count -> "INSERT 0 " + count);
-  }
-
-  public StatementResult delete(Statement.Delete delete) {
-    Load load = context.transaction().load("DELETE");
-    Table table = target(delete.table());
-    context.transaction().noteDeletionFrom(table);
-    RowChanges changes = RowChanges.of(table, RowChanges.Kind.DELETE, context.plan(delete).plan());
-    return new StatementResult.Done("DELETE " + execution(load, changes).run());
-  }
-
-  /** Each row is deleted, and added again with its new values. */
-  public StatementResult update(Statement.Update update) {
-    Load load = context.transaction().load("UPDATE");
-    Table table = target(update.table());
-    RowChanges changes = RowChanges.of(table, RowChanges.Kind.UPDATE, context.plan(update).plan());
-    WriteExecution execution = execution(load, changes);
-    long rows =
-        DuplicateKeys.arePossibleByUpdate(table, update.columns())
-            ? checked(execution.run())
-            : load.keepingKeys(execution::run);
-    return new StatementResult.Done("UPDATE " + rows);
   }
 
   /** Ends a statement that has written so many rows, unless one has a duplicate key. */
@@ -128,7 +88,7 @@ public final class DmlStatements {
     Table table =
         context.table(copy.table()).awaitsRows()
             ? fill(load, context.noteRowsOf(context.table(copy.table())))
-            : target(copy.table());
+            : target(context, copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
@@ -209,6 +169,12 @@ public final class DmlStatements {
 
   private static List<Integer> positions(Table table) {
     return IntStream.range(0, table.columns().size()).boxed().toList();
+  }
+
+  /** Starts a logical plan on this snapshot, or else on all that the transaction sees now. */
+  static BatchSource run(StatementContext context, Plan plan, Optional<Snapshot> snapshot) {
+    QueryRequest request = context.request(plan, snapshot);
+    return context.run(request, QueryDriver.plan(request));
   }
 
   static long drain(BatchSource source, Runnable checkpoint, Consumer<Batch> sink) {

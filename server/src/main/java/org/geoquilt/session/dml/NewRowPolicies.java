@@ -43,6 +43,15 @@ final class NewRowPolicies {
         : Optional.empty();
   }
 
+  /** Returns the error for a row that an upsert or a MERGE has matched, and may not change. */
+  static SqlException forbiddenTarget(Table table) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        "target row violates row-level security policy (USING expression) for table \""
+            + table.name()
+            + "\"");
+  }
+
   private QueryRequest request(Batch rows) {
     return context.request(
         PlanBuilder.project(

@@ -1,47 +1,134 @@
 package org.geoquilt.session.dml;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.statement.Statement;
 
 /**
- * The buffered rows of INSERT ... RETURNING. They are held until all are in, however few the client
- * fetches.
+ * Computes RETURNING. It keeps the columns that the list reads, of each changed row, and evaluates
+ * the list once all are in, however few the client fetches.
  */
-public final class Returning {
+final class Returning {
   private static final long MAX_BYTES = 16 << 20;
 
-  private final List<Integer> positions;
-  private final List<Column> columns;
-  private final List<Batch> kept = new ArrayList<>();
+  private final StatementContext context;
+  private final Statement.ReturningList list;
+  private final Table table;
+
+  /** The list as a query of the whole table, which is never run. */
+  private final PlannedQuery ofTable;
+
+  private final BitSet columnsRead;
+
+  /** What subqueries in the list see. It is empty if the list reads only the changed row. */
+  private final Optional<Snapshot> snapshot;
+
+  private final List<Batch> changed = new ArrayList<>();
   private long bytes;
 
-  public Returning(Statement.Insert insert, Table table) {
-    positions = Column.positions(table.columns(), insert.returning());
-    columns = positions.stream().map(table.columns()::get).toList();
+  /** It must be made before the statement changes any row. */
+  Returning(StatementContext context, Statement.ReturningList list, Table table) {
+    this.context = context;
+    this.list = list;
+    this.table = table;
+    context.rights().noteReadsChangedRows();
+    ofTable = context.plan(list);
+    Optional<List<Expr>> values = valuesOfOneRow(ofTable.plan());
+    columnsRead =
+        values.map(PlanBuilder::inputs).orElse(PlanBuilder.range(0, table.columns().size()));
+    snapshot =
+        values.isPresent()
+            ? Optional.empty()
+            : Optional.of(context.request(ofTable.plan()).snapshot());
   }
 
-  public List<Column> columns() {
-    return columns;
+  /** Returns the plan's columns as expressions over the table's, if it only projects a scan. */
+  private Optional<List<Expr>> valuesOfOneRow(Plan plan) {
+    return switch (plan) {
+      case Scan scan
+          when Collections.indexOfSubList(
+                  scan.columns(), PlanBuilder.positions(0, table.columns().size()))
+              == 0 ->
+          Optional.of(PlanBuilder.columns(scan));
+      case Project(Plan input, List<Expr> values) ->
+          valuesOfOneRow(input)
+              .map(below -> values.stream().map(each -> PlanBuilder.through(below, each)).toList());
+      default -> Optional.empty();
+    };
   }
 
-  void keep(Batch stored) {
-    kept.add(
-        new Batch(stored.size(), positions.stream().map(i -> stored.column(i).flat()).toList()));
-    bytes += HeapSize.of(kept.getLast());
+  /** Takes rows with all the table's columns, as they are stored or were before their deletion. */
+  void keep(Batch rows) {
+    List<Vector> columns = new ArrayList<>();
+    for (int column = 0; column < table.columns().size(); column++) {
+      if (columnsRead.get(column)) {
+        columns.add(rows.column(column).flat());
+        count(new Batch(rows.size(), List.of(columns.getLast())));
+      } else {
+        columns.add(Vector.constant(table.columns().get(column).type(), null, rows.size()));
+      }
+    }
+    changed.add(new Batch(rows.size(), columns));
+  }
+
+  private void count(Batch rows) {
+    bytes += HeapSize.of(rows);
     if (bytes > MAX_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "RETURNING is limited to " + MAX_BYTES + " bytes");
     }
   }
 
-  List<Batch> rows() {
-    return kept;
+  ChangeResult result(String command, long count, boolean deletesByCondition, Runnable checkpoint) {
+    List<Batch> rows =
+        plainColumns()
+            .map(positions -> changed.stream().map(batch -> batch.select(positions)).toList())
+            .orElseGet(() -> evaluate(checkpoint));
+    return new ChangeResult(
+        command, count, ofTable.columns(), ofTable.origins(), rows, deletesByCondition);
+  }
+
+  /** Returns the positions of the listed columns, if nothing else is listed. */
+  private Optional<List<Integer>> plainColumns() {
+    return valuesOfOneRow(ofTable.plan())
+        .filter(_ -> columnsRead.length() <= table.columns().size())
+        .filter(values -> values.stream().allMatch(Expr.Input.class::isInstance))
+        .map(values -> values.stream().map(value -> ((Expr.Input) value).index()).toList());
+  }
+
+  private List<Batch> evaluate(Runnable checkpoint) {
+    List<Batch> results = new ArrayList<>();
+    bytes = 0;
+    for (Batch rows : changed) {
+      Plan plan =
+          context
+              .plan(new Statement.OverRows(table.columns(), List.of(rows), list.ofRows()))
+              .plan();
+      DmlStatements.drain(
+          DmlStatements.run(context, plan, snapshot),
+          checkpoint,
+          result -> {
+            results.add(result.flat());
+            count(results.getLast());
+          });
+    }
+    return results;
   }
 }

@@ -3,6 +3,7 @@ package org.geoquilt.session.dml;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -59,6 +60,11 @@ record RowChanges(Table table, Kind kind, Plan plan, Map<Integer, Long> numbered
 
   boolean keepsOrder() {
     return kind == Kind.UPDATE || kind == Kind.COPY;
+  }
+
+  /** The position after the old row's id and its tiled geometry, if the table has one. */
+  int endOfOldRow() {
+    return oldId() + (Column.tiledAmong(table.columns()) < 0 ? 1 : 2);
   }
 
   /** The position of the old row's id, after any new columns. */

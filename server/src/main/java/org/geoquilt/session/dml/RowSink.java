@@ -40,18 +40,19 @@ final class RowSink {
   }
 
   /**
-   * Makes some of the changes, and returns any new rows as they are stored.
+   * Makes some of the changes, and returns the new rows as they are stored. For a DELETE it returns
+   * whatever its plan gives of the deleted rows.
    *
    * @param shift gives the new rows their ids; without it they get them in the order of the calls
    */
   Batch apply(RowChanges changes, Batch rows, Optional<RowIds.Shifted> shift) {
     List<Integer> added = PlanBuilder.positions(0, changes.oldId());
     if (changes.removes()) {
-      int width = PlanBuilder.width(changes.plan());
-      load.delete(table.id(), rows.select(PlanBuilder.positions(changes.oldId(), width)));
+      load.delete(
+          table.id(), rows.select(PlanBuilder.positions(changes.oldId(), changes.endOfOldRow())));
     }
     if (!changes.adds()) {
-      return rows;
+      return rows.select(PlanBuilder.positions(changes.endOfOldRow(), rows.columns().size()));
     }
     if (shift.isEmpty()) {
       return append(rows.select(added), added);
@@ -62,7 +63,7 @@ final class RowSink {
     return stored;
   }
 
-  private Batch finish(Batch given, List<Integer> uncheckedColumns) {
+  Batch finish(Batch given, List<Integer> uncheckedColumns) {
     Batch rows = checker.finish(numbering.fill(given));
     policies.ifPresent(all -> all.check(rows));
     uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));

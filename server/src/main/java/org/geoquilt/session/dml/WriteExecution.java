@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.geoquilt.catalog.NumberRun;
 import org.geoquilt.catalog.Policy;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
@@ -23,6 +25,7 @@ import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.RowIds;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -67,6 +70,16 @@ final class WriteExecution {
   private Optional<String> shunned = Optional.empty();
 
   WriteExecution(StatementContext context, Load load, RowChanges changes, Runnable checkpoint) {
+    this(context, load, changes, Optional.empty(), checkpoint);
+  }
+
+  /** Without a snapshot, it reads all that the transaction sees at this moment. */
+  WriteExecution(
+      StatementContext context,
+      Load load,
+      RowChanges changes,
+      Optional<Snapshot> snapshot,
+      Runnable checkpoint) {
     this.context = context;
     this.load = load;
     this.changes = changes;
@@ -82,7 +95,7 @@ final class WriteExecution {
     sink =
         new RowSink(
             load, changes.table(), numbering, rules == null ? null : rules.checker(), policies);
-    request = context.request(changes.plan());
+    request = context.request(changes.plan(), snapshot);
     distributed = QueryDriver.plan(request);
   }
 
@@ -102,7 +115,7 @@ final class WriteExecution {
         || policies.isPresent()
         || Determinism.sequenceCalls(request.plan()).findAny().isPresent()
         || (numbering.fillsColumns() && !numbering.canFollowTasks(rules.constraints()))) {
-      return throughGateway(_ -> {});
+      return throughGateway((_, _) -> {});
     }
     OptionalLong rows = isSorted() ? OptionalLong.empty() : ifFew();
     for (int attempt = 0; attempt < ATTEMPTS && rows.isEmpty(); attempt++) {
@@ -112,17 +125,27 @@ final class WriteExecution {
       }
       rows = attempt(route.get());
     }
-    return rows.orElseGet(() -> throughGateway(_ -> {}));
+    return rows.orElseGet(() -> throughGateway((_, _) -> {}));
   }
 
   private boolean isSorted() {
     return changes.kind() == RowChanges.Kind.INSERT && WritePlacement.isSorted(changes.plan());
   }
 
-  /** Shows the new rows as they are stored, and returns how many there were. */
-  long throughGateway(Consumer<Batch> stored) {
+  /**
+   * Returns the number of rows. The consumer is given each batch of the plan, and what {@link
+   * RowSink#apply} made of it.
+   */
+  long throughGateway(BiConsumer<Batch, Batch> applied) {
     return drain(
-        inOrder(distributed), rows -> stored.accept(sink.apply(changes, rows, Optional.empty())));
+        inOrder(distributed),
+        rows -> applied.accept(rows, sink.apply(changes, rows, Optional.empty())));
+  }
+
+  /** Gives the rows of an INSERT as they would be stored, but stores none. */
+  void propose(Consumer<Batch> proposed) {
+    List<Integer> columns = PlanBuilder.positions(0, changes.table().columns().size());
+    drain(distributed, rows -> proposed.accept(sink.finish(rows, columns)));
   }
 
   private Plan inOrder(Plan rows) {

@@ -32,8 +32,9 @@ public final class StatementKinds {
 
   public static boolean storesQuery(Statement statement) {
     return switch (statement) {
-      case Statement.Insert _, Statement.CreateTableAs _, Statement.Update _, Statement.Refresh _ ->
-          true;
+      case Statement.Returning returning -> storesQuery(returning.change());
+      case Statement.Delete _ -> false;
+      case Statement.Change _, Statement.CreateTableAs _, Statement.Refresh _ -> true;
       case Statement.CreateView view -> view.materialised();
       case Statement.Temporary temporary -> storesQuery(temporary.creation());
       case null, default -> false;
@@ -52,9 +53,18 @@ public final class StatementKinds {
         || statement instanceof Statement.Call;
   }
 
+  /** The table whose rows it may read in order to replace them. */
+  public static Optional<TableName> updatedTable(Statement statement) {
+    return statement instanceof Statement.Change change
+            && !(change.withoutReturning() instanceof Statement.Insert)
+        ? Optional.of(change.table())
+        : Optional.empty();
+  }
+
   /** The table of an INSERT that reads none. */
   static Optional<TableName> appendsValuesTo(Statement statement) {
-    return statement instanceof Statement.Insert insert
+    return statement instanceof Statement.Change insert
+            && insert.withoutReturning() instanceof Statement.Insert
             && insert.query().tokens().stream()
                 .noneMatch(token -> token.is("select") || token.is("table"))
         ? Optional.of(insert.table())

@@ -169,11 +169,9 @@ public final class Transaction implements AutoCloseable {
     return settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
   }
 
-  /**
-   * Whether it is one statement that may be run again on a later snapshot, unknown to its client.
-   */
+  /** Whether its statements may be run again on a later snapshot, unknown to its client. */
   public boolean mayRunAgain() {
-    return statements == 1 && !isRepeatable() && label.name() == null;
+    return !isRepeatable() && label.name() == null;
   }
 
   /** Whether its statements may read anything but the latest committed version. */
@@ -454,10 +452,7 @@ public final class Transaction implements AutoCloseable {
       copied.guard(load);
     }
     LoadRequest request = label.request(access.name(), this::oidOf);
-    String name =
-        "load "
-            + load.id()
-            + (request.label() == null ? "" : " " + Quoting.forLog(request.label()));
+    String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
       LoadRecord stored = load.commit(request, queries);
       LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());

@@ -144,7 +144,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.defining = statement instanceof Statement.Definition;
     this.started = transaction.beginStatement();
     this.copying = StatementKinds.storesQuery(statement);
-    this.updated = statement instanceof Statement.Update update ? update.table() : null;
+    this.updated = StatementKinds.updatedTable(statement).orElse(null);
     this.text = text;
     this.parameters = parameters;
     transaction.beginStatement(statement);
@@ -403,6 +403,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   public QueryRequest request(Plan given) {
+    return request(given, Optional.empty());
+  }
+
+  /** The same, optionally on what the transaction saw before this statement wrote anything. */
+  public QueryRequest request(Plan given, Optional<Snapshot> earlier) {
     if (rights.appliesPolicies() && settings.refusesRowSecurity()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "query would be affected by row-level security policy");
@@ -414,7 +419,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
     Snapshot snapshot = NO_TABLES;
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
-      snapshot = transaction.contents();
+      snapshot = earlier.orElseGet(transaction::contents);
     }
     if (copying || transaction.hasWritten()) {
       noteCopies(plan);

@@ -31,6 +31,7 @@ record ChangeGenerator(RandomValues values, Map<String, List<Field>> relations) 
     return switch (values.random().nextInt(20)) {
       case 0, 1 -> insertSelect(table, other);
       case 2, 3 -> joinedChange(table, other);
+      case 7, 8 -> merge(table, other);
       case 4, 5 -> viewChange(other);
       case 6 ->
           values.pick(
@@ -49,7 +50,8 @@ record ChangeGenerator(RandomValues values, Map<String, List<Field>> relations) 
   String confinedTo(String table) {
     List<Field> fields = relations.get(table);
     return switch (values.random().nextInt(20)) {
-      case 0, 1, 2, 3, 4 -> insert(table);
+      case 0, 1, 2 -> insert(table);
+      case 3, 4 -> insert(table) + onConflict(table);
       case 5, 6, 7 -> copy(table);
       case 8, 9, 10, 11, 12 -> removal(table);
       case 13 -> values.oneIn(2) ? "TRUNCATE " + table : viewOf(table);
@@ -133,6 +135,45 @@ record ChangeGenerator(RandomValues values, Map<String, List<Field>> relations) 
             "(" + each(fields, field -> values.oneIn(6) ? "DEFAULT" : values.literal(field)) + ")";
     return "INSERT INTO %s (%s) VALUES %s"
         .formatted(table, each(fields, Field::name), several(6, row));
+  }
+
+  private String onConflict(String table) {
+    List<Field> fields = relations.get(table);
+    String update =
+        " ON CONFLICT %s DO UPDATE SET %s"
+            .formatted(
+                values.pick(
+                    "(" + values.among(fields).name() + ")", "ON CONSTRAINT " + table + "_pkey"),
+                assignments(table, values.pick("excluded.", table + "."), fields));
+    return values.pick(
+        " ON CONFLICT DO NOTHING",
+        update,
+        update + " WHERE " + values.condition(table + ".", fields));
+  }
+
+  private String merge(String table, String other) {
+    List<Field> fields = relations.get(table);
+    List<Field> theirs = relations.get(other);
+    List<Field> filled = some(table);
+    Supplier<String> clause =
+        () ->
+            values.oneIn(3)
+                ? " WHEN NOT MATCHED AND %s THEN INSERT (%s) VALUES (%s)"
+                    .formatted(
+                        values.condition("", theirs),
+                        each(filled, Field::name),
+                        each(filled, field -> values.computed(field, "", theirs)))
+                : " WHEN MATCHED AND %s THEN %s"
+                    .formatted(
+                        values.oneIn(2)
+                            ? values.condition("x.", fields)
+                            : values.condition("o.", theirs),
+                        values.pick(
+                            "DELETE",
+                            "DO NOTHING",
+                            "UPDATE SET " + assignments(table, "o.", theirs)));
+    return "MERGE INTO %s x USING %s o ON %s".formatted(table, other, link(fields, theirs))
+        + Stream.generate(clause).limit(values.pick(1, 2, 4)).collect(joining());
   }
 
   String copy(String table) {

@@ -68,6 +68,8 @@ class RandomTransactionsTest {
       first.run("DROP TABLE IF EXISTS " + table);
       first.run("CREATE TABLE " + table + " (id int, n int, geom geometry)");
     }
+    first.run("DROP TABLE IF EXISTS keyed");
+    first.run("CREATE TABLE keyed (id int PRIMARY KEY, n int, geom geometry)");
     first.commit();
     for (int step = 0; step < STEPS; step++) {
       clients.get(random.nextInt(clients.size())).step(step);
@@ -78,6 +80,7 @@ class RandomTransactionsTest {
     for (String table : TABLES) {
       assertThat(first.run(ROWS.formatted(table))).isTrue();
     }
+    assertThat(first.run(ROWS.formatted("keyed"))).isTrue();
     first.commit();
   }
 
@@ -88,7 +91,7 @@ class RandomTransactionsTest {
     String point = "ST_Point(%d, %d)".formatted(random.nextInt(-170, 170), random.nextInt(-80, 80));
     String shape = random.nextInt(4) == 0 ? "ST_Expand(" + point + ", 9)" : point;
     String some = " WHERE id % 3 = " + random.nextInt(3);
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(28)) {
       case 0, 1, 2, 3, 4, 5 ->
           List.of("INSERT INTO %s VALUES (%d, 0, %s)".formatted(table, id, shape));
       case 6 ->
@@ -108,7 +111,26 @@ class RandomTransactionsTest {
           List.of(
               "SELECT count(*) FROM %s x JOIN %s y ON ST_DWithin(x.geom, y.geom, 40.5)"
                   .formatted(table, other));
+      case 20, 21, 22, 23, 24, 25, 26, 27 -> List.of(changeByKey(shape));
       default -> List.of(ROWS.formatted(table));
+    };
+  }
+
+  private String changeByKey(String shape) {
+    int key = random.nextInt(12);
+    String insert = "INSERT INTO keyed VALUES (%d, 0, %s) ON CONFLICT ".formatted(key, shape);
+    String update = "UPDATE SET n = keyed.n + 1, geom = " + shape;
+    String returning = random.nextBoolean() ? " RETURNING n || ST_AsText(geom)" : "";
+    return switch (random.nextInt(7)) {
+      case 0, 1 -> insert + "(id) DO " + update + returning;
+      case 2 -> insert + "DO NOTHING" + returning;
+      case 3 -> "UPDATE keyed SET n = n + 10 WHERE id = " + key + returning;
+      case 4 -> "DELETE FROM keyed WHERE id = " + key + returning;
+      case 5 ->
+          "MERGE INTO keyed USING (VALUES (%d)) s (id) ON keyed.id = s.id".formatted(key)
+              + " WHEN MATCHED AND n > 5 THEN DELETE WHEN MATCHED THEN "
+              + update;
+      default -> ROWS.formatted("keyed");
     };
   }
 

@@ -1,8 +1,8 @@
 package org.geoquilt.data.format.copy;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Searches eight bytes at a time, with arithmetic on a long (SWAR). */
 final class ByteSearch {

@@ -1,14 +1,15 @@
 package org.geoquilt.data.format.copy;
 
-import java.util.Arrays;
-import org.geoquilt.data.vector.ComputedPoints;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
-import org.locationtech.jts.geom.Point;
+import org.geoquilt.data.vector.ComputedPoints;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.locationtech.jts.geom.Point;
 
 /**
  * Reads a run of points in hexadecimal EWKB as coordinates, with no object for each. The first of a
@@ -42,7 +43,8 @@ final class HexPointRun {
         || !FIRST_POINT.matcher(new String(text, from, to - from, ISO_8859_1)).matches()) {
       return null;
     }
-    HexPointRun run = new HexPointRun(Arrays.copyOfRange(text, from, to - COORDINATE_DIGITS), point.getSRID());
+    HexPointRun run =
+        new HexPointRun(Arrays.copyOfRange(text, from, to - COORDINATE_DIGITS), point.getSRID());
     return run.tryAdd(text, from, to) ? run : null;
   }
 
@@ -58,7 +60,9 @@ final class HexPointRun {
     return isPlain(pointX) && isPlain(pointY) && x.add(pointX) && y.add(pointY);
   }
 
-  /** A geometry shows a negative zero as zero to all who compute with it, and a column would not. */
+  /**
+   * A geometry shows a negative zero as zero to all who compute with it, and a column would not.
+   */
   private static boolean isPlain(double ordinate) {
     return Double.isFinite(ordinate) && Double.compare(ordinate, -0.0) != 0;
   }

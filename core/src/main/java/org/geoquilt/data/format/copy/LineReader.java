@@ -125,7 +125,9 @@ final class LineReader {
   }
 
   private int skipPlainQuoted(int offset) {
-    return ByteSearch.indexOfAny(bytes, start + offset, filled, shield, format.escape(), (byte) '\n') - start;
+    return ByteSearch.indexOfAny(
+            bytes, start + offset, filled, shield, format.escape(), (byte) '\n')
+        - start;
   }
 
   private int lineEndBytes(int offset) throws IOException {

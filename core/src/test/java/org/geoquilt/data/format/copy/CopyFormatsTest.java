@@ -1,11 +1,10 @@
 package org.geoquilt.data.format.copy;
 
-import com.google.common.primitives.Bytes;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.copy.CopyOptions.Format;
 import org.geoquilt.data.type.Column;
@@ -53,7 +53,8 @@ class CopyFormatsTest {
       List<Object> second = read(CSV, PLACES, "0,\n" + other).getLast();
       assertThat(asText(read(CSV, PLACES, point + point + other + point)))
           .isEqualTo(asText(List.of(first, first, second, first)));
-      assertThat(asText(read(CSV, PLACES, other + other))).isEqualTo(asText(List.of(second, second)));
+      assertThat(asText(read(CSV, PLACES, other + other)))
+          .isEqualTo(asText(List.of(second, second)));
     }
   }
 
@@ -61,7 +62,8 @@ class CopyFormatsTest {
   void testBadFieldAfterHexPointsIsRefused() {
     String start = "1," + HEX_POINT + "\n2,";
     assertThat(failure(start + HEX_POINT.replace("F03F", "F07F"))).contains("line 2", "not finite");
-    assertThat(failure(start + HEX_POINT.replace("F03F", "G03F"))).contains("line 2", "hexadecimal");
+    assertThat(failure(start + HEX_POINT.replace("F03F", "G03F")))
+        .contains("line 2", "hexadecimal");
     assertThat(failure(start + HEX_POINT.replace("E610", "110F"))).contains("line 2", "SRID");
   }
 
@@ -82,7 +84,11 @@ class CopyFormatsTest {
       int from = random.nextInt(bytes.length + 1);
       int to = random.nextInt(from, bytes.length + 1);
       assertThat(ByteSearch.indexOfAny(bytes, from, to, wanted[0], wanted[1], wanted[2]))
-          .isEqualTo(IntStream.range(from, to).filter(at -> Bytes.contains(wanted, bytes[at])).findFirst().orElse(to));
+          .isEqualTo(
+              IntStream.range(from, to)
+                  .filter(at -> Bytes.contains(wanted, bytes[at]))
+                  .findFirst()
+                  .orElse(to));
     }
   }
 
