@@ -1,7 +1,6 @@
 package org.geoquilt.client.load;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,8 +21,8 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
    *
    * @param failure what ends the load after these rows, or null
    */
-  private record Fitted(
-      int rows, ByteBuffer lines, List<BadRow> badRows, RuntimeException failure) {}
+  @SuppressWarnings("ArrayRecordComponent") // It is only handed over, and never compared.
+  private record Fitted(int rows, byte[] lines, List<BadRow> badRows, RuntimeException failure) {}
 
   /** How many rows the gateway took. */
   long send(FileLoad load, List<InputFile> files, ColumnNaming naming)
@@ -66,7 +65,7 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
         if (fitted.failure != null) {
           throw fitted.failure;
         }
-        copy.write(fitted.lines.array());
+        copy.write(fitted.lines);
         for (int row = 0; row < fitted.rows; row++) {
           onRow.run();
         }
@@ -83,13 +82,10 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
       } catch (SqlException reason) {
         badRows.add(new BadRow(row, reason));
       } catch (RuntimeException failure) {
-        return new Fitted(0, ByteBuffer.allocate(0), badRows, failure);
+        return new Fitted(0, new byte[0], badRows, failure);
       }
     }
     return new Fitted(
-        rows.size(),
-        ByteBuffer.wrap(lines.toString().getBytes(StandardCharsets.UTF_8)),
-        badRows,
-        null);
+        rows.size(), lines.toString().getBytes(StandardCharsets.UTF_8), badRows, null);
   }
 }
