@@ -4,6 +4,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -47,9 +49,19 @@ public record Snapshot(long version, Instant committedAt, Namespace namespace, L
     return table(name).orElseThrow(() -> SqlException.noSuchTable(name));
   }
 
-  /** The parts of all tables. */
-  public List<Part> parts() {
-    return tables().stream().flatMap(table -> table.parts().stream()).toList();
+  /** The logs of all tables that have any rows or tombstones. */
+  public List<ChangeLog> logs() {
+    return tables().stream().map(Table::log).filter(log -> !log.isEmpty()).toList();
+  }
+
+  /** The same, without the listed changes that came after this version. */
+  public List<ChangeLog> logsAsOf(long earlier) {
+    return earlier >= version ? logs() : logs().stream().map(log -> log.asOf(earlier)).toList();
+  }
+
+  /** The parts of the changes that the tables' logs list. */
+  public List<PartRef> listedParts() {
+    return logs().stream().flatMap(ChangeLog::listedParts).toList();
   }
 
   /** With this table in place of the one that has its oid, or added. */

@@ -1,6 +1,7 @@
 package org.geoquilt.catalog;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
@@ -10,12 +11,14 @@ import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.layer.ChangeLog;
 
 /**
  * A table or a view at one snapshot. As in PostgreSQL, a view is a table with a rule.
  *
  * @param id of its storage, by which scans and writes name it. An ALTER TABLE that copies the rows
  *     gives the table another id, while its oid stays. No id is used again
+ * @param pending the parts that a transaction has added, and not yet committed
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
  * @param keyWrites how many commits have written values of a key that a client chose
  * @param statistics for the optimiser alone, so tasks do not carry them
@@ -26,7 +29,8 @@ public record Table(
     List<Column> columns,
     ColumnIds columnIds,
     List<TableRule> rules,
-    List<Part> parts,
+    CommittedRows committed,
+    List<Part> pending,
     long deletions,
     long keyWrites,
     TableStatistics statistics)
@@ -34,19 +38,20 @@ public record Table(
   public Table {
     columns = List.copyOf(columns);
     rules = List.copyOf(rules);
-    parts = List.copyOf(parts);
+    pending = List.copyOf(pending);
     Preconditions.checkArgument(columnIds.ids().size() == columns.size(), "each column has an id");
   }
 
-  /** A table of the schema public, without rules, that nothing was ever deleted from. */
-  public Table(long id, String name, List<Column> columns, List<Part> parts) {
+  /** A table of the schema public, without rules, that has only these pending parts. */
+  public Table(long id, String name, List<Column> columns, List<Part> pending) {
     this(
         id,
         RelationIdentity.inPublic(id, name),
         columns,
         ColumnIds.ofNew(columns.size()),
         List.of(),
-        parts,
+        CommittedRows.none(id),
+        pending,
         0,
         0,
         TableStatistics.NONE);
@@ -71,13 +76,53 @@ public record Table(
         .collect(Collectors.toSet());
   }
 
-  public Table withParts(List<Part> others) {
+  public Table withPending(List<Part> others) {
+    return withRows(committed, others);
+  }
+
+  public Table withCommitted(CommittedRows others) {
+    return withRows(others, pending);
+  }
+
+  private Table withRows(CommittedRows stored, List<Part> own) {
     return new Table(
-        id, identity, columns, columnIds, rules, others, deletions, keyWrites, statistics);
+        id, identity, columns, columnIds, rules, stored, own, deletions, keyWrites, statistics);
+  }
+
+  /** Only the rows that commits have added since an earlier state of the table. */
+  public Table since(Table earlier) {
+    return withRows(committed.since(earlier.committed), List.of());
+  }
+
+  /** Only the rows of these pending parts. */
+  public Table only(List<Part> own) {
+    return withRows(CommittedRows.none(id), own);
+  }
+
+  /** The table as this version of the catalog stores it: its pending parts become one change. */
+  public Table committedAt(long version, int timeline) {
+    CommittedRows all = pending.isEmpty() ? committed : committed.with(version, pending);
+    return all.log().version() == version
+        ? withRows(all.withLog(all.log().inTimeline(timeline)), List.of())
+        : this;
+  }
+
+  /** All that a task needs of the table. Its size does not grow with the number of commits. */
+  public Table forTasks() {
+    return withCommitted(committed.withLog(committed.log().abridged()))
+        .withStatistics(TableStatistics.NONE);
+  }
+
+  /** Names all its rows, committed or not, to a worker. */
+  public ChangeLog log() {
+    return pending.isEmpty()
+        ? committed.log()
+        : committed.log().withPending(Lists.transform(pending, Part::ref));
   }
 
   public Table withStatistics(TableStatistics others) {
-    return new Table(id, identity, columns, columnIds, rules, parts, deletions, keyWrites, others);
+    return new Table(
+        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, others);
   }
 
   public Table withRules(List<TableRule> others) {
@@ -103,7 +148,7 @@ public record Table(
 
   private Table defined(
       RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {
-    return new Table(id, as, shape, ids, all, parts, deletions, keyWrites, statistics);
+    return new Table(id, as, shape, ids, all, committed, pending, deletions, keyWrites, statistics);
   }
 
   /** The id of the column of this name. Fails with 42703 if there is none. */
@@ -228,7 +273,8 @@ public record Table(
         columns,
         columnIds,
         rules,
-        parts,
+        committed,
+        pending,
         deletions + moreDeletions,
         keyWrites + moreKeyWrites,
         statistics);
@@ -239,22 +285,16 @@ public record Table(
   }
 
   public long rows() {
-    return parts.stream().mapToLong(part -> part.tombstones() ? -part.rows() : part.rows()).sum();
+    return committed.countWith(pending);
   }
 
   /** The keys outside which none of its rows is present. */
   public KeyRanges footprint() {
-    return parts.stream()
-        .filter(part -> !part.tombstones())
-        .map(Part::footprint)
-        .reduce(KeyRanges.NONE, KeyRanges::union);
+    return committed.footprintWith(pending);
   }
 
-  /** Of the tiled column; deleted rows still count until they are compacted away. */
+  /** Of the tiled column. Deleted rows still count, until the table is truncated. */
   public GeometrySummary geometry() {
-    return parts.stream()
-        .filter(part -> !part.tombstones())
-        .map(Part::geometry)
-        .reduce(GeometrySummary.NONE, GeometrySummary::merge);
+    return committed.geometryWith(pending);
   }
 }

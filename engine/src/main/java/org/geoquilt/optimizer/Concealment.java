@@ -3,6 +3,7 @@ package org.geoquilt.optimizer;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.CommittedRows;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -35,7 +36,8 @@ final class Concealment {
       blind =
           blind.withTable(
               table
-                  .withParts(table.parts().stream().map(Concealment::anywhere).toList())
+                  .withCommitted(anywhere(table.committed()))
+                  .withPending(table.pending().stream().map(Concealment::anywhere).toList())
                   .withStatistics(TableStatistics.NONE));
     }
     return blind;
@@ -47,23 +49,35 @@ final class Concealment {
         : plan.inputs().stream().flatMap(Concealment::concealedTables);
   }
 
+  private static CommittedRows anywhere(CommittedRows rows) {
+    return new CommittedRows(
+        rows.log().anywhere(), rows.count(), rows.everAdded(), widened(rows.geometry()));
+  }
+
   private static Part anywhere(Part part) {
-    GeometrySummary known = part.geometry();
-    GeometrySummary vague =
-        new GeometrySummary(
-            widened(known.extent()),
-            known.points(),
-            widened(known.pointKeys()),
-            known.hasEmpties(),
-            known.shapes(),
-            widened(known.shapeKeys()),
-            known.giants(),
-            known.area(),
-            known.span(),
-            known.bulge(),
-            Map.copyOf(Maps.transformValues(known.extents(), Concealment::widened)),
-            known.widest());
-    return new Part(part.id(), part.nonce(), part.tombstones(), part.rows(), KeyRanges.ALL, vague);
+    return new Part(
+        part.id(),
+        part.nonce(),
+        part.tombstones(),
+        part.rows(),
+        KeyRanges.ALL,
+        widened(part.geometry()));
+  }
+
+  private static GeometrySummary widened(GeometrySummary known) {
+    return new GeometrySummary(
+        widened(known.extent()),
+        known.points(),
+        widened(known.pointKeys()),
+        known.hasEmpties(),
+        known.shapes(),
+        widened(known.shapeKeys()),
+        known.giants(),
+        known.area(),
+        known.span(),
+        known.bulge(),
+        Map.copyOf(Maps.transformValues(known.extents(), Concealment::widened)),
+        known.widest());
   }
 
   private static Box widened(Box extent) {

@@ -37,7 +37,7 @@ public sealed class SegmentScan permits SecondaryScan {
   public final Segment segment;
   public final KeyRanges ranges;
 
-  /** Whether no other segment here has rows of the same part. */
+  /** Whether no other segment here can have one of its rows. */
   public final boolean isAllOfItsPart;
 
   private final Scan scan;
@@ -58,8 +58,8 @@ public sealed class SegmentScan permits SecondaryScan {
     this.context = context;
     segment = split.segment();
     ranges = split.ranges();
-    deleted = new DeletedRows(table.deleted(segment));
-    isAllOfItsPart = table.hasOneSegmentOf(segment.part());
+    deleted = new DeletedRows(table.deleted(split));
+    isAllOfItsPart = table.isAlone(split);
   }
 
   /** The same scan of another order of the rows. */
@@ -81,6 +81,12 @@ public sealed class SegmentScan permits SecondaryScan {
         .filter(split -> split.segment().rows() > 0)
         .map(split -> new SegmentScan(filter, table, split, context))
         .toList();
+  }
+
+  /** Whether the segment has a row, and that is neither deleted nor of another version. */
+  public boolean has(long homeKey, long rowId) {
+    int row = SegmentIndex.find(segment, homeKey, rowId);
+    return row >= 0 && !deleted.anyIn(row, row + 1);
   }
 
   /** Whether a row that passes once may fail when it is tested again. */

@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -47,6 +49,7 @@ public final class StoredTable {
 
   private final List<Split> files;
 
+  private final List<Split> cutTombstones;
   private final TaskContext context;
   private final Supplier<DeleteVectors> deleteVectors;
   private final Long2ObjectMap<PreparedShape> giants = new Long2ObjectOpenHashMap<>();
@@ -63,22 +66,37 @@ public final class StoredTable {
     TableSegments held = context.table(id);
     files = held.rows();
     view = held.stratified();
+    cutTombstones = held.tombstones().stream().filter(split -> !split.hidden().isEmpty()).toList();
     deleteVectors =
-        Suppliers.memoize(() -> new DeleteVectors(held.tombstones(), context.memory().cache()));
+        Suppliers.memoize(
+            () ->
+                new DeleteVectors(
+                    held.tombstones().stream().filter(split -> split.hidden().isEmpty()).toList(),
+                    context.memory().cache()));
   }
 
   /**
-   * The rows to leave out: those that are deleted, and those of which that cannot be known here.
-   * Around a move a segment covers more than is held, and a shape that is present only in that
-   * surplus has no tombstone here. Its pairs belong to whoever holds it. The set may be shared, and
-   * is not to be changed.
+   * The rows to leave out: those of other versions, those that are deleted, and those of which that
+   * cannot be known here. Around a move a segment covers more than it speaks for, and a row that is
+   * present only in that surplus may have no tombstone here. The set may be shared, and is not to
+   * be changed.
    */
-  BitSet deleted(Segment segment) {
-    BitSet deleted = segment.foreignRows();
-    if (!segment.onlyPoints() && !view.held().contains(segment.coverage())) {
-      deleted = union(deleted, derived(segment).absentFrom(view.held()));
+  BitSet deleted(Split split) {
+    Segment segment = split.segment();
+    BitSet deleted = union(segment.foreignRows(), split.hidden());
+    // No task looks for points at keys that are not held.
+    if (!split.ranges().contains(segment.coverage())
+        && (!segment.onlyPoints()
+            || segment.coverage().minus(split.ranges()).intersects(view.held()))) {
+      deleted = union(deleted, derived(segment).absentFrom(split.ranges()));
     }
-    return view.tombstones().isEmpty() ? deleted : union(deleted, deleteVectors.get().of(segment));
+    if (!cutTombstones.isEmpty()) {
+      deleted =
+          union(deleted, CutTombstones.deleted(segment, cutTombstones, context.memory().cache()));
+    }
+    return view.tombstones().size() == cutTombstones.size()
+        ? deleted
+        : union(deleted, deleteVectors.get().of(segment));
   }
 
   private static BitSet union(BitSet one, BitSet other) {
@@ -114,20 +132,25 @@ public final class StoredTable {
     return arcs;
   }
 
-  /** Whether one file has all that is here of a part. */
-  boolean hasOneSegmentOf(long part) {
-    return files.stream().filter(split -> split.segment().part() == part).count() == 1;
+  /** Whether no other split here can have a row of this one. */
+  boolean isAlone(Split split) {
+    return files.stream().filter(other -> other.group() == split.group()).count() == 1;
   }
 
-  private List<Segment> shapesOfSamePart(Segment segment) {
+  /** The segments that may have the same shapes as this one, which is among them. */
+  private List<Segment> siblings(Segment segment) {
+    Set<Long> groups = new HashSet<>();
+    files.stream()
+        .filter(split -> split.segment().part() == segment.part())
+        .forEach(split -> groups.add(split.group()));
     return view.rows().stream()
+        .filter(split -> groups.contains(split.group()) && !split.segment().onlyPoints())
         .map(Split::segment)
-        .filter(other -> other.part() == segment.part() && !other.onlyPoints())
         .toList();
   }
 
   private PreparedShape gatherFragments(Segment segment, int row, Box box) {
-    List<Segment> siblings = shapesOfSamePart(segment);
+    List<Segment> siblings = siblings(segment);
     if (siblings.size() == 1) {
       return derived(segment).shape(row, box);
     }

@@ -25,6 +25,11 @@ public record SegmentSchema(List<Type> types, int tiled, Optional<LayerHeader> l
     this(types, tiled, Optional.empty());
   }
 
+  /** The schema without the column of versions, if it has one. */
+  public SegmentSchema ofTable() {
+    return layer.isEmpty() ? this : new SegmentSchema(types.subList(0, types.size() - 1), tiled);
+  }
+
   public static SegmentSchema of(List<Column> columns) {
     return new SegmentSchema(
         columns.stream().map(Column::type).toList(), Column.tiledAmong(columns));

@@ -1,6 +1,7 @@
 package org.geoquilt.storage;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -8,9 +9,9 @@ import org.geoquilt.geometry.KeyRanges;
  * What one node holds of one table at one snapshot. The segments stay open while the task that was
  * given the view runs.
  *
- * @param held the keys at which every part of the table is here; elsewhere rows are missing
- * @param rows the segments with the rows. Those of one part have disjoint ranges, inside {@code
- *     held}, though a shape may be in several
+ * @param held the keys at which every change of the table is here; elsewhere rows are missing
+ * @param rows the segments with the rows. Their ranges lie inside {@code held}. At each key a row
+ *     is in only one of them, though a shape may be in several
  * @param tombstones likewise, the segments with the ids of deleted rows, each present wherever the
  *     row that it deletes is, and with the same home key
  */
@@ -22,14 +23,27 @@ public record TableSegments(KeyRanges held, List<Split> rows, List<Split> tombst
   public TableSegments stratified() {
     List<Split> strata = new ArrayList<>();
     for (Split split : rows) {
-      split.segment.strata().forEach(stratum -> strata.add(new Split(stratum, split.ranges)));
+      split
+          .segment
+          .strata()
+          .forEach(
+              stratum -> strata.add(new Split(stratum, split.ranges, split.group, split.hidden)));
     }
     return new TableSegments(held, strata, tombstones);
   }
 
   /**
    * A segment, and the share of its coverage for which it speaks. A row of it that is not present
-   * anywhere in {@code held} must not be used: it may have been deleted, with no tombstone here.
+   * anywhere in those ranges must not be used: it may have been deleted, with no tombstone here.
+   *
+   * @param group equal for the splits that may have a shape in common
+   * @param hidden the rows of versions that the snapshot does not take from this segment. It is
+   *     shared, and is not to be changed
    */
-  public record Split(Segment segment, KeyRanges ranges) {}
+  public record Split(Segment segment, KeyRanges ranges, long group, BitSet hidden) {
+    /** A split of a load's segment. */
+    public Split(Segment segment, KeyRanges ranges) {
+      this(segment, ranges, segment.part(), new BitSet(0));
+    }
+  }
 }

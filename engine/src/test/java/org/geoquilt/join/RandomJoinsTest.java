@@ -3,6 +3,10 @@ package org.geoquilt.join;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.expression.Expressions.call;
 
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,6 +50,7 @@ import org.geoquilt.plan.WindowCall;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -107,6 +112,16 @@ class RandomJoinsTest {
         .forEach(seed -> new Trial(seed, seed % 4 == 0, true).run(_ -> {}));
   }
 
+  @Test
+  void testJoinsOfLayersThatHoldOtherVersionsToo(@TempDir Path directory) {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        .parallel()
+        .forEach(
+            seed ->
+                new Trial(seed, seed % 5 == 0, seed % 2 == 0)
+                    .runOnLayers(directory.resolve("seed-" + seed)));
+  }
+
   /** A plan, and its rows. */
   private record Known(Plan plan, List<Object[]> rows) {}
 
@@ -135,6 +150,16 @@ class RandomJoinsTest {
           LongStream.rangeClosed(1, 3)
               .mapToObj(id -> new RandomTable(id, random, shapes, place))
               .toList();
+    }
+
+    void runOnLayers(Path directory) {
+      RandomTable stranger =
+          new RandomTable(4, random, shapes, distances == null ? shape -> shape : distances::place);
+      try (Closer closer = Closer.create()) {
+        run(quilt -> quilt.storeInLayers(tables, stranger, directory, closer));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     void run(Consumer<ScatteredCluster> prepare) {

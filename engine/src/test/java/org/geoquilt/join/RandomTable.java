@@ -36,6 +36,7 @@ public final class RandomTable {
   /** Those that are not deleted. The segments have them in disguise. */
   final List<Object[]> rows = new ArrayList<>();
 
+  private final List<Presence> livePresences = new ArrayList<>();
   private boolean hasNulls = true;
   private final List<Part> records = new ArrayList<>();
   private final List<Presence> presences = new ArrayList<>();
@@ -100,6 +101,7 @@ public final class RandomTable {
             part, new SegmentSchema(TYPES, GEOMETRY), Batch.ofRows(TYPES, stored), rowIds, where));
     records.add(new Part(part, false, rowIds.length, KeyRanges.ALL, summary));
     presences.addAll(where);
+
     int deleted = random.nextInt(3) == 0 ? rowIds.length / 4 : 0;
     if (deleted > 0) {
       tombstones.add(
@@ -107,6 +109,13 @@ public final class RandomTable {
               part + 5, LongStream.of(rowIds).limit(deleted).toArray(), where.subList(0, deleted)));
     }
     rows.addAll(added.subList(deleted, added.size()));
+    livePresences.addAll(where.subList(deleted, where.size()));
+  }
+
+  /** A part that deletes every live row, and that the table does not have. */
+  public TestSegments tombstonesOfAll() {
+    return TestSegments.tombstones(
+        10 * id + 9, rows.stream().mapToLong(row -> (Long) row[0]).toArray(), livePresences);
   }
 
   public LongStream homeKeys() {

@@ -6,14 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.storage.layer.CatalogView;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -77,6 +78,7 @@ public final class Catalog implements AutoCloseable {
   /** It makes a version, so it first notes a start, as {@link Lineage.Start} requires. */
   private void upgradeNamespace() {
     if (NamespaceUpgrade.isNeededFor(latest())) {
+      UpgradedParts.write(entries, latest());
       CatalogEntries.retryUntil(
           () -> CoordinatorStarts.tryToAdd(entries, versions.readHead(), List.of()));
       try (Lease lease = openWrite()) {
@@ -91,6 +93,11 @@ public final class Catalog implements AutoCloseable {
                     true));
       }
     }
+  }
+
+  /** The parts that release 0.1 wrote, as it described them. */
+  public List<Part> upgradedParts() {
+    return UpgradedParts.read(entries);
   }
 
   private static List<StoreOperation> firstEntries() {
@@ -265,7 +272,7 @@ public final class Catalog implements AutoCloseable {
     return leases.defer(label);
   }
 
-  /** Opens a write that makes parts but is no load, such as a compaction. */
+  /** Opens a write that is no load, such as the trimming of logs. */
   public Lease openWrite() {
     return openWrite(1);
   }
@@ -312,25 +319,9 @@ public final class Catalog implements AutoCloseable {
         });
   }
 
-  /**
-   * Keeps these tables, and no others, from being compacted until the write ends. It returns the
-   * latest snapshot: any change after that one is decided on an {@link #isFrozen} that knows.
-   */
-  public Snapshot freeze(Lease write, Set<Long> tables) {
-    CatalogEntries.retryUntil(
-        () -> {
-          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          StoreOperation touch =
-              new StoreOperation.Replace(
-                  CatalogEntries.HEAD, CatalogEntries.encode(head.value()), head.revision());
-          requireHeld(write);
-          return entries.apply(List.of(Leases.freezing(write, tables), touch));
-        });
-    return latest();
-  }
-
-  public boolean isFrozen(long table) {
-    return leases.isFrozen(table);
+  /** What workers need to know of the catalog's past. */
+  public CatalogView history() {
+    return new CatalogHistory(entries, versions);
   }
 
   /**

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.storage.layer.Change;
 
 /**
  * One bucket of a version's objects, which are divided by a hash of their oids. A commit writes,
@@ -16,7 +16,7 @@ import org.geoquilt.metadata.proto.CatalogProto;
  * @param chunk the chunk that lists the objects, if they are too many to be listed in the root
  */
 record CatalogPage(
-    int number, List<ChunkedEntry<CatalogObject, Part>> objects, OptionalLong chunk) {
+    int number, List<ChunkedEntry<CatalogObject, Change>> objects, OptionalLong chunk) {
   /** The number of the one page that stands for the list of tables in formats 1 and 2. */
   static final int UNDIVIDED = -1;
 
@@ -45,7 +45,7 @@ record CatalogPage(
 
   CatalogProto.Page listing() {
     CatalogProto.Page.Builder page = CatalogProto.Page.newBuilder().setNumber(number);
-    for (ChunkedEntry<CatalogObject, Part> object : objects) {
+    for (ChunkedEntry<CatalogObject, Change> object : objects) {
       if (object.value() instanceof Table) {
         page.addTables(object.id());
       } else {

@@ -3,7 +3,6 @@ package org.geoquilt.metadata;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
@@ -93,7 +92,7 @@ public final class CatalogSpace {
     return DefinitionQuota.defines(change)
         || (change.before() instanceof Table old
             && change.after() instanceof Table table
-            && !Set.copyOf(old.parts()).containsAll(table.parts()));
+            && (!table.pending().isEmpty() || table.log().version() > old.log().version()));
   }
 
   private static Table withoutNewStatistics(Table old, Table table) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.ColumnIds;
+import org.geoquilt.catalog.CommittedRows;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Table;
@@ -27,6 +28,7 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.WideShape;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.storage.layer.Change;
 import org.geoquilt.tiling.Tile;
 
 /** Tables, parts and tiles as the messages of {@code catalog.proto}, and back. */
@@ -36,8 +38,8 @@ final class ChunkMessages {
 
   private ChunkMessages() {}
 
-  /** The table's parts are left out: they are in the runs. */
-  static CatalogProto.TableIndex tableIndex(Table table, List<Long> partRuns) {
+  /** The table's changes are left out: they are in the runs. */
+  static CatalogProto.TableIndex tableIndex(Table table, List<Long> changeRuns) {
     CatalogProto.TableIndex.Builder index = CatalogProto.TableIndex.newBuilder();
     if (!table.statistics().equals(TableStatistics.NONE)) {
       index.setStatistics(message(table.statistics()));
@@ -53,14 +55,22 @@ final class ChunkMessages {
         .addAllRules(Lists.transform(table.rules(), RuleMessages::message))
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
-        .setRingsExamined(mayHaveGeographyPolygons(table.columns(), table.parts()))
-        .addAllPartRuns(partRuns)
+        .setRingsExamined(mayHaveGeographyPolygons(table.columns(), table.geometry().shapes() > 0))
+        .setLog(ChangeMessages.header(table.log()))
+        .addAllChangeRuns(changeRuns)
+        .setRows(table.rows())
+        .setRowsEverAdded(table.committed().everAdded())
+        .setGeometry(message(table.geometry(), table.rows()))
         .build();
   }
 
-  static Table table(CatalogProto.TableIndex index, List<Part> parts) {
+  /** The parts, which only formats 1 and 2 have, are pending until the upgrade commits them. */
+  static Table table(CatalogProto.TableIndex index, List<Change> changes, List<Part> parts) {
     List<Column> columns = Lists.transform(index.getColumnsList(), ChunkMessages::column);
-    boolean inDoubt = !index.getRingsExamined() && mayHaveGeographyPolygons(columns, parts);
+    boolean inDoubt =
+        !index.getRingsExamined()
+            && mayHaveGeographyPolygons(
+                columns, parts.stream().anyMatch(part -> part.geometry().shapes() > 0));
     return new Table(
         index.getId(),
         index.hasHeader()
@@ -73,6 +83,13 @@ final class ChunkMessages {
                 index.getLastColumnId())
             : ColumnIds.ofNew(columns.size()),
         rules(index),
+        index.hasLog()
+            ? new CommittedRows(
+                ChangeMessages.log(index.getLog(), changes),
+                index.getRows(),
+                index.getRowsEverAdded(),
+                summary(index.getGeometry(), index.getRows()))
+            : CommittedRows.none(index.getId()),
         inDoubt ? parts.stream().map(ChunkMessages::withShapesInDoubt).toList() : parts,
         index.getDeletions(),
         index.getKeyWrites(),
@@ -92,11 +109,11 @@ final class ChunkMessages {
     return rules;
   }
 
-  private static boolean mayHaveGeographyPolygons(List<Column> columns, List<Part> parts) {
+  private static boolean mayHaveGeographyPolygons(List<Column> columns, boolean hasShapes) {
     int tiled = Column.tiledAmong(columns);
     return tiled >= 0
         && columns.get(tiled).type() == Type.GEOGRAPHY
-        && parts.stream().anyMatch(part -> part.geometry().shapes() > 0)
+        && hasShapes
         && !(TypeModifierText.parse(columns.get(tiled)) instanceof TypeModifiers.Shape shape
             && shape.kind() != null
             && WITHOUT_RINGS.contains(shape.kind()));

@@ -21,16 +21,24 @@ final class ForcedRecoveries {
     CatalogEntries.Read<CatalogProto.Identity> before =
         entries.read(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
     CatalogEntries.Read<CatalogProto.Scalar> counter = leases.counter();
+    CatalogEntries.Read<CatalogProto.Root> head =
+        entries.read(CatalogEntries.HEAD, CatalogProto.Root.parser()).orElseThrow();
     CatalogProto.Identity.Builder after =
         before.value().toBuilder().setRecoveries(before.value().getRecoveries() + 1);
     after
         .addLatestRecoveriesBuilder()
         .setToken(ThreadLocalRandom.current().nextLong())
         .setInDoubt(true)
+        .setVersion(head.value().getVersion())
         .setFirstSkippedId(leases.firstOpenId());
     return entries.apply(
         List.of(
             Leases.advance(counter, IDS_SKIPPED),
+            new StoreOperation.Replace(
+                CatalogEntries.HEAD,
+                CatalogEntries.encode(
+                    head.value().toBuilder().setTimeline(after.getRecoveries()).build()),
+                head.revision()),
             new StoreOperation.Replace(
                 CatalogEntries.TOP, CatalogEntries.encode(after.build()), before.revision())));
   }
@@ -55,6 +63,16 @@ final class ForcedRecoveries {
                       CatalogEntries.TOP, CatalogEntries.encode(after.build()), before.revision()));
             })
         .orElse(List.of());
+  }
+
+  /** The version from which the catalog went on after each. An earlier release did not say. */
+  static List<Long> forks(CatalogProto.Identity identity) {
+    int counted = identity.getRecoveries() - identity.getLatestRecoveriesCount();
+    List<Long> forks = new ArrayList<>(Collections.nCopies(counted, Long.MAX_VALUE));
+    identity
+        .getLatestRecoveriesList()
+        .forEach(each -> forks.add(each.hasVersion() ? each.getVersion() : Long.MAX_VALUE));
+    return forks;
   }
 
   /** In order. Those that an earlier release only counted have 0. */

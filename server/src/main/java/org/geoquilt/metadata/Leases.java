@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -139,18 +138,6 @@ final class Leases {
         .value(lease.path(), CatalogProto.Lease.parser())
         .filter(stored -> stored.getToken().equals(lease.holder().getToken()))
         .isPresent();
-  }
-
-  /** The step that makes these the tables that the lease keeps from compaction. */
-  static StoreOperation freezing(Lease lease, Set<Long> tables) {
-    CatalogProto.Lease holder = lease.holder().toBuilder().addAllFrozenTables(tables).build();
-    return new StoreOperation.Replace(
-        lease.path(), CatalogEntries.encode(holder), StoreOperation.ANY);
-  }
-
-  boolean isFrozen(long table) {
-    return entries.values(CatalogEntries.WRITES, CatalogProto.Lease.parser()).stream()
-        .anyMatch(holder -> holder.getFrozenTablesList().contains(table));
   }
 
   void release(Lease lease) {

@@ -1,29 +1,34 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import org.geoquilt.catalog.Part;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 
 /**
- * What garbage collection must leave alone. A part is garbage for good if its id is below {@code
- * firstOpenId} and no snapshot here has it, or if it is superseded.
+ * What garbage collection must leave alone.
  *
  * @param firstOpenId a part with this id or a later one may belong to a write in progress
  * @param snapshots the versions from the oldest that may be pinned to the latest, in order. Of
- *     those that are not pinned, any but the first and the last of a layout may be missing. Only
- *     the latest is sure to have its rules and statistics
- * @param superseded the parts that came and went between two pins, so that nobody can read them
+ *     those that are not pinned, any but the first and the last of a layout may be missing, and
+ *     none has tables. Only the latest is sure to have its rules and statistics
+ * @param superseded committed parts that no pinned snapshot lists, and so nobody can read
  * @param skippedIds those of the parts that another copy of the catalog may name: one that is away,
  *     or that a forced recovery gave up, and that may still be found. They are not garbage
  */
@@ -51,11 +56,17 @@ public record Retention(
     Set<Long> others = new HashSet<>();
     for (Snapshot snapshot : snapshots) {
       Set<Long> ids = pinned.test(snapshot.version()) ? readable : others;
-      snapshot.parts().forEach(part -> ids.add(part.id()));
+      snapshot.listedParts().forEach(part -> ids.add(part.id()));
     }
     others.removeAll(readable);
     others.removeIf(skippedIds::contains);
-    return new Retention(firstOpenId, snapshots, others, skippedIds);
+    return new Retention(
+        firstOpenId,
+        Lists.transform(
+            snapshots,
+            each -> pinned.test(each.version()) ? each : each.withNamespace(Namespace.EMPTY)),
+        others,
+        skippedIds);
   }
 
   /**
@@ -71,23 +82,40 @@ public record Retention(
     return whole.withNamespace(whole.namespace().replace(List.of(), bare));
   }
 
-  /** A layout, and all the readable parts that existed while it did. */
-  public record Era(Layout layout, List<Part> parts) {}
+  /** The logs of all the snapshots. */
+  public Stream<ChangeLog> logs() {
+    Set<ChangeLog> seen = Sets.newIdentityHashSet();
+    return snapshots.stream().flatMap(snapshot -> snapshot.logs().stream()).filter(seen::add);
+  }
 
-  /** The latest first, and in each the parts of later snapshots first. */
+  /** For each storage, the version of its last change in the oldest snapshot that has it. */
+  public Map<Long, Long> horizons() {
+    Map<Long, Long> horizons = new HashMap<>();
+    for (Snapshot snapshot : snapshots) {
+      snapshot.tables().forEach(table -> horizons.putIfAbsent(table.id(), table.log().version()));
+    }
+    return horizons;
+  }
+
+  /**
+   * A layout, and the newest logs that were read under it. Whoever holds them holds the older ones.
+   */
+  public record Era(Layout layout, List<ChangeLog> logs) {}
+
+  /** The latest first, and in each the logs of later snapshots first. */
   public List<Era> eras() {
     List<Era> eras = new ArrayList<>();
     Layout layout = snapshots.getLast().layout();
-    Set<Part> parts = new LinkedHashSet<>();
+    Map<List<Long>, ChangeLog> logs = new LinkedHashMap<>();
     for (Snapshot snapshot : snapshots.reversed()) {
       if (!snapshot.layout().equals(layout)) {
-        eras.add(new Era(layout, List.copyOf(parts)));
+        eras.add(new Era(layout, List.copyOf(logs.values())));
         layout = snapshot.layout();
-        parts.clear();
+        logs.clear();
       }
-      snapshot.parts().stream().filter(part -> !superseded.contains(part.id())).forEach(parts::add);
+      snapshot.logs().forEach(log -> logs.putIfAbsent(List.of(log.storage(), log.floor()), log));
     }
-    eras.add(new Era(layout, List.copyOf(parts)));
+    eras.add(new Era(layout, List.copyOf(logs.values())));
     return eras;
   }
 }

@@ -27,6 +27,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.storage.layer.Change;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
@@ -69,6 +70,11 @@ final class VersionReader {
         CatalogEntries.path(CatalogEntries.VERSIONS, version), CatalogProto.Root.parser());
   }
 
+  /** The newest version that this node has read or written. It asks nothing. */
+  Optional<CatalogVersion> newest() {
+    return Optional.ofNullable(newest);
+  }
+
   /** The highest version that this node has read or written. */
   long highestSeen() {
     CatalogVersion known = newest;
@@ -97,7 +103,7 @@ final class VersionReader {
     }
     List<CatalogObject> removed = new ArrayList<>();
     for (CatalogPage page : unshared.values()) {
-      for (ChunkedEntry<CatalogObject, Part> object : page.objects()) {
+      for (ChunkedEntry<CatalogObject, Change> object : page.objects()) {
         if (added.remove(object.id()) == null) {
           removed.add(object.value());
         }
@@ -125,7 +131,7 @@ final class VersionReader {
         listed.hasChunk() ? OptionalLong.of(listed.getChunk()) : OptionalLong.empty());
   }
 
-  private ChunkedEntry<CatalogObject, Part> definition(long id) {
+  private ChunkedEntry<CatalogObject, Change> definition(long id) {
     return once(
         id,
         () ->
@@ -171,13 +177,26 @@ final class VersionReader {
     return layout(root(version).orElseThrow(VersionReader::forgotten).getLayout()).value();
   }
 
-  private ChunkedEntry<CatalogObject, Part> table(long id) {
+  private ChunkedEntry<CatalogObject, Change> table(long id) {
     return once(
         id,
         () -> {
           CatalogProto.TableIndex index = chunk(id, CatalogProto.TableIndex.parser());
-          List<Chunk<Part>> runs =
-              runs(index.getPartRunsList(), CatalogProto.PartRun.parser(), ChunkMessages::parts);
+          List<Chunk<Part>> parts =
+              index.getPartRunsList().stream()
+                  .map(
+                      run ->
+                          new Chunk<>(
+                              run, ChunkMessages.parts(chunk(run, CatalogProto.PartRun.parser()))))
+                  .toList();
+          List<Chunk<Change>> runs =
+              new ArrayList<>(
+                  runs(
+                      index.getChangeRunsList(),
+                      CatalogProto.ChangeRun.parser(),
+                      ChangeMessages::changes));
+          // These are listed so that they are deleted with the last version that uses them.
+          parts.forEach(run -> runs.add(new Chunk<>(run.id(), List.of())));
           Optional<Chunk<TableRule>> rules =
               index.getRulesList().stream()
                   .filter(CatalogProto.Rule::hasRun)
@@ -188,8 +207,9 @@ final class VersionReader {
           Optional<Chunk<TableStatistics>> statistics = statistics(index);
           Table table =
               rules.isEmpty()
-                  ? ChunkMessages.table(index, joined(runs))
-                  : ChunkMessages.table(index.toBuilder().clearRules().build(), joined(runs))
+                  ? ChunkMessages.table(index, joined(runs), joined(parts))
+                  : ChunkMessages.table(
+                          index.toBuilder().clearRules().build(), joined(runs), joined(parts))
                       .withRules(rules.get().elements());
           return new ChunkedEntry<>(
               id,

@@ -16,10 +16,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
@@ -29,6 +29,7 @@ import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.storage.layer.Change;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
@@ -41,7 +42,7 @@ final class VersionWriter {
   private static final int TILES_PER_CHUNK = 512;
 
   /** Few, because every load rewrites the last chunk. */
-  private static final int PARTS_PER_CHUNK = 32;
+  private static final int CHANGES_PER_CHUNK = 12;
 
   /** Larger rules or statistics have a chunk of their own, so that not every load writes them. */
   private static final int MOST_INLINE_BYTES = 4 << 10;
@@ -60,7 +61,8 @@ final class VersionWriter {
     version = CatalogVersion.of(root, Namespace.EMPTY, Map.of(), layout);
   }
 
-  VersionWriter(CatalogVersion base, Snapshot next) {
+  VersionWriter(CatalogVersion base, Snapshot decided) {
+    Snapshot next = committed(base, decided);
     Map<Integer, CatalogPage> pages = new HashMap<>(base.pages());
     Set<Long> dropped = new HashSet<>();
     Set<Long> kept = new HashSet<>();
@@ -83,9 +85,28 @@ final class VersionWriter {
     CatalogProto.Root.Builder root =
         CatalogProto.Root.newBuilder()
             .setVersion(base.number() + 1)
+            .setTimeline(base.root().getTimeline())
             .setCommittedMicros(Math.max(now(), base.root().getCommittedMicros()))
             .addAllDropped(Sets.difference(dropped, kept));
     version = CatalogVersion.of(storeRoot(root, pages, layout), next.namespace(), pages, layout);
+  }
+
+  /** Makes the pending parts of each table a change of the new version. */
+  private static Snapshot committed(CatalogVersion base, Snapshot decided) {
+    Stream<Table> tables =
+        NamespaceUpgrade.isNeededFor(base.snapshot())
+            ? decided.tables().stream()
+            : decided.namespace().changesSince(base.snapshot().namespace()).stream()
+                .map(Namespace.Change::after)
+                .filter(Table.class::isInstance)
+                .map(Table.class::cast);
+    long version = base.number() + 1;
+    List<Table> changed =
+        tables
+            .filter(table -> !table.pending().isEmpty() || table.log().version() == version)
+            .map(table -> table.committedAt(version, base.root().getTimeline()))
+            .toList();
+    return decided.withNamespace(decided.namespace().replace(List.of(), changed));
   }
 
   private static long now() {
@@ -93,22 +114,22 @@ final class VersionWriter {
   }
 
   /** Stores the objects that have changed, and returns what their pages are to hold. */
-  private Map<Integer, List<ChunkedEntry<CatalogObject, Part>>> changedPages(
+  private Map<Integer, List<ChunkedEntry<CatalogObject, Change>>> changedPages(
       CatalogVersion base, List<Namespace.Change> changes) {
-    Map<Integer, List<ChunkedEntry<CatalogObject, Part>>> pages = new HashMap<>();
-    Function<Integer, List<ChunkedEntry<CatalogObject, Part>>> copyOfPage =
+    Map<Integer, List<ChunkedEntry<CatalogObject, Change>>> pages = new HashMap<>();
+    Function<Integer, List<ChunkedEntry<CatalogObject, Change>>> copyOfPage =
         number ->
             new ArrayList<>(
                 base.pages().containsKey(number) ? base.pages().get(number).objects() : List.of());
-    for (ChunkedEntry<CatalogObject, Part> table : copyOfPage.apply(CatalogPage.UNDIVIDED)) {
+    for (ChunkedEntry<CatalogObject, Change> table : copyOfPage.apply(CatalogPage.UNDIVIDED)) {
       pages.putIfAbsent(CatalogPage.UNDIVIDED, List.of());
       pages.computeIfAbsent(CatalogPage.numberFor(table.value()), copyOfPage).add(table);
     }
     for (Namespace.Change change : changes) {
-      List<ChunkedEntry<CatalogObject, Part>> page =
+      List<ChunkedEntry<CatalogObject, Change>> page =
           pages.computeIfAbsent(CatalogPage.numberFor(change.subject()), copyOfPage);
       int at = Iterables.indexOf(page, entry -> entry.value().equals(change.before()));
-      ChunkedEntry<CatalogObject, Part> old =
+      ChunkedEntry<CatalogObject, Change> old =
           at < 0 ? new ChunkedEntry<>(0, change.subject(), List.of()) : page.remove(at);
       if (change.after() != null) {
         page.add(store(change.after(), old));
@@ -117,7 +138,7 @@ final class VersionWriter {
     return pages;
   }
 
-  private CatalogPage storePage(int number, List<ChunkedEntry<CatalogObject, Part>> objects) {
+  private CatalogPage storePage(int number, List<ChunkedEntry<CatalogObject, Change>> objects) {
     CatalogPage page = new CatalogPage(number, List.copyOf(objects), OptionalLong.empty());
     return objects.size() <= MOST_OBJECTS_IN_ROOT
         ? page
@@ -137,8 +158,8 @@ final class VersionWriter {
     return List.copyOf(operations);
   }
 
-  private ChunkedEntry<CatalogObject, Part> store(
-      CatalogObject object, ChunkedEntry<CatalogObject, Part> old) {
+  private ChunkedEntry<CatalogObject, Change> store(
+      CatalogObject object, ChunkedEntry<CatalogObject, Change> old) {
     return switch (object) {
       case Table table -> storeTable(table, old);
       case Schema schema ->
@@ -150,14 +171,14 @@ final class VersionWriter {
     };
   }
 
-  private ChunkedEntry<CatalogObject, Part> storeTable(
-      Table table, ChunkedEntry<CatalogObject, Part> old) {
-    List<Chunk<Part>> runs =
+  private ChunkedEntry<CatalogObject, Change> storeTable(
+      Table table, ChunkedEntry<CatalogObject, Change> old) {
+    List<Chunk<Change>> runs =
         ListChunking.cut(
-            table.parts(),
+            table.log().changes(),
             old.chunks(),
-            PARTS_PER_CHUNK,
-            parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
+            CHANGES_PER_CHUNK,
+            changes -> new Chunk<>(storeChunk(ChangeMessages.run(changes)), changes));
     Optional<Chunk<TableRule>> rules =
         storeIfLarge(table.rules(), old.rules(), RuleMessages::ruleRun);
     Optional<Chunk<TableStatistics>> statistics =

@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcMethod;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.store.SegmentDigests;
 import org.geoquilt.storage.store.SegmentDigests.Tally;
 
@@ -63,13 +62,12 @@ final class AdoptionVote {
   /** Sets aside the segments that are outvoted. */
   void hold(Snapshot snapshot) {
     patientSince = System.nanoTime();
-    for (Part part : snapshot.parts()) {
+    for (PartRef part : snapshot.listedParts()) {
       digests
-          .files(part.ref())
+          .files(part)
           .forEach(
               (file, coverage) -> {
-                Question question =
-                    new Question(part.ref(), coverage.intersection(part.footprint()));
+                Question question = new Question(part, coverage.intersection(part.footprint()));
                 Set<String> peers = new HashSet<>();
                 snapshot
                     .layout()

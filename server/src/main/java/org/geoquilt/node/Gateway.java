@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
+import org.geoquilt.cluster.replication.ChangeLogService;
 import org.geoquilt.cluster.warmup.JitWarmUp;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
@@ -92,6 +93,7 @@ public final class Gateway {
             CachedClusterDirectory.forGateway(catalog),
             MemoryBudget.ofNode(node.volume().resolve("spill")));
     driver.serveOn(node.server());
+    ChangeLogService.serve(node.server(), catalog);
     ControlClient control = new ControlClient(catalog, node.client());
     LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));

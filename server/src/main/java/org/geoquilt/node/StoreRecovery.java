@@ -2,14 +2,18 @@ package org.geoquilt.node;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.replication.ChangeLogService;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lineage;
@@ -48,7 +52,13 @@ final class StoreRecovery {
             node.catalog().members().relocate(node.name(), node.address().toString());
             return true;
           });
-      new SegmentMigration(segments, cluster, expectations(latest)).run();
+      new SegmentMigration(
+              segments,
+              cluster,
+              expectations(
+                  latest,
+                  node.retryUntilPresent(() -> Optional.of(node.catalog().upgradedParts()))))
+          .run();
     }
     vote.open();
     if (lineage.isLegacy()) {
@@ -66,10 +76,23 @@ final class StoreRecovery {
           "no lineage file says whose directory this is, so no segment of release 0.1 was adopted. If it is this cluster's, create {} and restart",
           lineage.voucher(cluster));
     }
-    store.setAsideStrays(latest.parts().stream().map(Part::ref).toList());
+    store.setAsideStrays(latest.listedParts());
+    node.retryUntil(
+        () -> {
+          followCatalog(node, store);
+          return true;
+        });
     // A store forgets its promises when it stops, but none was for a version still to come.
     store.promise(latest.version());
     return store;
+  }
+
+  private static void followCatalog(Node node, SegmentStore store) {
+    try {
+      store.layers().follow(new ChangeLogService(node.catalog(), node.client()));
+    } catch (IllegalStateException e) {
+      throw new IllegalStateException(e.getMessage() + ". " + Lineage.REMEDY, e);
+    }
   }
 
   private static Snapshot current(Catalog catalog) {
@@ -78,10 +101,17 @@ final class StoreRecovery {
     }
   }
 
-  private static Map<Long, SegmentMigration.Expectation> expectations(Snapshot snapshot) {
+  private static Map<Long, SegmentMigration.Expectation> expectations(
+      Snapshot snapshot, List<Part> upgraded) {
+    Map<Long, Part> byId = Maps.uniqueIndex(upgraded, Part::id);
     Map<Long, SegmentMigration.Expectation> parts = new HashMap<>();
     for (Table table : snapshot.tables()) {
-      for (Part part : table.parts()) {
+      for (Part part :
+          table
+              .log()
+              .listedParts()
+              .flatMap(listed -> Stream.ofNullable(byId.get(listed.id())))
+              .toList()) {
         SegmentSchema schema =
             part.tombstones() ? SegmentSchema.TOMBSTONES : SegmentSchema.of(table.columns());
         Box extent = part.tombstones() ? Box.EVERYWHERE : part.geometry().extent();

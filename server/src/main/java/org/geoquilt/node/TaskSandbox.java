@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.Task;
@@ -26,6 +25,7 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.storage.buffer.BufferPool;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -99,9 +99,9 @@ final class TaskSandbox {
   private void linkSegments(Task task, SegmentRefs refs) throws IOException {
     Path links = Files.createDirectories(directory.resolve(SandboxMain.SEGMENTS));
     for (byte[] encoded : task.tables().values()) {
-      for (Part part : RecordCodec.of(Table.class).decode(encoded).parts()) {
-        refs.link(part.id(), links);
-      }
+      ChangeLog log = RecordCodec.of(Table.class).decode(encoded).log();
+      refs.catchUp(log, task.snapshot());
+      refs.link(log, links);
     }
   }
 

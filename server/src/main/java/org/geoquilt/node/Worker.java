@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
-import org.geoquilt.cluster.replication.Consolidator;
+import org.geoquilt.cluster.replication.LayerService;
 import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.warmup.IndexPrebuilder;
 import org.geoquilt.cluster.warmup.JitWarmUp;
@@ -21,8 +21,6 @@ import org.geoquilt.storage.store.SegmentStore;
 /** A node that stores segments and runs tasks on them. */
 public final class Worker {
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(15);
-
-  private static final Duration CONSOLIDATION_PAUSE = Duration.ofSeconds(10);
 
   private Worker() {}
 
@@ -52,11 +50,9 @@ public final class Worker {
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
     IndexPrebuilder prebuilder =
         new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
-    node.own(
-        new SegmentService(
-            store, node.server(), node.routes(), tasks::isBusy, _ -> {}, prebuilder::afterMerging));
-    node.repeatRarely(
-        "join segments", CONSOLIDATION_PAUSE, new Consolidator(store, tasks::isBusy)::step);
+    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy));
+    store.afterMerging(prebuilder::afterMerging);
+    node.own(new LayerService(store, node.server(), tasks::isBusy));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -27,6 +26,7 @@ import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreCopy;
 import org.geoquilt.node.StoredRelease;
+import org.geoquilt.storage.PartRef;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,7 +96,8 @@ class CatalogMigrationTest {
         .hasSize(7);
     assertThat(catalog.lineage().orElseThrow().starts()).hasSize(5);
     assertThat(catalog.retention().snapshots()).hasSizeGreaterThan(1);
-    assertThat(catalog.latest().requireTable("spots").parts()).anyMatch(Part::tombstones);
+    assertThat(catalog.latest().requireTable("spots").log().listedParts())
+        .anyMatch(PartRef::tombstones);
     assertThat(catalog.latest().requireTable("rivers").geometry().giants()).isEqualTo(2);
   }
 
@@ -181,7 +182,12 @@ class CatalogMigrationTest {
     Snapshot old = new Catalog(new MemoryEnsemble(stopped(format)).connect()).latest();
     Snapshot upgraded = new Catalog(migrated(format).connect()).latest();
 
-    assertThat(upgraded.parts()).isEqualTo(old.parts());
+    assertThat(upgraded.listedParts())
+        .isNotEmpty()
+        .isEqualTo(old.logs().stream().flatMap(log -> log.pending().stream()).toList());
+    assertThat(upgraded.tables())
+        .extracting(Table::rows)
+        .isEqualTo(Lists.transform(old.tables(), Table::rows));
     assertThat(upgraded.tables())
         .extracting(Table::oid)
         .isEqualTo(Lists.transform(old.tables(), Table::id));
@@ -250,10 +256,9 @@ class CatalogMigrationTest {
     assertThat(root.getTablesList()).isNotEmpty();
     for (long id : root.getTablesList()) {
       CatalogProto.TableIndex index = chunk(entries, id, CatalogProto.TableIndex.parser());
-      Table table = ChunkMessages.table(index, List.of());
+      Table table = ChunkMessages.table(index, List.of(), List.of());
       assertThat(
-              ChunkMessages.table(
-                  ChunkMessages.tableIndex(table, index.getPartRunsList()), List.of()))
+              ChunkMessages.table(ChunkMessages.tableIndex(table, List.of()), List.of(), List.of()))
           .isEqualTo(table);
       for (long run : index.getPartRunsList()) {
         CatalogProto.PartRun parts = chunk(entries, run, CatalogProto.PartRun.parser());

@@ -181,7 +181,7 @@ class CatalogSpaceTest {
           .extracting("state")
           .isEqualTo(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
     }
-    commit(latest -> latest.withTable(table.withParts(List.of())));
+    commit(latest -> latest.withTable(table.since(table)));
     commit(latest -> latest.withoutTable(table.id()));
     assertThat(coordinator.latest().tables()).isEmpty();
   }

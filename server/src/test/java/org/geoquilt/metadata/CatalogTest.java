@@ -23,6 +23,8 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.Test;
@@ -35,9 +37,8 @@ class CatalogTest {
 
   static Snapshot withPart(Snapshot base, long id) {
     Table table = base.table("t").orElse(new Table(0, "t", List.of(), List.of()));
-    List<Part> parts = new ArrayList<>(table.parts());
-    parts.add(new Part(id, false, 1, KeyRanges.ALL, GeometrySummary.NONE));
-    return base.withTable(table.withParts(parts));
+    return base.withTable(
+        table.withPending(List.of(new Part(id, false, 1, KeyRanges.ALL, GeometrySummary.NONE))));
   }
 
   private static LoadRecord commit(Catalog catalog, Lease lease, String label) {
@@ -52,7 +53,7 @@ class CatalogTest {
   }
 
   private static List<Long> partsOf(Snapshot snapshot) {
-    return snapshot.tables().stream().flatMap(t -> t.parts().stream()).map(Part::id).toList();
+    return snapshot.listedParts().stream().map(PartRef::id).toList();
   }
 
   private void failWith(Fault... faults) {
@@ -269,7 +270,13 @@ class CatalogTest {
     List<SnapshotPin> pins = new ArrayList<>();
     for (long id = 1; id <= 6; id++) {
       long part = id;
-      other.update(term, base -> new CatalogChange(withPart(base.withoutTable(0), part)));
+      other.update(
+          term,
+          base ->
+              new CatalogChange(
+                  withPart(
+                      base.table(0).map(old -> base.withTable(old.since(old))).orElse(base),
+                      part)));
       if (id == 1 || id == 4) {
         pins.add(writer.pin());
       }
@@ -278,8 +285,8 @@ class CatalogTest {
     assertThat(other.retention().superseded()).doesNotContain(1L, 4L, 5L, 6L);
     writer.maintain();
     assertThat(other.retention().superseded()).containsExactlyInAnyOrder(2L, 3L, 5L);
-    assertThat(other.retention().eras().getFirst().parts())
-        .extracting(Part::id)
+    assertThat(other.retention().eras().getFirst().logs().stream().flatMap(ChangeLog::listedParts))
+        .extracting(PartRef::id)
         .containsExactly(6L, 4L, 1L);
 
     pins.getLast().close();

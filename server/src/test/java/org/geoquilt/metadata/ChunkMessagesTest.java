@@ -23,14 +23,17 @@ class ChunkMessagesTest {
     GeometrySummary summary = GeometrySummary.of(giant, Presence.of(giant, 1));
     List<Part> parts = List.of(new Part(1, false, 1, KeyRanges.ALL, summary));
 
-    Table old = ChunkMessages.table(index(Type.GEOGRAPHY).build(), parts);
+    Table old = ChunkMessages.table(index(Type.GEOGRAPHY).build(), List.of(), parts);
     assertThat(old.geometry().bulge()).isEqualTo(Geodesy.UNBOUNDED);
     assertThat(old.geometry())
         .usingRecursiveComparison()
         .ignoringFields("bulge")
         .isEqualTo(summary);
-    assertThat(ChunkMessages.table(index(Type.GEOMETRY).build(), parts).parts()).isEqualTo(parts);
-    assertThat(ChunkMessages.table(ChunkMessages.tableIndex(old, List.of()), parts).parts())
+    assertThat(ChunkMessages.table(index(Type.GEOMETRY).build(), List.of(), parts).pending())
+        .isEqualTo(parts);
+    assertThat(
+            ChunkMessages.table(ChunkMessages.tableIndex(old, List.of()), List.of(), parts)
+                .pending())
         .isEqualTo(parts);
   }
 
@@ -46,20 +49,25 @@ class ChunkMessagesTest {
     GeometrySummary summary = GeometrySummary.of(shell, Presence.of(shell, 1));
     List<Part> parts = List.of(new Part(1, false, 1, KeyRanges.ALL, summary));
 
-    assertThat(ChunkMessages.table(index(Type.GEOGRAPHY).build(), parts).geometry().bulge())
+    assertThat(
+            ChunkMessages.table(index(Type.GEOGRAPHY).build(), List.of(), parts).geometry().bulge())
         .as("how far searches reach")
         .isGreaterThanOrEqualTo(Geodesy.bulge(whole));
 
     CatalogProto.TableIndex.Builder ofLines = index(Type.GEOGRAPHY);
     ofLines.getColumnsBuilder(0).addModifiers("LineString");
-    assertThat(ChunkMessages.table(ofLines.build(), parts).parts()).isEqualTo(parts);
+    assertThat(ChunkMessages.table(ofLines.build(), List.of(), parts).pending()).isEqualTo(parts);
   }
 
   @Test
   void anArrayThatWasStoredWithModifiersHasNone() {
     CatalogProto.TableIndex.Builder stored = index(Type.NUMERIC.array());
     stored.getColumnsBuilder(0).addModifiers("4").addModifiers("1");
-    assertThat(ChunkMessages.table(stored.build(), List.of()).columns().getFirst().modifiers())
+    assertThat(
+            ChunkMessages.table(stored.build(), List.of(), List.of())
+                .columns()
+                .getFirst()
+                .modifiers())
         .isEmpty();
   }
 

@@ -191,7 +191,7 @@ class CopyPinsTest {
       commit(1);
       catalog.acceptLoss();
     }
-    long part = catalog.latest().parts().getFirst().id();
+    long part = catalog.latest().listedParts().getFirst().id();
     commit(100, (base, _) -> base.withoutTable(0));
     assertThat(catalog.retention().skippedIds().contains(part)).as("is kept for good").isFalse();
   }

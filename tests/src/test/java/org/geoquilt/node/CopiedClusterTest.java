@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.metadata.Lineage;
@@ -29,6 +28,7 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.Incarnations;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.PartRef;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,7 @@ class CopiedClusterTest {
   private static final String COORDINATOR = "coordinator-1";
   private static final String WORKER = "worker-1";
   private static final Duration LIMIT = Duration.ofMinutes(1);
-  private static final SegmentProtocol.Parts NOTHING = new SegmentProtocol.Parts(List.of());
+  private static final SegmentProtocol.Logs NOTHING = new SegmentProtocol.Logs(List.of());
 
   private final TestCluster original = new TestCluster(1);
   @TempDir private Path scratch;
@@ -58,7 +58,9 @@ class CopiedClusterTest {
     original.start(COORDINATOR, WORKER);
     run(original, "CREATE TABLE later AS SELECT * FROM t");
     Set<Long> parts =
-        original.catalog().latest().parts().stream().map(Part::id).collect(Collectors.toSet());
+        original.catalog().latest().listedParts().stream()
+            .map(PartRef::id)
+            .collect(Collectors.toSet());
     // The operator calls it a move, and then starts the original again all the same.
     original.kill(COORDINATOR);
 

@@ -14,10 +14,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.session.SqlClient;
+import org.geoquilt.storage.PartRef;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +42,7 @@ class ForeignSegmentsTest {
       }
       analyst.run("CREATE TABLE t AS SELECT " + value + " AS n");
     }
-    assertThat(catalog.latest().parts()).extracting(Part::id).containsExactly(101L);
+    assertThat(catalog.latest().listedParts()).extracting(PartRef::id).containsExactly(101L);
   }
 
   private void saveAnotherClustersWorker() throws IOException, SQLException {

@@ -117,8 +117,10 @@ class SickWorkerTest {
             .latest()
             .table("spare")
             .orElseThrow()
-            .parts()
-            .getFirst()
+            .log()
+            .listedParts()
+            .findFirst()
+            .orElseThrow()
             .id();
     WORKERS.forEach(worker -> cluster.disk(worker).failWrites(FULL));
     await(

@@ -21,7 +21,7 @@ class ManySridsTest {
           "INSERT INTO many SELECT i, ST_SetSRID(ST_Point(i, i), 2000) FROM generate_series(3001, 3100) i");
       client.run("CREATE TABLE one AS SELECT * FROM many WHERE i IN (2000, 3050)");
       try (SnapshotPin pin = cluster.catalog().pin()) {
-        assertThat(pin.snapshot().parts()).allMatch(part -> part.geometry().srids().size() < 40);
+        assertThat(pin.snapshot().tables()).allMatch(table -> table.geometry().srids().size() < 40);
       }
 
       assertThat(client.failure(JOIN))

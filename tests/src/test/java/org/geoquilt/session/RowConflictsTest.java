@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.geoquilt.catalog.Part;
+import org.geoquilt.cluster.controller.LayerWatch;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -52,8 +52,7 @@ class RowConflictsTest {
   }
 
   private static void awaitMerge() {
-    TestCluster.await(
-        () -> CLUSTER.catalog().latest().parts().stream().noneMatch(Part::tombstones));
+    LayerWatch.awaitOneLayer(CLUSTER, "plots");
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import org.geoquilt.cluster.controller.LayerWatch;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -118,19 +119,19 @@ class TransactionsTest {
     bob.run("INSERT INTO plots VALUES (3, NULL)");
     bob.run("CREATE TABLE copies AS SELECT * FROM plots");
     bob.run("INSERT INTO copies VALUES (4, NULL)");
-    awaitOnePart("copies");
+    LayerWatch.awaitOneLayer(CLUSTER, "copies");
 
     ann.run("COMMIT");
 
     assertThat(bob.run(IDS)).containsExactly("3", "5");
-    awaitOnePart("plots");
+    LayerWatch.awaitOneLayer(CLUSTER, "plots");
   }
 
   @Test
   void aTruncationFollowsACompactionSinceItsSnapshot() throws SQLException {
     bob.run("INSERT INTO plots VALUES (3, NULL)");
     ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE copies (id int)");
-    awaitOnePart("plots");
+    LayerWatch.awaitOneLayer(CLUSTER, "plots");
     ann.run("TRUNCATE plots");
     bob.run("INSERT INTO plots VALUES (4, NULL)");
 
@@ -143,13 +144,13 @@ class TransactionsTest {
   void aLateTruncationRemovesEarlierLoadsIfItSeesThemAndOtherwiseFails() throws SQLException {
     ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO plots VALUES (5, NULL)");
     bob.run("INSERT INTO plots VALUES (3, NULL)");
-    awaitOnePart("plots");
+    LayerWatch.awaitOneLayer(CLUSTER, "plots");
     assertThat(ann.failure("TRUNCATE plots")).isEqualTo("40001");
     assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
 
     ann.run("ROLLBACK; BEGIN; INSERT INTO plots VALUES (5, NULL)");
     bob.run("INSERT INTO plots VALUES (4, NULL)");
-    awaitOnePart("plots");
+    LayerWatch.awaitOneLayer(CLUSTER, "plots");
     ann.run("TRUNCATE plots; INSERT INTO plots VALUES (6, NULL); TRUNCATE plots");
     ann.run("INSERT INTO plots VALUES (7, NULL)");
     assertThat(ann.run(IDS)).containsExactly("7");
@@ -157,17 +158,6 @@ class TransactionsTest {
     ann.run("COMMIT");
 
     assertThat(bob.run(IDS)).containsExactly("7");
-  }
-
-  private static void awaitOnePart(String table) {
-    TestCluster.await(
-        () ->
-            CLUSTER
-                .catalog()
-                .latest()
-                .table(table)
-                .map(found -> found.parts().size() == 1)
-                .orElse(false));
   }
 
   @Test

@@ -124,7 +124,7 @@ class UniqueKeysTest {
       ann.run("INSERT INTO owners VALUES (%d, 'owner %<d')".formatted(id));
     }
     ann.run("COMMIT");
-    assertThat(CLUSTER.catalog().latest().parts()).hasSizeLessThanOrEqualTo(2);
+    assertThat(CLUSTER.catalog().latest().listedParts()).hasSizeLessThanOrEqualTo(2);
   }
 
   @ParameterizedTest

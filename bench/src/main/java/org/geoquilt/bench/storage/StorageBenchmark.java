@@ -12,10 +12,10 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.PartSorter;
 import org.locationtech.jts.geom.Geometry;
@@ -48,7 +48,7 @@ public final class StorageBenchmark {
       try (var refs = store.newRefs()) {
         timeReading(store, parts, refs.view(parts).rows().getFirst().segment());
       }
-      store.trim(1, KeyRanges.NONE, 0, () -> {});
+      store.discard(1, 0);
     }
   }
 

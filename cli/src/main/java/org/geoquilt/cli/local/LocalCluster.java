@@ -319,7 +319,7 @@ public final class LocalCluster {
             .filter(worker -> worker.up() && !worker.draining())
             .map(Member::name)
             .toList();
-    return latest.tables().stream().anyMatch(table -> !table.parts().isEmpty())
+    return !latest.logs().isEmpty()
         || (latest.layout().rangesByWorker().keySet().containsAll(wanted)
             && latest.layout().tiles().size() >= catalog.minTiles());
   }

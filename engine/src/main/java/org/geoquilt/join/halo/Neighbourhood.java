@@ -97,10 +97,10 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
       }
     }
     for (int i = 0; i < ofShapes.size(); i++) {
-      long part = ofShapes.get(i).scan().segment.part();
+      boolean isAlone = ofShapes.get(i).scan().isAllOfItsPart;
       List<SideIndex> earlier =
           ofShapes.subList(0, i).stream()
-              .filter(other -> other.scan().segment.part() == part)
+              .filter(other -> !isAlone && !other.scan().isAllOfItsPart)
               .toList();
       stored.add(
           new StoredNeighbours(ofShapes.get(i), earlier, halo.longEdged, giants, metric, bulge));

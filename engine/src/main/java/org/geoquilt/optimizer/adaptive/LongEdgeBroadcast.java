@@ -1,7 +1,6 @@
 package org.geoquilt.optimizer.adaptive;
 
 import java.util.List;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -96,11 +95,7 @@ public record LongEdgeBroadcast(Snapshot snapshot, TaskContext gateway, List<Dou
   /** Null if they are too many, or cannot be had: the query itself may never reach those rows. */
   private JoinSide.LongEdgedRows collect(JoinEdge edge, double bulge) {
     long table = ((JoinSide.IndexedSide) edge.side()).scan().table();
-    KeyRanges ranges =
-        snapshot.table(table).orElseThrow().parts().stream()
-            .filter(part -> part.geometry().bulge() > bulge)
-            .map(Part::footprint)
-            .reduce(KeyRanges.NONE, KeyRanges::union);
+    KeyRanges ranges = snapshot.table(table).orElseThrow().footprint();
     HaloScan scan = HaloScan.of(edge, bulge);
     BufferedRows held = new BufferedRows(scan.types());
     try (BatchSource rows = gateway.delegate(ranges, scan)) {

@@ -30,13 +30,6 @@ final class PackedBlobs implements Blobs {
     return blocks.slice(from, end(entry, from));
   }
 
-  @Override
-  public SoundBytes soundBytes(int row) {
-    int entry = entryOf(row);
-    long from = start(entry);
-    return SoundBytes.of(blocks, from, end(entry, from));
-  }
-
   /** A row's bytes, as an array of the caller's own. */
   byte[] copy(int row) {
     return entry(entryOf(row));

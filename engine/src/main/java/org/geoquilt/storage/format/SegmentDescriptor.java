@@ -26,7 +26,7 @@ import org.geoquilt.storage.SegmentSchema;
  * Identity    := Cluster:i128 Part:i64 Nonce:i64             {@link PartIdentity}
  * Coverage    := Count:i32 Bound:i64*
  * Schema      := Count:i32 TypeOid:i32* Tiled:i32
- * Layer       := From:i64 Through:i64 Oldest:i64 Timeline:i64 Count:i32 ColumnId:i32*   {@link LayerHeader}
+ * Layer       := From:i64 Through:i64 Oldest:i64              {@link LayerHeader}
  * Packing     := Offset:i64 Least:i64 Greatest:i64           one for each number of {@link SegmentFields}
  * BlobPacking := Offset:i64 Entries:i32 Dictionary:i8 Packing Packing         one for each blob
  * </pre>
@@ -138,18 +138,10 @@ public record SegmentDescriptor(
     out.writeLong(layer.from());
     out.writeLong(layer.through());
     out.writeLong(layer.oldest());
-    out.writeLong(layer.timeline());
-    out.writeInt(layer.columnIds().size());
-    layer.columnIds().forEach(out::writeInt);
   }
 
   private static LayerHeader readLayer(ByteArrayDataInput in) {
-    return new LayerHeader(
-        in.readLong(),
-        in.readLong(),
-        in.readLong(),
-        in.readLong(),
-        repeat(in.readInt(), in::readInt));
+    return new LayerHeader(in.readLong(), in.readLong(), in.readLong());
   }
 
   private static NumberPacking read(ByteArrayDataInput in) {

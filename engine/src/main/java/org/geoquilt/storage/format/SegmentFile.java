@@ -1,5 +1,6 @@
 package org.geoquilt.storage.format;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.geoquilt.storage.format.Blocks.FLOAT;
 import static org.geoquilt.storage.format.Blocks.LONG;
 import static org.geoquilt.storage.format.SegmentFields.FORM;
@@ -138,6 +139,14 @@ public final class SegmentFile implements Segment {
 
   public SegmentFields fields() {
     return fields;
+  }
+
+  /**
+   * The version at which each row came to its table. Only the segment of a merged layer has them.
+   */
+  public Numbers versions() {
+    checkState(schema().layer().isPresent(), "a load's segment has no versions");
+    return numbers[SegmentFields.values(schema().types().size() - 1)];
   }
 
   public SegmentSchema schema() {

@@ -1,54 +1,106 @@
 package org.geoquilt.storage.layer;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.LayerHeader;
-import org.geoquilt.storage.format.NumberPacking;
-import org.geoquilt.storage.format.Numbers;
-import org.geoquilt.storage.format.SegmentFields;
-import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.PartRef;
 
 /**
  * Every row and tombstone that a table's changes in an interval of versions have put in some key
- * ranges. A layer without files vouches that there were none.
- *
- * <p>The layer of a single change consists of the segments that its load wrote. They were written
- * before their version was known, so the header comes from the catalog. A merged layer has one file
- * of rows and one of tombstones, which store the header and each row's version.
+ * ranges. A layer without pieces vouches that there were none. At each key, a row is in only one
+ * piece.
  */
-public record Layer(
-    KeyRanges keys, LayerHeader header, List<SegmentFile> rows, List<SegmentFile> tombstones) {
+public record Layer(KeyRanges keys, LayerHeader header, List<Piece> pieces) {
   public Layer {
-    rows = List.copyOf(rows);
-    tombstones = List.copyOf(tombstones);
-    for (SegmentFile file : Iterables.concat(rows, tombstones)) {
-      checkArgument(file.coverage().contains(keys), "a file lacks some of the layer's keys");
+    pieces = List.copyOf(pieces);
+  }
+
+  static Layer blank(KeyRanges keys, long from, long through) {
+    return new Layer(keys, new LayerHeader(from, through, 0), List.of());
+  }
+
+  /** Joins layers that have each version of one interval exactly once at the same keys. */
+  static Layer joining(List<Layer> layers) {
+    KeyRanges keys = KeyRanges.NONE;
+    long from = Long.MAX_VALUE;
+    long through = 0;
+    long oldest = 0;
+    Map<Piece, KeyRanges> pieces = new LinkedHashMap<>();
+    for (Layer layer : layers) {
+      keys = keys.union(layer.keys);
+      from = Math.min(from, layer.from());
+      through = Math.max(through, layer.through());
+      oldest = Math.max(oldest, layer.header.oldest());
+      layer.pieces.forEach(
+          piece -> pieces.merge(piece.at(KeyRanges.NONE), piece.keys(), KeyRanges::union));
     }
-  }
-
-  /** The layer that these two files were written as. One file alone says nothing. */
-  public static Layer ofMerged(SegmentFile rows, SegmentFile tombstones) {
-    checkArgument(
-        rows.schema().layer().isPresent()
-            && rows.schema().layer().equals(tombstones.schema().layer())
-            && rows.identity().equals(tombstones.identity())
-            && rows.coverage().equals(tombstones.coverage()),
-        "the files are not of one layer");
     return new Layer(
-        rows.coverage(), rows.schema().layer().orElseThrow(), List.of(rows), List.of(tombstones));
+        keys,
+        new LayerHeader(from, through, oldest),
+        pieces.entrySet().stream().map(piece -> piece.getKey().at(piece.getValue())).toList());
   }
 
-  /** The version that added each row or tombstone of one of this layer's files. */
-  public Numbers versions(SegmentFile file) {
-    return file.schema().layer().isPresent()
-        ? file.fields().number(SegmentFields.values(file.schema().types().size() - 1))
-        : constant(header.through());
+  public long from() {
+    return header.from();
   }
 
-  static Numbers constant(long value) {
-    return new NumberPacking.Computed(value, value, _ -> value);
+  public long through() {
+    return header.through();
+  }
+
+  public List<PartRef> parts() {
+    return Lists.transform(pieces, Piece::part);
+  }
+
+  /** The same keys and versions, in merged parts that hold nothing else. */
+  public Layer storedAs(List<PartRef> merged) {
+    return new Layer(
+        keys, header, merged.stream().map(part -> Piece.whole(part, Piece.OWN_VERSIONS)).toList());
+  }
+
+  /** The share of the layer at these keys, which may be none. */
+  public Layer within(KeyRanges some) {
+    if (some.contains(keys)) {
+      return this;
+    }
+    KeyRanges kept = keys.intersection(some);
+    return new Layer(
+        kept,
+        header,
+        pieces.stream()
+            .filter(piece -> piece.keys().intersects(kept))
+            .map(piece -> piece.at(piece.keys().intersection(kept)))
+            .toList());
+  }
+
+  /** The share of the layer for which a disk with this coverage of each part has all the rows. */
+  public Layer held(Function<PartRef, KeyRanges> coverage) {
+    return within(PartRef.held(parts(), coverage));
+  }
+
+  /** Only the versions in (from, through], of which the layer must have some. */
+  Layer cut(long from, long through) {
+    if (from <= from() && through() <= through) {
+      return this;
+    }
+    long after = from <= from() ? 0 : from;
+    long newest = through() <= through ? Long.MAX_VALUE : through;
+    return new Layer(
+        keys,
+        new LayerHeader(Math.max(from, from()), Math.min(through, through()), header.oldest()),
+        pieces.stream().flatMap(piece -> piece.cut(after, newest).stream()).toList());
+  }
+
+  /** Lets a rewrite drop the rows that were deleted at or before the horizon. */
+  Layer expiring(long horizon) {
+    if (horizon <= from() || parts().stream().noneMatch(PartRef::tombstones)) {
+      return this;
+    }
+    long oldest = Math.max(header.oldest(), Math.min(horizon, through()));
+    return new Layer(keys, new LayerHeader(from(), through(), oldest), pieces);
   }
 }

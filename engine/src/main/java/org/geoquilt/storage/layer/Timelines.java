@@ -1,50 +1,58 @@
 package org.geoquilt.storage.layer;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.collect.ImmutableSortedMap;
-import org.geoquilt.storage.LayerHeader;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The history of a catalog, as PostgreSQL's timelines record it. A catalog that comes back from old
- * disks gives the same versions to other changes. So whoever starts to commit draws a random
- * timeline, and a layer counts only if its last version was committed in the timeline that it
- * names.
+ * The history of a catalog, much as PostgreSQL's timelines record it. A catalog that comes back
+ * from old disks gives the same versions to other changes. That takes a start of its coordinators,
+ * and each start draws a random token, so two histories show where they parted.
  *
- * @param byFirstVersion each timeline, under the first version that was committed in it
- * @param latest the catalog's version when this was read. A later one may be of an unknown timeline
+ * @param catalog its identity, in which a clone differs from its original
+ * @param forks the version from which it went on after each forced recovery. Each ends a timeline
+ * @param version of the catalog when this was read
+ * @param starts the latest ones, in order
  */
-public record Timelines(ImmutableSortedMap<Long, Long> byFirstVersion, long latest) {
+public record Timelines(String catalog, List<Long> forks, long version, List<Start> starts) {
+  /** A coordinator's start, and the version of the catalog at that moment. */
+  public record Start(long number, long token, long version) {}
+
+  /** For layers that are only read, by a store without a catalog. */
+  public static final Timelines UNKNOWN = new Timelines("", List.of(), 0, List.of());
+
   public Timelines {
-    checkArgument(byFirstVersion.containsKey(0L), "no timeline has the first versions");
+    forks = List.copyOf(forks);
+    starts = List.copyOf(starts);
   }
 
-  public static Timelines beginningWith(long timeline) {
-    return new Timelines(ImmutableSortedMap.of(0L, timeline), 0);
+  /** Whether an operator has given the earlier history up, by a forced recovery or a clone. */
+  boolean supersedes(Timelines earlier) {
+    return current() > earlier.current() || !catalog.equals(earlier.catalog);
   }
 
-  /** The history after the last timeline has committed up to this version. */
-  public Timelines advancedTo(long version) {
-    return new Timelines(byFirstVersion, version);
+  /** The last version that means the same in both histories. */
+  long lastSharedVersion(Timelines earlier) {
+    long firstListed = starts.isEmpty() ? 0 : starts.getFirst().number;
+    long lastShared =
+        starts.stream()
+            .filter(earlier.starts::contains)
+            .mapToLong(Start::number)
+            .max()
+            .orElse(firstListed - 1);
+    return Stream.concat(starts.stream(), earlier.starts.stream())
+        .filter(start -> start.number > lastShared)
+        .mapToLong(Start::version)
+        .reduce(Longs.min(version, earlier.version, endOf(earlier.current())), Math::min);
   }
 
-  /** The history in which this version and all later ones belong to a new timeline. */
-  public Timelines forkedAt(long version, long timeline) {
-    return new Timelines(
-        ImmutableSortedMap.<Long, Long>naturalOrder()
-            .putAll(byFirstVersion.headMap(version))
-            .put(version, timeline)
-            .buildOrThrow(),
-        version - 1);
+  /** The number of the timeline in which the catalog commits now. */
+  int current() {
+    return forks.size();
   }
 
-  public long timelineOf(long version) {
-    checkArgument(version <= latest, "the timeline of version %s is not known", version);
-    return byFirstVersion.floorEntry(version).getValue();
-  }
-
-  /** Whether the layer's changes are all in this history. */
-  public boolean includes(LayerHeader layer) {
-    return layer.through() <= latest && timelineOf(layer.through()) == layer.timeline();
+  /** The last version of a timeline that the catalog has not given up. */
+  long endOf(int timeline) {
+    return forks.stream().skip(timeline).reduce(Long.MAX_VALUE, Math::min);
   }
 }

@@ -3,6 +3,7 @@ package org.geoquilt.storage.store;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -11,22 +12,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.write.SegmentMender;
-import org.geoquilt.storage.write.TieBreaks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +40,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>First it copies the whole file, which succeeds if the errors have passed, or if peers have the
  * same file with its damage elsewhere. Then a {@link SegmentMender} takes the values of the bad
- * blocks from the part's other files, here and at the peers. If some are lost, it keeps the key
- * ranges that need none of those. Peers do likewise, and repair then puts the ranges together.
+ * blocks from other files that have the same rows, here and at the peers, however those have merged
+ * them. If some are lost, it keeps the key ranges that need none of those. Peers do likewise, and
+ * repair then puts the ranges together.
  */
 public final class Salvage implements SegmentShelf {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
@@ -67,8 +72,29 @@ public final class Salvage implements SegmentShelf {
         .forEach(part -> nonces.put(part.id(), part.nonce()));
   }
 
+  /** Brings back what it can of the parts in which this store has, or had, a log's rows. */
+  public void recover(ChangeLog log, KeyRanges ranges, List<? extends SegmentShelf> peers) {
+    log.pending().forEach(part -> recover(part.id(), ranges, peers));
+    for (ChangeLog each : log.withAttached().toList()) {
+      Stream.concat(store.layers().partsOf(each.storage()).stream(), each.listedParts())
+          .forEach(
+              part ->
+                  recover(
+                      part.id(),
+                      MergedParts.id(each.storage(), part.tombstones(), 0),
+                      ranges,
+                      peers));
+    }
+  }
+
   /** Brings back what it can of a part in these ranges. Only a full disk is an error. */
   public void recover(long part, KeyRanges ranges, List<? extends SegmentShelf> peers) {
+    recover(part, part, ranges, peers);
+  }
+
+  /** The files of the relative, on any worker, may have rows of the part too. */
+  private void recover(
+      long part, long relative, KeyRanges ranges, List<? extends SegmentShelf> peers) {
     long start = System.nanoTime();
     restsUntil.values().removeIf(end -> end - start <= 0);
     List<Path> files = directory.quarantined(part);
@@ -78,7 +104,7 @@ public final class Salvage implements SegmentShelf {
     for (Path file : files) {
       try (Arena arena = Arena.ofConfined()) {
         ShelvedFile own = new ShelvedFile(this, file.getFileName().toString(), size(file), arena);
-        recover(part, own, store.inventoryOf(part).lacking(part, ranges), peers, arena);
+        recover(part, relative, own, store.inventoryOf(part).lacking(part, ranges), peers, arena);
       } catch (IOException | SqlException e) {
         if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
           throw known;
@@ -92,6 +118,7 @@ public final class Salvage implements SegmentShelf {
 
   private void recover(
       long part,
+      long relative,
       ShelvedFile file,
       KeyRanges lacking,
       List<? extends SegmentShelf> peers,
@@ -102,72 +129,56 @@ public final class Salvage implements SegmentShelf {
     if (wanted.isEmpty() || !isOf(part, segment)) {
       return;
     }
-    List<ShelvedFile> others = new ArrayList<>(list(this, part, arena));
+    List<ShelvedFile> others = new ArrayList<>(list(this, part, relative, arena));
     others.removeIf(other -> other.name().equals(file.name()));
-    peers.forEach(peer -> others.addAll(list(peer, part, arena)));
+    peers.forEach(peer -> others.addAll(list(peer, part, relative, arena)));
     Blocks blocks = segment.blocks();
-    Iterable<ShelvedFile> all = Iterables.concat(others, List.of(file));
-    if (!replace(file, part, out -> blocks.copyTo(out, block -> spare(blocks, block, all)))) {
+
+    if (!replace(file, part, out -> blocks.copyTo(out, block -> spare(block, others)))) {
       mend(file, segment, wanted, others);
     }
   }
 
-  /** The block as an equal file has it unharmed, or else as it seems to be from all of them. */
-  private static Optional<byte[]> spare(
-      Blocks damaged, Blocks.Identity block, Iterable<ShelvedFile> files) {
-    List<byte[]> copies = new ArrayList<>();
-    for (ShelvedFile file : files) {
-      Optional<byte[]> copy = file.bytesAt(block);
-      if (copy.filter(block::matches).isPresent()) {
-        return copy;
-      }
-      copy.ifPresent(copies::add);
-    }
-    return copies.isEmpty() ? Optional.empty() : Optional.of(damaged.guess(block, copies));
+  /** The block as an equal file has it unharmed. */
+  private static Optional<byte[]> spare(Blocks.Identity block, List<ShelvedFile> files) {
+    return files.stream()
+        .flatMap(file -> file.bytesAt(block).stream())
+        .filter(block::matches)
+        .findFirst();
   }
 
   private void mend(
       ShelvedFile file, SegmentFile segment, KeyRanges wanted, List<ShelvedFile> others)
       throws IOException {
     List<SegmentFile> witnesses = new ArrayList<>();
-    Map<SegmentFile, SegmentFile> unchecked = new HashMap<>();
-    unchecked.put(segment, open(file.unchecked()));
+
     for (ShelvedFile other : others) {
       try {
         witnesses.add(open(other));
-        unchecked.put(witnesses.getLast(), open(other.unchecked()));
+
       } catch (SqlException e) {
         LOG.info("without a footer of its own in a salvage: {}", e.getMessage());
         if (e.state() == SqlState.DATA_CORRUPTED) {
-          witnesses.add(open(other.endingAs(file, segment.blocks().checksumsStart())));
+          witnesses.add(open(other.endingAs(file, segment.blocks().bodyBytes())));
         }
       }
     }
     Volume scratch = directory.scratch();
-    KeyRanges readable;
     try (SegmentMender mender = new SegmentMender(segment, witnesses, scratch)) {
       int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
-      readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
+      KeyRanges readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
       if (!readable.isEmpty()) {
         store.add(segment.part(), out -> mender.write(readable, out));
         LOG.warn("salvaged {} rows of {}", readable.equals(wanted) ? "the" : "some", file.name());
       }
     }
-    // Only now, since a wild guess can fail in any way, such as by a length that fits in no heap.
-    if (!readable.equals(wanted)) {
-      TieBreaks ties = new TieBreaks();
-      SegmentStore.Content guess =
-          out -> SegmentMender.reconstruct(segment, witnesses, unchecked, ties, scratch, out);
-      boolean mended;
-      do {
-        mended = replace(file, segment.part(), guess);
-      } while (!mended && ties.advance());
-    }
   }
 
-  private static List<ShelvedFile> list(SegmentShelf shelf, long part, Arena arena) {
+  private static List<ShelvedFile> list(SegmentShelf shelf, long part, long relative, Arena arena) {
     try {
-      return shelf.files(part).entrySet().stream()
+      Map<String, Long> sizes = new TreeMap<>(shelf.files(part));
+      sizes.putAll(shelf.files(relative));
+      return sizes.entrySet().stream()
           .map(file -> new ShelvedFile(shelf, file.getKey(), file.getValue(), arena))
           .toList();
     } catch (IOException e) {
@@ -233,9 +244,11 @@ public final class Salvage implements SegmentShelf {
   @Override
   public Map<String, Long> files(long part) throws IOException {
     Map<String, Long> sizes = new TreeMap<>();
-    for (Path file :
-        Iterables.concat(directory.quarantined(part), directory.filesOf(part, false))) {
-      sizes.put(file.getFileName().toString(), size(file));
+    for (long each : Sets.union(Set.of(part), store.layers().relativesOf(part))) {
+      for (Path file :
+          Iterables.concat(directory.quarantined(each), directory.filesOf(each, false))) {
+        sizes.put(file.getFileName().toString(), size(file));
+      }
     }
     return sizes;
   }

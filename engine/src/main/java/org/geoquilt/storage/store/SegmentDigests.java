@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.disk.DiskErrors;
 import org.geoquilt.storage.disk.Volume;

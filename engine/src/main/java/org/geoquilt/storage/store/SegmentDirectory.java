@@ -3,6 +3,7 @@ package org.geoquilt.storage.store;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -141,9 +142,7 @@ final class SegmentDirectory {
 
   /** Writes a segment durably, and checks all of it. Empty if the content wrote nothing. */
   Optional<StoredSegment> create(long part, SegmentStore.Content content) {
-    Path finished =
-        directory.resolve(
-            part + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + SEGMENT);
+    Path finished = directory.resolve(newName(part));
     try {
       return write(finished, content, segment -> requireOwn(segment, part))
           ? Optional.of(new StoredSegment(disk, finished, pool))
@@ -333,7 +332,32 @@ final class SegmentDirectory {
     return new StoredSegment(disk, file, pool);
   }
 
-  private static void sync(Path directory) throws IOException {
+  /** A directory for rows that the store has given up, but that an operator may want. */
+  Volume abandoned(String name) {
+    return new Volume(disk, directory.resolveSibling("abandoned").resolve(name));
+  }
+
+  /** Gives a segment a name in another directory, unless it has one there. */
+  static void link(StoredSegment stored, Path into, boolean hard) throws IOException {
+    if (stored.isInMemory()) {
+      try (OutputStream out =
+          Files.newOutputStream(into.resolve(newName(stored.segment().part())))) {
+        stored.segment().blocks().copyTo(out, _ -> Optional.empty());
+      }
+    } else if (!Files.exists(into.resolve(stored.path().getFileName()))) {
+      Path name = into.resolve(stored.path().getFileName());
+      Path _ =
+          hard
+              ? Files.createLink(name, stored.path())
+              : Files.createSymbolicLink(name, stored.path());
+    }
+  }
+
+  private static String newName(long part) {
+    return part + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + SEGMENT;
+  }
+
+  static void sync(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }

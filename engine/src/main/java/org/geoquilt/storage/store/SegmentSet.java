@@ -1,32 +1,27 @@
 package org.geoquilt.storage.store;
 
 import com.google.common.collect.Iterables;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.LayerReport;
+import org.geoquilt.storage.layer.MergedParts;
 
-/** The segments of a store at one moment, and the views of tables that follow from them. */
+/** The segments of a store at one moment. */
 final class SegmentSet {
-  private static final int MAX_VIEWS = 64;
-
-  /** A table's view, with the segments that must stay open for it. */
-  record Held(TableSegments view, List<StoredSegment> segments) {}
 
   private final Map<Long, List<StoredSegment>> byPart = new HashMap<>();
 
-  /**
-   * By the ids and nonces of the parts, since a part never changes. Any change of the segments
-   * empties it.
-   */
-  private final Map<LongArrayList, Held> views = new HashMap<>();
+  /** It counts the changes, and may be read without the store's lock. */
+  final AtomicLong generation = new AtomicLong();
 
   void add(StoredSegment stored) {
     byPart.computeIfAbsent(stored.segment().part(), _ -> new ArrayList<>()).add(stored);
-    views.clear();
+    generation.incrementAndGet();
   }
 
   /** Whether it was here. */
@@ -39,7 +34,7 @@ final class SegmentSet {
     if (segments.isEmpty()) {
       byPart.remove(part);
     }
-    views.clear();
+    generation.incrementAndGet();
     return true;
   }
 
@@ -81,43 +76,17 @@ final class SegmentSet {
   }
 
   /** The ids of corrupt files and of spools are listed too, so that clean-up finds them. */
-  Inventory inventory(long incarnation, Map<String, Long> damaged, List<Long> spools) {
+  Inventory inventory(
+      long incarnation, Map<String, Long> damaged, List<Long> spools, LayerReport layers) {
     Map<Long, KeyRanges> coverage = new HashMap<>();
     Iterables.concat(damaged.values(), spools).forEach(part -> coverage.put(part, KeyRanges.NONE));
     byPart.forEach((part, segments) -> coverage.put(part, coverage(segments)));
+    coverage.keySet().removeIf(MergedParts::isMerged);
     return new Inventory(
-        incarnation, all().stream().mapToLong(StoredSegment::bytes).sum(), coverage, damaged);
-  }
-
-  Held view(List<PartRef> parts) {
-    LongArrayList ids = new LongArrayList(2 * parts.size());
-    for (PartRef part : parts) {
-      ids.add(part.id());
-      ids.add(part.nonce());
-    }
-    if (views.size() >= MAX_VIEWS) {
-      views.clear();
-    }
-    return views.computeIfAbsent(ids, _ -> build(parts));
-  }
-
-  private Held build(List<PartRef> parts) {
-    KeyRanges held = PartRef.held(parts, part -> coverage(of(part)));
-    List<TableSegments.Split> rows = new ArrayList<>();
-    List<TableSegments.Split> tombstones = new ArrayList<>();
-    List<StoredSegment> used = new ArrayList<>();
-    for (PartRef part : parts) {
-      KeyRanges unclaimed = held;
-      for (StoredSegment stored : of(part)) {
-        KeyRanges share = unclaimed.intersection(stored.segment().coverage());
-        unclaimed = unclaimed.minus(share);
-        if (!share.isEmpty() && stored.segment().rows() > 0) {
-          (part.tombstones() ? tombstones : rows)
-              .add(new TableSegments.Split(stored.segment(), share));
-          used.add(stored);
-        }
-      }
-    }
-    return new Held(new TableSegments(held, List.copyOf(rows), List.copyOf(tombstones)), used);
+        incarnation,
+        all().stream().mapToLong(StoredSegment::bytes).sum(),
+        coverage,
+        damaged,
+        layers);
   }
 }

@@ -1,9 +1,11 @@
 package org.geoquilt.storage.store;
 
-import com.google.common.collect.Maps;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,32 +13,35 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.disk.DiskErrors;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerCompactor;
+import org.geoquilt.storage.layer.LayerReport;
+import org.geoquilt.storage.layer.LayerStore;
+import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.write.SegmentMerger;
 import org.geoquilt.storage.write.Spools;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One worker's segments. Whatever it reports or shows is synced, and a segment that is found
- * damaged leaves it at once, so that its rows are missing here. Thread-safe: the lock guards the
- * list of segments, and is never held while a file is read or written.
+ * One worker's segments, and the layers that they make up. Whatever it reports is synced, and a
+ * segment that is found damaged leaves it at once, so that its rows are missing here. Thread-safe:
+ * the lock guards the list of segments, and is never held while a file is read or written.
  */
 public final class SegmentStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
-
-  /** For the new file and its scratch file, with enough left for loads. */
-  private static final int AMPLE_ROOM = 3;
 
   /** The bytes of a segment file, or none. */
   public interface Content {
@@ -48,10 +53,15 @@ public final class SegmentStore implements AutoCloseable {
   private final SegmentSet segmentSet = new SegmentSet();
   private final Spools spools;
   private final Salvage salvage;
+  final TableViews views = new TableViews(this);
+  private final SegmentLayerFiles layerFiles;
+  private final ManifestFiles manifests;
+  private final LayerStore layers;
+  private final LayerCompactor compactor;
   private final AtomicInteger writing = new AtomicInteger();
 
   /** Discards that were decided before this catalog version are ignored. */
-  private long promisedVersion = Long.MIN_VALUE;
+  private volatile long promisedVersion = Long.MIN_VALUE;
 
   private long awaitedBytes;
   private Runnable awaiting;
@@ -61,6 +71,68 @@ public final class SegmentStore implements AutoCloseable {
     spools = new Spools(directory.scratch());
     salvage = new Salvage(directory, this);
     directory.recover().forEach(segmentSet::add);
+    manifests = new ManifestFiles(directory.scratch(), directory.cluster());
+    layerFiles = new SegmentLayerFiles(this, directory, manifests);
+    layers = new LayerStore(layerFiles, manifests.readAll(), System::nanoTime);
+    compactor = new LayerCompactor(layers);
+    if (!manifests.damaged().isEmpty()) {
+      keepUnlisted(manifests.damaged());
+    }
+    deleteUnlistedMerges();
+  }
+
+  /** The segments that a damaged manifest listed may be the last copy of their rows. */
+  private void keepUnlisted(List<Path> damagedManifests) {
+    Path aside = directory.abandoned("unlisted").path();
+    try {
+      Files.createDirectories(aside);
+      for (StoredSegment stored : segmentSet.all()) {
+        if (!layers.uses(stored.segment().part())) {
+          SegmentDirectory.link(stored, aside, true);
+        }
+      }
+      for (Path manifest : damagedManifests) {
+        Files.move(
+            manifest, aside.resolve(manifest.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    } catch (IOException e) {
+      throw DiskErrors.of("keep unlisted segments", aside, e);
+    }
+  }
+
+  /** A crash between a merge and its manifest leaves these behind. */
+  private void deleteUnlistedMerges() {
+    Stream.concat(
+            segmentSet.all().stream().map(stored -> stored.segment().part()),
+            directory.quarantined().values().stream())
+        .filter(part -> MergedParts.isMerged(part) && !layers.uses(part))
+        .forEach(layerFiles::delete);
+  }
+
+  public LayerStore layers() {
+    return layers;
+  }
+
+  public LayerCompactor compactor() {
+    return compactor;
+  }
+
+  public void afterMerging(MergeListener listener) {
+    layerFiles.listener = listener;
+  }
+
+  /** An id for a part of a layer that is to be copied from a peer. */
+  public long newMergedPart(long storage, boolean tombstones) {
+    return layerFiles.newPart(storage, tombstones);
+  }
+
+  UUID cluster() {
+    return directory.cluster();
+  }
+
+  /** It grows whenever a view may have changed. */
+  long generation() {
+    return segmentSet.generation.get() + layers.generation();
   }
 
   /** Recovers the cluster's segments in a directory, which may be empty, old or absent. */
@@ -94,8 +166,12 @@ public final class SegmentStore implements AutoCloseable {
 
   private void setAside(List<StoredSegment> strays) {
     for (StoredSegment stray : strays) {
-      directory.setAsideStray(
-          stray.path(), "the catalog went back, and gave its part's id out again");
+      if (stray.isInMemory()) {
+        stray.markUnwanted();
+      } else {
+        directory.setAsideStray(
+            stray.path(), "the catalog went back, and gave its part's id out again");
+      }
       stray.release();
     }
   }
@@ -147,10 +223,15 @@ public final class SegmentStore implements AutoCloseable {
     }
     quarantineUnless(StoredSegment::isIntact, all);
     all.forEach(StoredSegment::release);
+    return layers.consistently(this::list);
+  }
+
+  private Inventory list() {
+    LayerReport report = compactor.report();
     Map<String, Long> damaged = directory.quarantined();
     List<Long> writes = List.copyOf(spools.writes());
     synchronized (this) {
-      return segmentSet.inventory(incarnation, damaged, writes);
+      return segmentSet.inventory(incarnation, damaged, writes, report);
     }
   }
 
@@ -158,14 +239,22 @@ public final class SegmentStore implements AutoCloseable {
     return salvage;
   }
 
-  /** The keys at which all these parts are held, as far as is known without reading a file. */
-  public synchronized KeyRanges held(List<PartRef> parts) {
-    return PartRef.held(parts, part -> SegmentSet.coverage(segmentSet.of(part)));
+  /**
+   * The keys at which all the rows of these logs are held, as far as is known without reading a
+   * file. It may wait to fetch the changes that the logs leave out.
+   */
+  public KeyRanges held(List<ChangeLog> logs) {
+    return logs.stream()
+        .map(log -> layers.held(log, compactor.assigned()))
+        .reduce(KeyRanges.ALL, KeyRanges::intersection);
   }
 
-  /** The highest id of any part here. */
+  /** The highest id of any load's part here. */
   public synchronized OptionalLong newestPart() {
-    return segmentSet.all().stream().mapToLong(stored -> stored.segment().part()).max();
+    return segmentSet.all().stream()
+        .mapToLong(stored -> stored.segment().part())
+        .filter(part -> !MergedParts.isMerged(part))
+        .max();
   }
 
   public synchronized long bytes() {
@@ -196,7 +285,26 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-  /** Whether a segment is being received, merged or trimmed. */
+  /**
+   * Adds a segment whose bytes the caller has synced elsewhere, and will add again after a restart.
+   *
+   * @param released is called once synced layers have its rows, or it has been discarded
+   */
+  public void addLogged(byte[] segment, Runnable released) {
+    publish(new StoredSegment(segment, released));
+  }
+
+  void addInMemory(Content content) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      content.writeTo(bytes);
+    } catch (IOException e) {
+      throw DiskErrors.of("merge segments", directory.scratch().path(), e);
+    }
+    publish(new StoredSegment(bytes.toByteArray(), () -> {}));
+  }
+
+  /** Whether a segment is being received or merged. */
   public boolean isWriting() {
     return writing.get() > 0;
   }
@@ -249,86 +357,44 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   /**
-   * Writes the rows of some parts as a new part, at those of the keys where all of them are held.
-   * Tombstones are applied, unless there is nothing else. Calls {@code pause} every few thousand
-   * rows.
+   * Deletes a load's part. Does not if a layer has rows in it, or if a promise has been given for a
+   * later catalog version than the one on which this was decided.
    */
-  public void merge(List<PartRef> parts, long into, KeyRanges ranges, Runnable pause) {
-    try (SegmentRefs refs = newRefs()) {
-      TableSegments view = refs.view(parts);
-      KeyRanges coverage = ranges.intersection(view.held());
-      boolean onlyTombstones = parts.stream().allMatch(PartRef::tombstones);
-      List<SegmentFile> rows = files(onlyTombstones ? view.tombstones() : view.rows());
-      List<SegmentFile> tombstones = onlyTombstones ? List.of() : files(view.tombstones());
-      if (!coverage.isEmpty()) {
-        Volume scratch = directory.scratch();
-        PartIdentity merged =
-            new PartIdentity(directory.cluster(), into, PartRef.mergedNonce(parts));
-        add(
-            into,
-            out -> SegmentMerger.write(merged, coverage, rows, tombstones, scratch, out, pause));
-      }
-    }
-  }
-
-  private static List<SegmentFile> files(List<TableSegments.Split> splits) {
-    return splits.stream().map(split -> (SegmentFile) split.segment()).toList();
-  }
-
-  /**
-   * Cuts a part down to some ranges, which may be none, unless that is too little gain for {@link
-   * RewritePolicy}. Does not, if a promise has been given for a later catalog version than the one
-   * on which this was decided. Calls {@code pause} every few thousand rows.
-   */
-  public void trim(long part, KeyRanges kept, long version, Runnable pause) {
+  public void discard(long part, long version) {
     spools.discard(part);
-    try (SegmentRefs refs = newRefs()) {
-      List<StoredSegment> excess = RewritePolicy.worthRemoving(refs.segments(part), kept);
-      if (kept.intersects(SegmentSet.coverage(excess)) && !isVoid(version)) {
-        add(part, out -> export(part, kept, out, pause));
-      }
-      List<StoredSegment> removed;
-      synchronized (this) {
-        removed = isVoid(version) ? List.of() : excess.stream().filter(segmentSet::remove).toList();
-      }
-      removed.forEach(SegmentStore::retire);
-    }
-    if (kept.isEmpty() && !isVoid(version)) {
+    if (!layers.uses(part) && deleteUnless(part, () -> isVoid(version))) {
       directory.deleteQuarantined(part, KeyRanges.ALL);
     }
   }
 
-  /** The parts that lie in several segments, each with their number. */
-  public synchronized Map<Long, Long> scattered() {
-    Map<Long, Long> counts =
-        segmentSet.all().stream()
-            .collect(
-                Collectors.groupingBy(stored -> stored.segment().part(), Collectors.counting()));
-    return Map.copyOf(Maps.filterValues(counts, count -> count > 1));
+  void delete(long part) {
+    deleteUnless(part, () -> false);
   }
 
-  /**
-   * Rewrites a part's segments as one, if the disk has ample room. It takes no key away, and any
-   * that it brings back from a concurrent {@link #trim} is trimmed again.
-   */
-  public void consolidate(long part, Runnable pause) {
-    try (SegmentRefs refs = newRefs()) {
-      List<StoredSegment> segments = refs.segments(part);
-      long bytes = segments.stream().mapToLong(StoredSegment::bytes).sum();
-      if (segments.size() > 1
-          && SegmentSet.alike(segments).equals(segments)
-          && directory.scratch().path().toFile().getUsableSpace() > AMPLE_ROOM * bytes) {
-        add(part, out -> export(part, KeyRanges.ALL, out, pause));
+  private boolean deleteUnless(long part, BooleanSupplier spared) {
+    List<StoredSegment> removed;
+    synchronized (this) {
+      if (spared.getAsBoolean()) {
+        return false;
       }
+      removed = segmentSet.of(part);
+      removed.forEach(segmentSet::remove);
     }
+    removed.forEach(SegmentStore::retire);
+    return true;
   }
 
-  private synchronized boolean isVoid(long version) {
+  /** Whether a discard that was decided at this catalog version must be ignored. */
+  public boolean isVoid(long version) {
     return version < promisedVersion;
   }
 
-  /** Checks every block of every segment once, calling {@code pause} after each 64 KiB. */
+  /**
+   * Checks the manifests and every block of every segment once, calling {@code pause} after each 64
+   * KiB.
+   */
   public void scrub(Runnable pause) {
+    layers.saveAgainUnless(manifests::isSound);
     List<Long> parts;
     synchronized (this) {
       parts = segmentSet.all().stream().map(stored -> stored.segment().part()).distinct().toList();
@@ -343,10 +409,12 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-  synchronized SegmentSet.Held retainView(List<PartRef> parts) {
-    SegmentSet.Held held = segmentSet.view(parts);
-    held.segments().forEach(StoredSegment::retain);
-    return held;
+  synchronized List<StoredSegment> segmentsOf(PartRef part) {
+    return segmentSet.of(part);
+  }
+
+  synchronized List<StoredSegment> retainAll() {
+    return retained(segmentSet.all());
   }
 
   synchronized List<StoredSegment> retainPart(long part) {
@@ -371,7 +439,11 @@ public final class SegmentStore implements AutoCloseable {
         return;
       }
     }
-    directory.quarantine(stored.path(), stored.segment().coverage());
+    if (stored.isInMemory()) {
+      stored.markUnwanted();
+    } else {
+      directory.quarantine(stored.path(), stored.segment().coverage());
+    }
     stored.release();
   }
 
@@ -383,6 +455,7 @@ public final class SegmentStore implements AutoCloseable {
   /** Closes the segments, each once nothing refers to it. */
   @Override
   public void close() {
+    layerFiles.closed = true;
     spools.close();
     List<StoredSegment> all;
     synchronized (this) {

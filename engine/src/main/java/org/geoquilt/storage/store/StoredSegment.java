@@ -1,23 +1,31 @@
 package org.geoquilt.storage.store;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.buffer.PooledFile;
 import org.geoquilt.storage.disk.WatchedDisk;
+import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.Piece;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A reference-counted segment file: open for as long as its store or any {@link SegmentRefs} has
- * it.
+ * A reference-counted segment, in a file or in memory: open for as long as its store or any {@link
+ * SegmentRefs} has it.
  *
  * <p>No answer depends on noticing that the file has changed, since {@link PooledFile} serves only
  * checked copies. Tasks look at its status all the same, so that a file that was overwritten or
@@ -39,7 +47,17 @@ final class StoredSegment {
     }
   }
 
+  /** How many sets of {@link #rowsOutside} are kept. */
+  private static final int KEPT_CUTS = 8;
+
+  private static final BitSet NO_ROWS = new BitSet(0);
+
+  /** Null if the segment is in memory, like the disk and the path. */
   private final PooledFile file;
+
+  private final Runnable whenDeleted;
+  private final List<SegmentFile> aliases = new ArrayList<>(0);
+  private final Map<List<Long>, BitSet> cuts = new ConcurrentHashMap<>(0);
   private final SegmentFile segment;
   private final AtomicInteger references = new AtomicInteger(1);
   private final WatchedDisk disk;
@@ -55,6 +73,7 @@ final class StoredSegment {
   StoredSegment(WatchedDisk disk, Path path, BufferPool pool) throws IOException {
     this.disk = disk;
     this.path = path;
+    whenDeleted = () -> disk.delete(path);
     stamp = disk.timed(() -> Stamp.of(path));
     file = new PooledFile(disk, path, stamp.size(), pool);
     try {
@@ -63,6 +82,47 @@ final class StoredSegment {
       file.close(Stream.empty());
       throw e;
     }
+  }
+
+  /** A segment in memory. The listener is called once it is unwanted, and no task reads it. */
+  StoredSegment(byte[] bytes, Runnable whenDeleted) {
+    this.whenDeleted = whenDeleted;
+    file = null;
+    disk = null;
+    path = null;
+    stamp = new Stamp(null, bytes.length, null);
+    segment = new SegmentFile(MemorySegment.ofArray(bytes), "a segment in memory");
+  }
+
+  boolean isInMemory() {
+    return file == null;
+  }
+
+  /** The segment for 0, and for each other number another object with the same rows. */
+  synchronized SegmentFile alias(int number) {
+    while (aliases.size() < number) {
+      aliases.add(new SegmentFile(segment.blocks()));
+    }
+    return number == 0 ? segment : aliases.get(number - 1);
+  }
+
+  /** The rows whose versions the piece does not take. The set is not to be changed. */
+  BitSet rowsOutside(Piece piece) {
+    if (!piece.isCut()) {
+      return NO_ROWS;
+    }
+    Numbers versions = segment.versions();
+    if (piece.takes(versions.least()) && piece.takes(versions.greatest())) {
+      return NO_ROWS;
+    } else if (cuts.size() > KEPT_CUTS) {
+      cuts.clear();
+    }
+    return cuts.computeIfAbsent(
+        List.of(piece.after(), piece.newest()),
+        _ ->
+            IntStream.range(0, segment.rows())
+                .filter(row -> !piece.takes(versions.get(row)))
+                .collect(BitSet::new, BitSet::set, BitSet::or));
   }
 
   SegmentFile segment() {
@@ -86,6 +146,8 @@ final class StoredSegment {
   boolean isIntact() {
     if (segment.blocks().isCorrupt()) {
       return false;
+    } else if (isInMemory()) {
+      return true;
     }
     try {
       Stamp now = disk.timed(() -> Stamp.of(path));
@@ -126,6 +188,17 @@ final class StoredSegment {
     references.incrementAndGet();
   }
 
+  /** Takes a reference to each segment, or to none if one of them has been closed. */
+  static boolean retainAll(List<StoredSegment> segments) {
+    for (int at = 0; at < segments.size(); at++) {
+      if (segments.get(at).references.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+        segments.subList(0, at).forEach(StoredSegment::release);
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Has the file deleted when the last reference goes. */
   void markUnwanted() {
     unwanted = true;
@@ -136,9 +209,14 @@ final class StoredSegment {
       return;
     }
     segment.markClosed();
-    file.close(segment.blocks().pages());
+    synchronized (this) {
+      aliases.forEach(SegmentFile::markClosed);
+    }
+    if (!isInMemory()) {
+      file.close(segment.blocks().pages());
+    }
     if (unwanted) {
-      disk.delete(path);
+      whenDeleted.run();
     }
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Grid;
-import org.geoquilt.storage.format.SegmentFields;
+import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.format.SegmentFile;
 
 /** A segment that may have bad blocks, and in which rows are found by their ids. For one thread. */
@@ -26,17 +26,20 @@ final class DamagedCopy {
   final SegmentFile file;
   private final Supplier<Optional<MergeOrder>> inferredIds;
 
-  /** The same file, read without its checksums; null unless guesses are wanted. */
-  private final SegmentFile unchecked;
-
   /** The function is asked, once, if an id lies in a bad block. */
-  DamagedCopy(
-      SegmentFile file,
-      SegmentFile unchecked,
-      Function<SegmentFile, Optional<MergeOrder>> inferIds) {
+  DamagedCopy(SegmentFile file, Function<SegmentFile, Optional<MergeOrder>> inferIds) {
+
     this.file = file;
-    this.unchecked = unchecked;
+
     inferredIds = Suppliers.memoize(() -> inferIds.apply(file));
+  }
+
+  /** Whether two files of one table have the same rows wherever both cover. */
+  static boolean haveSameRows(SegmentFile one, SegmentFile other) {
+    Optional<LayerHeader> layer = one.schema().layer();
+    return one.identity().equals(other.identity())
+        || (layer.filter(header -> header.oldest() <= header.through()).isPresent()
+            && layer.equals(other.schema().layer()));
   }
 
   /** Empty if the read needs a bad block. */
@@ -51,15 +54,8 @@ final class DamagedCopy {
     }
   }
 
-  /** What a bad block seems to say, if guesses are wanted and it makes any sense. */
-  <T> Optional<T> guess(Function<SegmentFields, T> read) {
-    return unchecked == null ? Optional.empty() : tryRead(() -> read.apply(unchecked.fields()));
-  }
-
   Optional<Long> rowId(int row) {
-    return tryRead(() -> file.rowId(row))
-        .or(() -> inferredIds.get().map(ids -> ids.get(row)))
-        .or(() -> guess(fields -> fields.number(SegmentFields.ROW_ID).get(row)));
+    return tryRead(() -> file.rowId(row)).or(() -> inferredIds.get().map(ids -> ids.get(row)));
   }
 
   int runs() {

@@ -34,12 +34,12 @@ import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
 
 /**
- * Rewrites a segment that has bad blocks, with each value from whichever file of its part has it in
- * a good one. The files may cover different keys, and may all be damaged. For one thread.
+ * Rewrites a segment that has bad blocks, with each value from whichever file has it in a good one.
+ * The files may cover different keys and versions, and may all be damaged. For one thread.
  *
  * <p>Rows are matched by their ids. Where a file's ids are bad they are inferred: it holds just the
- * rows that are present in its coverage, in a known order. So if the files together show as many
- * such rows as it has, then those are its rows.
+ * rows that are present in its coverage, in a known order. So if the files of the same versions
+ * together show as many such rows as it has, then those are its rows.
  */
 public final class SegmentMender implements AutoCloseable {
   private record Sighting(long homeKey, long rowId, SegmentFile file, int row) {}
@@ -56,52 +56,23 @@ public final class SegmentMender implements AutoCloseable {
   private final Arena arena = Arena.ofConfined();
   private final List<ScratchFile> spilled = new ArrayList<>();
 
-  /** Of the other files, those are ignored that are not of the same part. */
+  /** Of the other files, those are ignored that cannot have its rows. */
   public SegmentMender(SegmentFile damaged, List<SegmentFile> others, Volume scratch) {
-    this(damaged, others, Map.of(), new TieBreaks(), scratch);
-  }
-
-  private SegmentMender(
-      SegmentFile damaged,
-      List<SegmentFile> others,
-      Map<SegmentFile, SegmentFile> unchecked,
-      TieBreaks ties,
-      Volume scratch) {
     this.scratch = scratch;
     files = new ArrayList<>(others);
-    files.removeIf(file -> !file.identity().equals(damaged.identity()));
-    files.removeIf(file -> file.rows() > 0 && !file.schema().equals(damaged.schema()));
-    Function<SegmentFile, DamagedCopy> copy =
-        file -> new DamagedCopy(file, unchecked.get(file), this::inferIds);
+    files.removeIf(file -> !mayHaveRowsOf(damaged, file));
+    Function<SegmentFile, DamagedCopy> copy = file -> new DamagedCopy(file, this::inferIds);
     own = copy.apply(damaged);
-    rows = new MendedRows(own, files.stream().map(copy).toList(), ties);
+    rows = new MendedRows(own, files.stream().map(copy).toList());
     files.add(damaged);
     runBounds = damaged.onlyPoints() ? null : tryRead(damaged::runBounds).orElse(null);
   }
 
-  /**
-   * Writes the whole segment again, even where a value has no copy in a good block: most of a bad
-   * block is still right, so the bad ones vote. That is only a guess, and fails with XX001 unless
-   * every block comes out with the checksum that it had at first.
-   *
-   * @param unchecked for each of the files, the same without its checksums
-   */
-  public static void reconstruct(
-      SegmentFile damaged,
-      List<SegmentFile> others,
-      Map<SegmentFile, SegmentFile> unchecked,
-      TieBreaks ties,
-      Volume scratch,
-      OutputStream out)
-      throws IOException {
-    try (SegmentMender mender = new SegmentMender(damaged, others, unchecked, ties, scratch)) {
-      mender.write(damaged.coverage(), BlockOutput.repeating(damaged.blocks(), out));
-    } catch (IllegalArgumentException
-        | IllegalStateException
-        | IndexOutOfBoundsException
-        | ArithmeticException e) {
-      throw damaged.blocks().corruption("a guess at a bad block makes no sense: " + e);
-    }
+  /** A row has the same id and values in a load's segment and in all that were merged from it. */
+  private static boolean mayHaveRowsOf(SegmentFile damaged, SegmentFile file) {
+    return file.identity().cluster().equals(damaged.identity().cluster())
+        && (file.part() != damaged.part() || file.identity().equals(damaged.identity()))
+        && (file.rows() == 0 || file.schema().ofTable().equals(damaged.schema().ofTable()));
   }
 
   /** The home key of a run's first row, if it can be had. */
@@ -191,7 +162,10 @@ public final class SegmentMender implements AutoCloseable {
         new PriorityQueue<>(
             Comparator.comparingLong(Sighting::homeKey).thenComparingLong(Sighting::rowId));
     files.stream()
-        .filter(file -> file.coverage().intersects(target.coverage()))
+        .filter(
+            file ->
+                DamagedCopy.haveSameRows(file, target)
+                    && file.coverage().intersects(target.coverage()))
         .forEach(file -> firstSighting(file, 0, target).ifPresent(next::add));
     spilled.add(new ScratchFile(scratch));
     SpillStream ids = new SpillStream(spilled.getLast());

@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.distribution;
 
+import com.google.common.io.Closer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -139,6 +140,23 @@ public final class ScatteredCluster {
     return random.nextBoolean()
         ? KeyRanges.NONE
         : KeyRanges.of(tiles.stream().filter(_ -> random.nextBoolean()).toList());
+  }
+
+  /**
+   * From now on the workers read each table through a {@link LayeredView}.
+   *
+   * @param stranger no table of the snapshot
+   */
+  public void storeInLayers(
+      List<RandomTable> tables, RandomTable stranger, Path directory, Closer closer) {
+    for (int number = 0; number < workers.size(); number++) {
+      Worker worker = workers.get(number);
+      for (RandomTable table : tables) {
+        Path own = directory.resolve(number + "-" + table.id);
+        worker.tables.put(
+            table.id, LayeredView.of(table, stranger, worker.held, tiles, random, own, closer));
+      }
+    }
   }
 
   /** Runs a distributed plan from a gateway, which holds nothing. */

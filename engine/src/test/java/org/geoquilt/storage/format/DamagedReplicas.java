@@ -2,14 +2,11 @@ package org.geoquilt.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -18,7 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.AfterEach;
@@ -35,7 +33,6 @@ abstract class DamagedReplicas {
   private final List<SegmentStore> stores = new ArrayList<>();
   final List<KeyRanges> assigned = new ArrayList<>();
   private final List<SegmentDescriptor> descriptors = new ArrayList<>();
-  boolean withSectorChecksums = true;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 4));
@@ -75,27 +72,9 @@ abstract class DamagedReplicas {
       try (SegmentStore store = SegmentStore.open(directory.resolve("w" + worker))) {
         store.add(1, out -> rows.part(1).writeTo(keys, out));
       }
-      if (!withSectorChecksums) {
-        removeSectorChecksums(file(worker));
-      }
+
       MemorySegment bytes = MemorySegment.ofArray(Files.readAllBytes(file(worker)));
       descriptors.add(SegmentDescriptor.of(new SegmentFile(bytes, "a replica").blocks()));
-    }
-  }
-
-  /** For a file of one block. */
-  private static void removeSectorChecksums(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    Blocks blocks = new SegmentFile(MemorySegment.ofArray(bytes), "a replica").blocks();
-    int end = (int) blocks.checksumsStart();
-    byte[] body = Arrays.copyOf(Arrays.copyOf(bytes, end), end + Long.BYTES);
-    try (OutputStream out = Files.newOutputStream(file)) {
-      out.write(body);
-      BlockOutput.writeFooter(
-          IntList.of(SectorChecksums.crc(body, 0, body.length)),
-          blocks.descriptor(),
-          body.length,
-          out);
     }
   }
 
@@ -115,7 +94,8 @@ abstract class DamagedReplicas {
     for (int worker = 0; worker < WORKERS; worker++) {
       stores.add(SegmentStore.open(directory.resolve("w" + worker)));
       stores.getLast().scrub(() -> {});
-      assertThat(stores.getLast().held(PART)).isEqualTo(KeyRanges.NONE);
+      assertThat(stores.getLast().held(List.of(ChangeLog.ofPending(PART))))
+          .isEqualTo(KeyRanges.NONE);
     }
     KeyRanges held = KeyRanges.NONE;
     for (int worker = 0; worker < WORKERS; worker++) {
@@ -125,7 +105,7 @@ abstract class DamagedReplicas {
       try (SegmentRefs refs = store.newRefs()) {
         refs.view(PART).rows().forEach(split -> rows.check(split.segment()));
       }
-      held = held.union(store.held(PART));
+      held = held.union(store.held(List.of(ChangeLog.ofPending(PART))));
     }
     return held;
   }

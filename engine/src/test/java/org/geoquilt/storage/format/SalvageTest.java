@@ -2,6 +2,7 @@ package org.geoquilt.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,11 +11,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.TableSegments;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.TestLayers;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentShelf;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.storage.write.TestSegments;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,14 +54,13 @@ class SalvageTest {
     store.scrub(() -> {});
     assertThat(files()).hasSize(2).allMatch(file -> file.toString().endsWith(".corrupt"));
 
-    store.trim(1, some, 0, () -> {});
     add(some);
     Path kept = directory.resolve(store.inventory(0).damaged().keySet().iterator().next());
     assertThat(files()).hasSize(2).contains(kept);
 
     flip(kept, 100);
     store.salvage().recover(1, KeyRanges.ALL, List.of());
-    assertThat(store.held(PART)).isEqualTo(KeyRanges.ALL);
+    assertThat(store.held(List.of(ChangeLog.ofPending(PART)))).isEqualTo(KeyRanges.ALL);
     assertThat(store.inventory(0).damaged()).isEmpty();
   }
 
@@ -88,7 +91,7 @@ class SalvageTest {
       store.add(1, out -> few.part(1).writeTo(KeyRanges.ALL, out));
       peer.add(1, out -> few.part(1).writeTo(some, out));
       Path own = files().getFirst();
-      flip(own, (int) Files.size(own) - 80_000);
+      flip(own, (int) Files.size(own) / 2);
       flip(elsewhere.resolve(elsewhere.toFile().list()[0]), 100);
       store.scrub(() -> {});
       peer.scrub(() -> {});
@@ -96,9 +99,46 @@ class SalvageTest {
       store.salvage().recover(1, some, List.of(peer.salvage()));
       peer.salvage().recover(1, some, List.of(store.salvage()));
 
-      assertThat(some.minus(store.held(PART)).minus(peer.held(PART)))
+      assertThat(
+              some.minus(store.held(List.of(ChangeLog.ofPending(PART))))
+                  .minus(peer.held(List.of(ChangeLog.ofPending(PART)))))
           .as("lost keys that both had")
           .isEqualTo(KeyRanges.NONE);
+    }
+  }
+
+  /** One has merged two loads, and the other still has a segment for each. */
+  @Test
+  void testReplicasThatMergedDifferentlyMendEachOther(@TempDir Path elsewhere) throws IOException {
+    try (SegmentStore peer = SegmentStore.open(elsewhere)) {
+      ChangeLog log = ChangeLog.empty(9);
+      for (int part = 1; part <= 2; part++) {
+        int half = part - 1;
+        TestSegments segments = rows.only(row -> row % 2 == half).part(part);
+        store.add(part, out -> segments.writeTo(KeyRanges.ALL, out));
+        peer.add(part, out -> segments.writeTo(KeyRanges.ALL, out));
+        log = log.with(part, List.of(new PartRef(part, false, KeyRanges.ALL)), List.of());
+        TestLayers.checkpoint(peer, log);
+      }
+      TestLayers.merge(store, log);
+      ChangeLog trimmed = log.trimmed(2);
+      Path merged = Iterables.getOnlyElement(TestLayers.segmentFiles(directory));
+      flip(merged, (int) Files.size(merged) / 2);
+      for (Path file : TestLayers.segmentFiles(elsewhere)) {
+        flip(file, (int) Files.size(file) * 3 / 4);
+      }
+      store.scrub(() -> {});
+      peer.scrub(() -> {});
+      assertThat(store.held(List.of(trimmed))).isEqualTo(KeyRanges.NONE);
+
+      store.salvage().recover(trimmed, KeyRanges.ALL, List.of(peer.salvage()));
+      peer.salvage().recover(trimmed, KeyRanges.ALL, List.of(store.salvage()));
+
+      assertThat(peer.held(List.of(trimmed))).isEqualTo(KeyRanges.ALL);
+      try (SegmentRefs refs = store.newRefs()) {
+        assertThat(refs.view(trimmed).held()).isEqualTo(KeyRanges.ALL);
+        rows.check(refs.view(trimmed).rows().getFirst().segment());
+      }
     }
   }
 

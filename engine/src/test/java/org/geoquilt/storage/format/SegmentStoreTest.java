@@ -21,11 +21,13 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.TestLayers;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.PartSorter;
@@ -37,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SegmentStoreTest {
   private static final PartRef FIRST = new PartRef(1, false, KeyRanges.ALL);
+
+  private static final ChangeLog LOG = TestLayers.logOf(FIRST);
 
   @TempDir Path directory;
   private final Random random = new Random(7);
@@ -85,7 +89,7 @@ class SegmentStoreTest {
     Path stranger = Files.writeString(directory.resolve("1.index"), "of a later release");
     restart();
     assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
-    store.trim(1, KeyRanges.NONE, Long.MAX_VALUE, () -> {});
+    store.discard(1, Long.MAX_VALUE);
     assertThat(file).hasBinaryContent(newer);
     assertThat(stranger).exists();
 
@@ -100,7 +104,8 @@ class SegmentStoreTest {
     assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
     PartRef namesake = new PartRef(1, 7, false, KeyRanges.ALL);
     assertThat(held(namesake)).isEqualTo(KeyRanges.NONE);
-    assertThat(store.held(List.of(namesake))).isEqualTo(KeyRanges.NONE);
+    assertThat(store.held(List.of(ChangeLog.ofPending(List.of(namesake)))))
+        .isEqualTo(KeyRanges.NONE);
   }
 
   @Test
@@ -114,10 +119,12 @@ class SegmentStoreTest {
     RandomRows deleted = rows.only(row -> row % 3 == 0);
     TestSegments tombstones = TestSegments.tombstones(3, deleted.ids(), deleted.presences());
     store.add(3, out -> tombstones.writeTo(KeyRanges.ALL, out));
-    List<PartRef> parts =
-        List.of(FIRST, new PartRef(2, false, KeyRanges.ALL), new PartRef(3, true, KeyRanges.ALL));
-    store.merge(parts, 4, KeyRanges.ALL, () -> {});
-    checkOnlySegment(rows.only(row -> row % 3 != 0), new PartRef(4, false, KeyRanges.ALL));
+    ChangeLog log =
+        TestLayers.logOf(
+            FIRST, new PartRef(2, false, KeyRanges.ALL), new PartRef(3, true, KeyRanges.ALL));
+    TestLayers.merge(store, log);
+
+    checkOnlySegment(rows.only(row -> row % 3 != 0), log);
   }
 
   @Test
@@ -125,11 +132,11 @@ class SegmentStoreTest {
     KeyRanges some = RandomRows.ranges(random);
     add(rows, 1, KeyRanges.ALL.minus(some));
     add(rows, 1, some.union(RandomRows.ranges(random)));
-    assertThat(store.scattered()).isEqualTo(Map.of(1L, 2L));
-    store.consolidate(1, () -> {});
-    assertThat(files()).hasSize(1);
-    assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
-    checkOnlySegment(rows, FIRST);
+    TestLayers.merge(store, LOG);
+
+    assertThat(TestLayers.segmentFiles(directory)).hasSize(1);
+    assertThat(store.held(List.of(LOG))).isEqualTo(KeyRanges.ALL);
+    checkOnlySegment(rows, LOG);
   }
 
   @Test
@@ -138,12 +145,13 @@ class SegmentStoreTest {
     KeyRanges kept = RandomRows.ranges(random);
     try (SegmentRefs refs = store.newRefs()) {
       TableSegments before = refs.view(List.of(FIRST));
-      store.trim(1, kept, 0, () -> {});
+      keepOnly(kept);
       rows.check(before.rows().getFirst().segment());
     }
-    assertThat(held(FIRST)).isEqualTo(kept);
-    checkOnlySegment(rows, FIRST);
-    store.trim(1, KeyRanges.NONE, 0, () -> {});
+    assertThat(store.held(List.of(LOG))).isEqualTo(kept);
+    checkOnlySegment(rows, LOG);
+
+    keepOnly(KeyRanges.NONE);
     assertThat(files()).isEmpty();
   }
 
@@ -153,11 +161,13 @@ class SegmentStoreTest {
     add(many, 1, KeyRanges.ALL);
     long[] keys = many.presences().stream().mapToLong(Presence::homeKey).sorted().toArray();
 
-    store.trim(1, KeyRanges.of(0, keys[78_000]), 0, () -> {});
-    assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
+    long bytes = store.bytes();
 
-    store.trim(1, KeyRanges.of(0, keys[72_000]), 0, () -> {});
-    assertThat(held(FIRST)).isEqualTo(KeyRanges.of(0, keys[72_000]));
+    keepOnly(KeyRanges.of(0, keys[60_000]));
+    assertThat(store.bytes()).isEqualTo(bytes);
+
+    keepOnly(KeyRanges.of(0, keys[48_000]));
+    assertThat(store.bytes()).isLessThan(bytes * 2 / 3);
   }
 
   @Test
@@ -170,7 +180,7 @@ class SegmentStoreTest {
     restart();
     assertThat(store.inventory(0).coverage()).isEqualTo(Map.of(1L, KeyRanges.NONE));
 
-    store.trim(1, KeyRanges.NONE, 0, () -> {});
+    store.discard(1, 0);
 
     assertThat(store.inventory(0).coverage()).isEmpty();
     assertThat(directory).isEmptyDirectory();
@@ -180,7 +190,7 @@ class SegmentStoreTest {
   void anOrderFromBeforeTheLastInventoryIsIgnored() {
     add(rows, 1, KeyRanges.ALL);
     store.inventory(5);
-    store.trim(1, KeyRanges.NONE, 4, () -> {});
+    store.discard(1, 4);
     assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
   }
 
@@ -326,9 +336,21 @@ class SegmentStoreTest {
     }
   }
 
+  /** Does what the controller orders when the other keys have moved away. */
+  private void keepOnly(KeyRanges kept) {
+    TestLayers.checkpoint(store, LOG);
+    store.layers().keepOnly(LOG.storage(), kept, () -> true);
+    store.compactor().mergeLoaded(LOG.storage(), () -> {});
+    store.discard(1, 0);
+  }
+
   private void checkOnlySegment(RandomRows expected, PartRef part) {
+    checkOnlySegment(expected, ChangeLog.ofPending(List.of(part)));
+  }
+
+  private void checkOnlySegment(RandomRows expected, ChangeLog log) {
     try (SegmentRefs refs = store.newRefs()) {
-      List<TableSegments.Split> pieces = refs.view(List.of(part)).rows();
+      List<TableSegments.Split> pieces = refs.view(log).rows();
       assertThat(pieces).hasSize(1);
       expected.check(pieces.getFirst().segment());
     }

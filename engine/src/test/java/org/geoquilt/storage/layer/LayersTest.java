@@ -1,246 +1,310 @@
 package org.geoquilt.storage.layer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.geoquilt.storage.layer.TableHistory.COLUMN_IDS;
 
+import com.google.common.primitives.Longs;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.format.PresentRows;
 import org.geoquilt.storage.format.RandomRows;
 import org.geoquilt.storage.format.SegmentFile;
-import org.geoquilt.storage.layer.LayerMap.Cover;
-import org.geoquilt.storage.layer.LayerMap.Slice;
-import org.geoquilt.storage.layer.LayerMerger.Target;
-import org.geoquilt.storage.layer.TableHistory.Change;
-import org.geoquilt.storage.write.TestSegments;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Real files are loaded, merged, copied and lost at random, and compared with plain lists. */
+/** Real stores are loaded, merged, copied and damaged at random, and compared with plain lists. */
 class LayersTest {
-  private static final int SEEDS = Integer.getInteger("layers.seeds", 40);
-  private static final int STEPS = 60;
-  private static final Volume SCRATCH = Volume.of(Path.of(System.getProperty("java.io.tmpdir")));
-  private static final List<Type> TYPES =
-      List.of(Type.BIGINT, Type.DOUBLE, Type.TEXT, Type.TEXT, Type.NUMERIC, Type.GEOMETRY);
-  private static final Target TABLE =
-      new Target(
-          PartIdentity.outsideAnyCluster(1), new SegmentSchema(TYPES, 5), COLUMN_IDS, Map.of());
+  private static final int SEEDS = Integer.getInteger("layers.seeds", 20);
+  private static final int STEPS = 70;
+
+  @TempDir Path directory;
 
   @Test
-  void testEverySnapshotIsRightOrMissingUnderFaults() {
+  void testEverySnapshotIsRightOrMissingUnderFaults() throws IOException {
     long rowsChecked = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      rowsChecked += new Replicas(seed, true).run();
+      try (ThreeStores stores = new ThreeStores(seed, true)) {
+        rowsChecked += stores.run();
+      }
     }
     assertThat(rowsChecked).isGreaterThan(500L * SEEDS);
   }
 
   @Test
-  void testMergesAndCopiesLeaveNothingMissing() {
+  void testMergesAndCopiesLeaveNothingMissing() throws IOException {
     for (int seed = 0; seed < SEEDS; seed++) {
-      assertThat(new Replicas(seed, false).run()).isPositive();
+      try (ThreeStores stores = new ThreeStores(seed, false)) {
+        assertThat(stores.run()).isPositive();
+      }
     }
   }
 
   @Test
   void testFullMergeKeepsValuesAndDropsDeadRowsWithTheirTombstones() {
-    TableHistory history = new TableHistory(new Random(1));
-    Cover all = commit(history, 30);
-    Layer merged = merge(TABLE, all, history.timelines(), history.latest());
-    history.rowsAt(history.latest()).check(merged.rows().getFirst());
-    assertThat(merged.tombstones().getFirst().rows()).isZero();
-    LayerMap map = new LayerMap(List.of(merged), history.timelines());
-    assertThat(map.snapshot(KeyRanges.ALL, history.latest()).held()).isEqualTo(KeyRanges.ALL);
-    assertThat(map.snapshot(KeyRanges.ALL, history.latest() - 1).held()).isEqualTo(KeyRanges.NONE);
+    try (ThreeStores stores = new ThreeStores(1, false);
+        SegmentRefs refs = stores.first().newRefs()) {
+      IntStream.range(0, 30).forEach(_ -> stores.load());
+      TableHistory.State latest = stores.history.latest();
+      stores.horizon = latest;
+      stores.checkpoint(stores.first(), KeyRanges.ALL);
+      stores.first().compactor().mergeLoaded(TableHistory.STORAGE, () -> {});
+
+      TableSegments view = refs.view(latest.log());
+      assertThat(view.rows()).hasSize(1);
+      latest.rows().check(view.rows().getFirst().segment());
+      assertThat(view.tombstones()).isEmpty();
+      assertThat(refs.view(stores.history.states().get(29).log()).held()).isEqualTo(KeyRanges.NONE);
+    }
   }
 
   @Test
-  void testColumnsAreMatchedById() {
-    TableHistory history = new TableHistory(new Random(2));
-    Cover all = commit(history, 10);
-    SegmentSchema altered = new SegmentSchema(List.of(Type.TEXT, Type.GEOMETRY, Type.TEXT), 1);
-    Target target =
-        new Target(TABLE.identity(), altered, List.of(4, 6, 7), Map.of(1, 2L, 2, 2L, 3, 2L, 5, 3L));
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> merge(target, all, history.timelines(), 2))
-        .withMessageContaining("column 5");
-    SegmentFile before = merge(TABLE, all, history.timelines(), 3).rows().getFirst();
-    SegmentFile after = merge(target, all, history.timelines(), 3).rows().getFirst();
-    assertThat(values(after, 0)).isNotEmpty().isEqualTo(values(before, 3));
-    assertThat(values(after, 2)).containsOnlyNulls();
+  void testFeedLeavesFewSegmentsThoughTheFirstSnapshotStaysOpen() throws IOException {
+    try (ThreeStores stores = new ThreeStores(2, false)) {
+      SegmentStore store = stores.first();
+      for (int load = 1; load <= 200; load++) {
+        for (TableHistory.Written written : stores.history.commit()) {
+          store.add(written.part().id(), out -> written.segments().writeTo(KeyRanges.ALL, out));
+        }
+        try (SegmentRefs refs = store.newRefs()) {
+          assertThat(refs.view(stores.history.latest().log().abridged()).rows())
+              .hasSizeBetween(1, 9);
+        }
+        store.compactor().mergeRecent(TableHistory.STORAGE);
+        if (load % 20 == 0) {
+          stores.checkpoint(store, KeyRanges.ALL);
+          store.compactor().mergeSynced(() -> {});
+        }
+      }
+      assertThat(TestLayers.segmentFiles(stores.path(0))).hasSizeLessThan(10);
+      assertThat(stores.check(store, stores.history.states().get(1))).isPositive();
+    }
   }
 
   @Test
-  void testVersionsBeyondTheKnownTimelinesAreMissing() {
-    TableHistory history = new TableHistory(new Random(4));
-    Layer first = history.commit().layer(KeyRanges.ALL);
-    Timelines stale = history.timelines();
-    Layer second = history.commit().layer(KeyRanges.ALL);
-    LayerMap map = new LayerMap(List.of(first, second), stale);
-    assertThat(map.snapshot(KeyRanges.ALL, stale.latest()).held()).isEqualTo(KeyRanges.ALL);
-    assertThat(map.snapshot(KeyRanges.ALL, history.latest()).held()).isEqualTo(KeyRanges.NONE);
+  void testLoggedSegmentIsReleasedOnlyOnceACheckpointHasItsRows() throws IOException {
+    try (ThreeStores stores = new ThreeStores(3, false)) {
+      AtomicInteger released = new AtomicInteger();
+      for (int load = 0; load < 4; load++) {
+        for (TableHistory.Written written : stores.history.commit()) {
+          ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+          written.segments().writeTo(KeyRanges.ALL, bytes);
+          stores.first().addLogged(bytes.toByteArray(), released::incrementAndGet);
+        }
+      }
+      stores.check(stores.first(), stores.history.latest());
+      assertThat(stores.first().compactor().mergeRecent(TableHistory.STORAGE)).isTrue();
+      assertThat(released).hasValue(0);
+
+      stores.checkpoint(stores.first(), KeyRanges.ALL);
+      assertThat(released).hasValue(8);
+      stores.restart(0);
+      assertThat(stores.check(stores.first(), stores.history.latest())).isPositive();
+    }
   }
 
   @Test
-  void testFilesOfTwoMergesAreNoLayer() {
-    TableHistory history = new TableHistory(new Random(3));
-    Cover all = commit(history, 5);
-    Layer withHistory = merge(TABLE, all, history.timelines(), 0);
-    Layer without = merge(TABLE, all, history.timelines(), history.latest());
-    assertThatIllegalArgumentException()
-        .isThrownBy(
-            () -> Layer.ofMerged(withHistory.rows().getFirst(), without.tombstones().getFirst()));
+  void testForcedRecoveryKeepsTheOlderRowsOfAMergedLayer() {
+    try (ThreeStores stores = new ThreeStores(4, false)) {
+      IntStream.range(0, 6).forEach(_ -> stores.load());
+      stores.checkpoint(stores.first(), KeyRanges.ALL);
+      TableHistory.State abandoned = stores.history.latest();
+      stores.history.goBack(2);
+      IntStream.range(0, 4).forEach(_ -> stores.load());
+
+      assertThat(stores.check(stores.first(), stores.history.latest())).isPositive();
+      assertThat(stores.first().layers().snapshot(abandoned.log()).held())
+          .isEqualTo(KeyRanges.NONE);
+      assertThat(stores.path(0).resolveSibling("abandoned")).isNotEmptyDirectory();
+    }
   }
 
-  private static List<Object> values(SegmentFile file, int column) {
-    return IntStream.range(0, file.rows())
-        .mapToObj(row -> file.read(column, new int[] {row}).get(0))
-        .toList();
-  }
-
-  private static Cover commit(TableHistory history, int changes) {
-    List<Layer> layers =
-        Stream.generate(() -> history.commit().layer(KeyRanges.ALL)).limit(changes).toList();
-    return new LayerMap(layers, history.timelines()).snapshot(KeyRanges.ALL, history.latest());
-  }
-
-  private static Layer merge(Target target, Cover cover, Timelines timelines, long horizon) {
-    LayerMerger merger = new LayerMerger(target, cover, timelines, horizon);
-    return Layer.ofMerged(
-        (SegmentFile) TestSegments.build(out -> merger.writeRows(SCRATCH, out, () -> {})),
-        (SegmentFile) TestSegments.build(out -> merger.writeTombstones(SCRATCH, out, () -> {})));
+  @Test
+  void testManifestSurvivesABadSector() throws IOException {
+    try (ThreeStores stores = new ThreeStores(5, false)) {
+      IntStream.range(0, 3).forEach(_ -> stores.load());
+      stores.checkpoint(stores.first(), KeyRanges.ALL);
+      Path manifest =
+          stores.path(0).resolve(TableHistory.STORAGE + "-" + PartIdentity.NO_CLUSTER + ".layers");
+      Files.write(manifest, new byte[512], StandardOpenOption.WRITE);
+      stores.restart(0);
+      assertThat(stores.check(stores.first(), stores.history.latest())).isPositive();
+    }
   }
 
   /** Three workers. With faults, they miss loads and lose files, and the catalog goes back. */
-  private static final class Replicas {
+  private final class ThreeStores implements AutoCloseable {
     private final int seed;
     private final boolean hasFaults;
     private final Random random;
     private final TableHistory history;
     private final List<KeyRanges> shards;
-    private final List<List<Layer>> disks =
-        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    private long horizon;
+    private final List<SegmentStore> stores = new ArrayList<>();
+    private TableHistory.State horizon;
 
-    Replicas(int seed, boolean hasFaults) {
+    ThreeStores(int seed, boolean hasFaults) {
       this.seed = seed;
       this.hasFaults = hasFaults;
       random = new Random(seed);
       history = new TableHistory(random);
+      horizon = history.latest();
       KeyRanges first = RandomRows.ranges(random);
       KeyRanges second = RandomRows.ranges(random).minus(first);
       shards = List.of(first, second, KeyRanges.ALL.minus(first).minus(second));
+      IntStream.range(0, 3).forEach(number -> stores.add(open(number)));
+    }
+
+    SegmentStore first() {
+      return stores.getFirst();
+    }
+
+    Path path(int number) {
+      return directory.resolve(seed + "-" + number).resolve("segments");
+    }
+
+    private SegmentStore open(int number) {
+      SegmentStore store = SegmentStore.open(path(number));
+      store.layers().follow(history);
+      return store;
+    }
+
+    void restart(int number) {
+      stores.get(number).close();
+      stores.set(number, open(number));
     }
 
     /** Returns the number of rows that were compared. */
-    long run() {
+    long run() throws IOException {
       long rows = 0;
       load();
       for (int step = 0; step < STEPS; step++) {
-        List<Layer> disk = any(disks);
-        switch (random.nextInt(hasFaults ? 14 : 12)) {
-          case 0, 1, 2 -> load();
-          case 3, 4, 5, 6, 7 -> mergeSome(disk);
-          case 8, 9, 10 ->
-              disk.addAll(
-                  any(disks).stream()
-                      .filter(_ -> random.nextBoolean())
-                      .filter(layer -> !disk.contains(layer))
-                      .toList());
-          case 11 -> horizon = Math.max(horizon, any(history.changes()).version());
-          case 12 -> disk.removeIf(_ -> random.nextInt(10) == 0);
-          default -> goBack();
-        }
-        for (int read = 0; read < 3; read++) {
-          rows += check(disk, any(history.changes()).version());
+        int number = random.nextInt(stores.size());
+        step(number, stores.get(number));
+        for (TableHistory.State state :
+            List.of(history.latest(), any(history.states()), any(history.states()))) {
+          rows += check(stores.get(number), state);
         }
       }
       return rows;
     }
 
-    private void load() {
-      Change change = history.commit();
-      for (KeyRanges shard : shards) {
-        Layer layer = change.layer(shard);
-        disks.stream()
-            .filter(_ -> !hasFaults || random.nextInt(30) > 0)
-            .forEach(disk -> disk.add(layer));
+    private void step(int number, SegmentStore store) throws IOException {
+      switch (random.nextInt(hasFaults ? 24 : 21)) {
+        case 0, 1, 2, 3, 4, 5 -> load();
+        case 6 -> send(random.nextBoolean() ? history.append() : history.truncateSparingALoad());
+        case 7, 8 -> store.compactor().mergeRecent(TableHistory.STORAGE);
+        case 9, 10, 11 -> checkpoint(store, any(shards).union(any(shards)));
+        case 12, 13 -> store.compactor().mergeLoaded(TableHistory.STORAGE, () -> {});
+        case 14, 15, 16 -> copy(any(stores), store);
+        case 17, 18 -> raiseHorizon(store);
+        case 19 -> restart(number);
+        case 20 -> {
+          stores.forEach(each -> checkpoint(each, KeyRanges.ALL));
+          history.trim();
+        }
+        case 21 -> loseFile(number);
+        case 22 ->
+            store
+                .layers()
+                .keepOnly(TableHistory.STORAGE, KeyRanges.ALL.minus(any(shards)), () -> true);
+        default -> {
+          history.goBack(random.nextInt(4));
+          horizon = horizon.version() > history.latest().version() ? history.latest() : horizon;
+          load();
+        }
       }
     }
 
-    private void goBack() {
-      history.goBack(random.nextInt(4));
-      horizon = Math.min(horizon, history.latest());
-      load();
+    void load() {
+      history.commit().forEach(this::send);
     }
 
-    private void mergeSome(List<Layer> disk) {
-      Change one = any(history.changes());
-      Change other = any(history.changes());
-      long from = Math.min(one.previous(), other.previous());
-      long through = Math.max(one.version(), other.version());
-      KeyRanges keys = any(shards).union(any(shards));
-      Cover cover = new LayerMap(disk, history.timelines()).cover(keys, from, through);
-      if (cover.held().isEmpty()) {
-        return;
+    private void send(TableHistory.Written written) {
+      for (SegmentStore store : stores) {
+        KeyRanges keys =
+            hasFaults && random.nextInt(20) == 0 ? KeyRanges.ALL.minus(any(shards)) : KeyRanges.ALL;
+        store.add(written.part().id(), out -> written.segments().writeTo(keys, out));
       }
-      Layer merged = merge(TABLE, cover, history.timelines(), random.nextBoolean() ? horizon : 0);
-      disk.removeIf(layer -> isWithin(layer, merged));
-      disk.add(merged);
-      Collections.shuffle(disk, random);
     }
 
-    private static boolean isWithin(Layer layer, Layer merged) {
-      return merged.keys().contains(layer.keys())
-          && merged.header().from() <= layer.header().from()
-          && layer.header().through() <= merged.header().through();
+    void checkpoint(SegmentStore store, KeyRanges keys) {
+      store
+          .compactor()
+          .checkpoint(
+              new TableCheckpoint(history.latest().log().abridged(), horizon.log().version()),
+              keys);
     }
 
-    private int check(List<Layer> disk, long version) {
-      Cover cover = new LayerMap(disk, history.timelines()).snapshot(KeyRanges.ALL, version);
-      if (!hasFaults && version >= horizon) {
-        assertThat(cover.held()).as("held, with seed %d", seed).isEqualTo(KeyRanges.ALL);
+    /** Fills the taker's gaps, or copies an interval that overlaps its layers in any way. */
+    private void copy(SegmentStore giver, SegmentStore taker) {
+      ChangeLog log = history.latest().log();
+      long from = Math.max(log.floor(), any(history.states()).log().version());
+      long through = any(history.states()).log().version();
+      List<LayerMap.Gap> gaps =
+          from < through
+              ? List.of(new LayerMap.Gap(any(shards), from, through))
+              : taker.layers().gaps(log, any(shards));
+      gaps.forEach(gap -> TestLayers.copy(giver, taker, log, gap));
+    }
+
+    private void raiseHorizon(SegmentStore store) {
+      TableHistory.State state = any(history.states());
+      horizon = state.version() > horizon.version() ? state : horizon;
+      store
+          .layers()
+          .drop(new VersionSpan(TableHistory.STORAGE, 0, horizon.log().floor()), () -> true);
+    }
+
+    private void loseFile(int number) throws IOException {
+      List<Path> files = TestLayers.segmentFiles(path(number));
+      if (!files.isEmpty()) {
+        Files.delete(any(files));
+        restart(number);
       }
-      int rows = 0;
-      for (KeyRanges shard : shards) {
-        KeyRanges keys = shard.intersection(cover.held());
-        List<Long> read = ids(cover, keys, Layer::rows);
-        Set<Long> deleted = new HashSet<>(ids(cover, keys, Layer::tombstones));
-        read.removeIf(deleted::contains);
-        assertThat(read)
-            .as("version %d, with seed %d", version, seed)
-            .containsExactlyInAnyOrderElementsOf(
-                TableHistory.idsPresentIn(history.rowsAt(version), keys));
-        rows += read.size();
-      }
-      return rows;
     }
 
-    private static List<Long> ids(
-        Cover cover, KeyRanges keys, Function<Layer, List<SegmentFile>> files) {
+    int check(SegmentStore store, TableHistory.State state) {
+      try (SegmentRefs refs = store.newRefs()) {
+        refs.catchUp(state.log().abridged(), state.version());
+        TableSegments view = refs.view(state.log().abridged());
+        if (!hasFaults && state.version() >= horizon.version()) {
+          assertThat(view.held()).as("held, with seed %d", seed).isEqualTo(KeyRanges.ALL);
+        }
+        return shards.stream()
+            .mapToInt(shard -> check(view, shard.intersection(view.held()), state))
+            .sum();
+      }
+    }
+
+    private int check(TableSegments view, KeyRanges keys, TableHistory.State state) {
+      List<Long> read = ids(view.rows(), keys);
+      read.removeAll(ids(view.tombstones(), keys));
+      RandomRows expected = state.rows().only(row -> state.rows().presences().get(row).isIn(keys));
+      assertThat(read)
+          .as("version %d, with seed %d", state.version(), seed)
+          .containsExactlyInAnyOrderElementsOf(Longs.asList(expected.ids()));
+      return read.size();
+    }
+
+    private static List<Long> ids(List<TableSegments.Split> splits, KeyRanges keys) {
       List<Long> ids = new ArrayList<>();
-      for (Slice slice : cover.slices()) {
-        for (SegmentFile file : files.apply(slice.layer())) {
-          PresentRows rows = new PresentRows(file, slice.keys().intersection(keys));
-          while (rows.advance()) {
-            if (slice.layer().versions(file).get(rows.row()) <= slice.newest()) {
-              ids.add(rows.rowId());
-            }
+      for (TableSegments.Split split : splits) {
+        PresentRows rows =
+            new PresentRows((SegmentFile) split.segment(), split.ranges().intersection(keys));
+        while (rows.advance()) {
+          if (!split.hidden().get(rows.row())) {
+            ids.add(rows.rowId());
           }
         }
       }
@@ -249,6 +313,11 @@ class LayersTest {
 
     private <T> T any(List<T> items) {
       return items.get(random.nextInt(items.size()));
+    }
+
+    @Override
+    public void close() {
+      stores.forEach(SegmentStore::close);
     }
   }
 }

@@ -1,100 +1,144 @@
 package org.geoquilt.storage.layer;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
-import org.geoquilt.storage.LayerHeader;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.format.RandomRows;
-import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.write.TestSegments;
 
-/** The committed changes of one table, as plain lists: the reference that layers must equal. */
-final class TableHistory {
-  static final List<Integer> COLUMN_IDS = List.of(1, 2, 3, 4, 5, 6);
+/**
+ * The catalog of one table, and its rows at each version as plain lists: what layers must equal.
+ */
+final class TableHistory implements CatalogView {
+  static final long STORAGE = 1;
 
-  record Change(long previous, long version, long timeline, RandomRows added, RandomRows deleted) {
-    /** What a replica of these keys is sent. */
-    Layer layer(KeyRanges keys) {
-      TestSegments tombstones = TestSegments.tombstones(0, deleted.ids(), deleted.presences());
-      return new Layer(
-          keys,
-          new LayerHeader(previous, version, 0, timeline, COLUMN_IDS),
-          List.of((SegmentFile) added.part(0).covering(keys)),
-          List.of((SegmentFile) tombstones.covering(keys)));
-    }
-  }
+  /** The table at one version of the catalog. */
+  record State(long version, ChangeLog log, RandomRows rows) {}
+
+  /** A load's part. */
+  record Written(PartRef part, TestSegments segments) {}
 
   private final Random random;
-  private final List<Change> changes = new ArrayList<>();
-  private Timelines timelines;
+  private final List<State> states = new ArrayList<>();
+  private final List<Long> forks = new ArrayList<>();
+  private long nextId = 2;
   private long nextRowId;
 
   TableHistory(Random random) {
     this.random = random;
-    timelines = Timelines.beginningWith(random.nextLong());
+    states.add(new State(0, ChangeLog.empty(STORAGE), concat()));
   }
 
-  Timelines timelines() {
-    return timelines;
+  List<State> states() {
+    return states;
   }
 
-  List<Change> changes() {
-    return changes;
+  State latest() {
+    return states.getLast();
   }
 
-  long latest() {
-    return changes.isEmpty() ? 0 : changes.getLast().version();
+  private State next(UnaryOperator<ChangeLog> change, RandomRows rows, long version) {
+    ChangeLog log = change.apply(latest().log);
+    states.add(
+        new State(version, log.version() == version ? log.inTimeline(forks.size()) : log, rows));
+    return latest();
+  }
+
+  private RandomRows newRows() {
+    RandomRows added = RandomRows.of(random, random.nextInt(1, 8), nextRowId, random.nextBoolean());
+    nextRowId += added.ids().length;
+    return added;
+  }
+
+  private Written write(RandomRows rows, boolean tombstones) {
+    long id = nextId++;
+    return new Written(
+        new PartRef(id, tombstones, KeyRanges.ALL),
+        tombstones ? TestSegments.tombstones(id, rows.ids(), rows.presences()) : rows.part(id));
   }
 
   /** Adds some rows and deletes others. Versions have gaps, since other tables change too. */
-  Change commit() {
-    long version = latest() + random.nextInt(1, 4);
-    RandomRows added = RandomRows.of(random, random.nextInt(8), nextRowId, random.nextBoolean());
-    nextRowId += added.ids().length;
-    RandomRows deleted = concat(List.of(rowsAt(latest()), added)).only(_ -> random.nextInt(6) == 0);
-    timelines = timelines.advancedTo(version);
-    changes.add(new Change(latest(), version, timelines.timelineOf(version), added, deleted));
-    return changes.getLast();
+  List<Written> commit() {
+    RandomRows added = newRows();
+    RandomRows all = concat(latest().rows, added);
+    BitSet deleted = new BitSet();
+    IntStream.range(0, all.ids().length).filter(_ -> random.nextInt(8) == 0).forEach(deleted::set);
+    List<Written> parts = List.of(write(added, false), write(all.only(deleted::get), true));
+    long version = latest().version + random.nextInt(1, 4);
+    next(
+        log -> log.with(version, Lists.transform(parts, Written::part), List.of()),
+        all.only(row -> !deleted.get(row)),
+        version);
+    return parts;
   }
 
-  /** Forgets the last changes, as a catalog does that comes back from old disks. */
+  /** Loads rows into another table, and appends that to this one. */
+  Written append() {
+    RandomRows added = newRows();
+    Written written = write(added, false);
+    long version = latest().version + 2;
+    ChangeLog staging =
+        ChangeLog.empty(nextId++)
+            .with(version - 1, List.of(written.part), List.of())
+            .inTimeline(forks.size());
+    next(
+        log -> log.with(version, List.of(), List.of(staging)),
+        concat(latest().rows, added),
+        version);
+    return written;
+  }
+
+  /** Commits a load, and then a truncation that began before it. */
+  Written truncateSparingALoad() {
+    RandomRows added = newRows();
+    Written written = write(added, false);
+    long seen = latest().log.version();
+    long version = latest().version + 1;
+    next(
+        log -> log.with(version, List.of(written.part), List.of()),
+        concat(latest().rows, added),
+        version);
+    next(log -> log.after(seen), added, version + 1);
+    return written;
+  }
+
+  void trim() {
+    next(log -> log.trimmed(log.version()), latest().rows, latest().version + 1);
+  }
+
+  /** Forgets the last versions, as a catalog does that comes back from old disks. */
   void goBack(int count) {
-    changes.subList(Math.max(0, changes.size() - count), changes.size()).clear();
-    timelines = timelines.forkedAt(latest() + 1, random.nextLong());
+    states.subList(Math.max(1, states.size() - count), states.size()).clear();
+    forks.add(latest().version);
   }
 
-  RandomRows rowsAt(long version) {
-    RandomRows added = addedUpTo(version);
-    Set<Long> deleted = new HashSet<>();
-    upTo(version).forEach(change -> Arrays.stream(change.deleted().ids()).forEach(deleted::add));
-    return added.only(row -> !deleted.contains(added.ids()[row]));
+  @Override
+  public Timelines timelines(long version) {
+    return new Timelines("catalog", forks, latest().version, List.of());
   }
 
-  RandomRows addedUpTo(long version) {
-    return concat(upTo(version).stream().map(Change::added).toList());
+  @Override
+  public Optional<ChangeLog> changes(VersionSpan wanted, long snapshot) {
+    return states.reversed().stream()
+        .filter(state -> snapshot == 0 || state.version == snapshot)
+        .map(State::log)
+        .findFirst();
   }
 
-  private List<Change> upTo(long version) {
-    return changes.stream().filter(change -> change.version() <= version).toList();
-  }
-
-  static List<Long> idsPresentIn(RandomRows rows, KeyRanges keys) {
-    return IntStream.range(0, rows.ids().length)
-        .filter(row -> rows.presences().get(row).isIn(keys))
-        .mapToObj(row -> rows.ids()[row])
-        .toList();
-  }
-
-  private static RandomRows concat(List<RandomRows> parts) {
-    List<Object[]> values = parts.stream().flatMap(part -> part.values().stream()).toList();
-    List<Presence> presences = parts.stream().flatMap(part -> part.presences().stream()).toList();
-    long[] ids = parts.stream().flatMapToLong(part -> Arrays.stream(part.ids())).toArray();
+  private static RandomRows concat(RandomRows... parts) {
+    List<Object[]> values = Stream.of(parts).flatMap(part -> part.values().stream()).toList();
+    List<Presence> presences = Stream.of(parts).flatMap(part -> part.presences().stream()).toList();
+    long[] ids = Stream.of(parts).flatMapToLong(part -> Arrays.stream(part.ids())).toArray();
     return new RandomRows(values, ids, presences);
   }
 }

@@ -19,6 +19,7 @@ import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.disk.DiskFile;
@@ -26,6 +27,9 @@ import org.geoquilt.storage.disk.FaultyDisk;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.disk.WatchedDisk;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.TestLayers;
 import org.geoquilt.storage.write.PartSorter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,14 +83,17 @@ class ScratchFileTest {
     try (SegmentStore store = SegmentStore.open(volume(), BufferPool.COMMON);
         PartSorter spool = spool()) {
       store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
-      List<PartRef> parts = List.of(new PartRef(1, false, KeyRanges.ALL));
+
+      ChangeLog log = TestLayers.logOf(new PartRef(1, false, KeyRanges.ALL));
+      LayerMap.Gap all = new LayerMap.Gap(KeyRanges.ALL, 0, 1);
+      TestLayers.follow(store);
       disk.damageScratchFiles(damage);
-      assertCorrupt(() -> store.merge(parts, 2, KeyRanges.ALL, () -> {}));
-      assertThat(store.inventory(0).coverage()).containsOnlyKeys(1L);
+      assertCorrupt(() -> TestLayers.copy(store, store, log, all));
+      assertThat(store.layers().partsOf(log.storage())).isEmpty();
 
       disk.heal();
-      store.merge(parts, 2, KeyRanges.ALL, () -> {});
-      assertThat(store.inventory(0).coverage()).containsOnlyKeys(1L, 2L);
+      TestLayers.copy(store, store, log, all);
+      assertThat(store.layers().partsOf(log.storage())).hasSize(1);
     }
   }
 

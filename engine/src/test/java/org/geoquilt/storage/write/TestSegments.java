@@ -46,6 +46,10 @@ public final class TestSegments {
     return new TestSegments(part, SegmentSchema.TOMBSTONES, noColumns, rowIds, presences);
   }
 
+  public long id() {
+    return part;
+  }
+
   /** What a worker with these ranges would hold of the part. */
   public Segment covering(KeyRanges coverage) {
     return build(out -> writeTo(coverage, out));

@@ -2,13 +2,14 @@ package org.geoquilt.cluster.controller;
 
 import com.google.common.collect.Sets;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import org.geoquilt.catalog.Part;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.LayoutDrift;
@@ -38,25 +39,42 @@ final class Balancer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
+  /** How much has been written to a table. */
+  private record Written(long rows, long everAdded, long giants) {
+    static final Written NONE = new Written(0, 0, 0);
+
+    static Map<Long, Written> toTables(Snapshot snapshot) {
+      return snapshot.tables().stream()
+          .collect(
+              Collectors.toMap(
+                  Table::id,
+                  table ->
+                      new Written(
+                          table.rows(), table.committed().everAdded(), table.geometry().giants())));
+    }
+  }
+
   /** All that the wanted layout depends on. */
-  private record Inputs(List<Part> parts, EligibleWorkers eligible, boolean loading, int minTiles) {
+  private record Inputs(
+      Map<Long, Written> tables, EligibleWorkers eligible, boolean loading, int minTiles) {
     /** Whether the rows that came or went would go unnoticed even if all lay on one worker. */
     boolean differLittleFrom(Inputs earlier) {
       if (earlier == null
-          || !equals(new Inputs(parts, earlier.eligible, earlier.loading, earlier.minTiles))) {
+          || !equals(new Inputs(tables, earlier.eligible, earlier.loading, earlier.minTiles))) {
         return false;
       }
-      return parts.equals(earlier.parts)
-          || isNegligible(Sets.symmetricDifference(Set.copyOf(parts), Set.copyOf(earlier.parts)));
-    }
-
-    private boolean isNegligible(Set<Part> changed) {
-      return changed.stream().noneMatch(part -> part.geometry().giants() > 0)
-          && rows(changed) * eligible.hosts().size() < NEGLIGIBLE * rows(parts);
-    }
-
-    private static double rows(Collection<Part> some) {
-      return some.stream().mapToDouble(Part::rows).sum();
+      double changed = 0;
+      for (long table : Sets.union(tables.keySet(), earlier.tables.keySet())) {
+        Written now = tables.getOrDefault(table, Written.NONE);
+        Written before = earlier.tables.getOrDefault(table, Written.NONE);
+        if (now.giants != before.giants) {
+          return false;
+        }
+        changed +=
+            (double) Math.max(Math.abs(now.rows - before.rows), now.everAdded - before.everAdded);
+      }
+      double rows = tables.values().stream().mapToDouble(Written::rows).sum();
+      return changed == 0 || changed * eligible.hosts().size() < NEGLIGIBLE * rows;
     }
   }
 
@@ -100,10 +118,11 @@ final class Balancer {
     long started = nanos.getAsLong();
     if (!eligible.equals(lastEligible)) {
       lastEligible = eligible;
-      nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
+      nextLookAt = started + (snapshot.logs().isEmpty() ? 0 : PAUSE.toNanos());
     }
     Inputs inputs =
-        new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
+        new Inputs(
+            Written.toTables(snapshot), eligible, weights.anyAnnounced(), minTiles.getAsInt());
     if (inputs.differLittleFrom(settled)
         || eligible.hosts().isEmpty()
         || started - nextLookAt < 0) {

@@ -1,17 +1,23 @@
 package org.geoquilt.cluster.controller;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.Controller.Progress;
 import org.geoquilt.cluster.replication.RemoteReplicas;
+import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.write.LoadPreparation;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -20,6 +26,8 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.TableCheckpoint;
 import org.geoquilt.tiling.placement.Placement;
 import org.geoquilt.tiling.sampling.Sample;
 
@@ -44,6 +52,9 @@ public final class ControlClient implements LoadPreparation {
   private static final Duration ELECTION_LIMIT = Duration.ofSeconds(60);
 
   private static final Duration MERGE_LIMIT = Duration.ofMinutes(1);
+
+  /** Queries would notice the merging of a load with this many rows on each worker. */
+  private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
 
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int BLOCKED_ATTEMPTS = 3;
@@ -113,15 +124,27 @@ public final class ControlClient implements LoadPreparation {
 
   @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
-    long deadline = System.nanoTime() + Comparators.min(loadTook, MERGE_LIMIT).toNanos();
     try {
-      int workers = Math.max(1, catalog.members().workers().size());
-      if (added.stream().anyMatch(part -> Compaction.isLarge(part, workers))
-          && LayoutReservation.active(catalog).isEmpty()) {
-        while (System.nanoTime() - deadline < 0
-            && Compaction.mergesWithConcurrentLoad(added, base, catalog.latest(), workers)) {
-          LockSupport.parkNanos(PAUSE.toNanos());
+      Set<Long> large =
+          added.stream()
+              .filter(part -> isBulky(part.rows()))
+              .map(Part::id)
+              .collect(Collectors.toSet());
+      if (!large.isEmpty() && LayoutReservation.active(catalog).isEmpty()) {
+        List<Table> shared = new ArrayList<>();
+        for (Table table : catalog.latest().tables()) {
+          Set<Long> listed = table.log().listedParts().map(PartRef::id).collect(Collectors.toSet());
+          long own =
+              added.stream()
+                  .filter(part -> !part.tombstones() && listed.contains(part.id()))
+                  .mapToLong(Part::rows)
+                  .sum();
+          if (!Collections.disjoint(large, listed)
+              && isBulky(base.table(table.id()).map(table::since).orElse(table).rows() - own)) {
+            shared.add(table);
+          }
         }
+        merge(shared, Comparators.min(loadTook, MERGE_LIMIT), () -> {});
       }
     } catch (SqlException _) {
       // The load has committed, and its client must hear of nothing else.
@@ -129,19 +152,31 @@ public final class ControlClient implements LoadPreparation {
   }
 
   /**
-   * Lets the parts of large tables merge before readers get to see them, for a minute at most.
+   * Lets the workers merge the segments of large tables before readers get to see them, for a
+   * minute at most.
    *
    * @param checkpoint called often; it throws to stop waiting
    */
   public void awaitMerged(List<Table> tables, Runnable checkpoint) {
-    long deadline = System.nanoTime() + MERGE_LIMIT.toNanos();
-    int workers = Math.max(1, catalog.members().workers().size());
-    while (System.nanoTime() - deadline < 0
-        && tables.stream()
-            .flatMap(table -> catalog.latest().table(table.id()).stream())
-            .anyMatch(table -> Compaction.hasLargeMergeDue(table, workers))) {
-      checkpoint.run();
-      LockSupport.parkNanos(PAUSE.toNanos());
+    merge(tables.stream().filter(table -> isBulky(table.rows())).toList(), MERGE_LIMIT, checkpoint);
+  }
+
+  private boolean isBulky(long rows) {
+    return rows >= BULKY_ROWS_PER_WORKER * Math.max(1, catalog.members().workers().size());
+  }
+
+  private void merge(List<Table> tables, Duration limit, Runnable checkpoint) {
+    if (!tables.isEmpty()) {
+      List<TableCheckpoint> logs =
+          tables.stream()
+              .map(table -> new TableCheckpoint(table.committed().log().abridged(), 0))
+              .toList();
+      fanOut.checkpoint(
+          Maps.transformValues(
+              catalog.latest().layout().rangesByWorker(),
+              keys -> new Replicas.Checkpoints(logs, keys, true)),
+          limit,
+          checkpoint);
     }
   }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Leader election: a coordinator's bid to be the controller. While it is elected it runs a {@link
  * Reconciler}, which also serves the gateways' requests, and beside that a {@link Repairer}, a
- * {@link Compactor} and the trimming of the catalog. {@link Candidacy} says when it gives way.
+ * {@link LogTrimmer} and the trimming of the catalog. {@link Candidacy} says when it gives way.
  */
 public final class Controller implements AutoCloseable {
   /** How a request stands. */
@@ -110,12 +110,13 @@ public final class Controller implements AutoCloseable {
     Controller controller = new Controller(name, catalog, routes, settings);
     server.serve(PREPARE, load -> await(controller.submit(Optional.of(load)), PREPARE_WAIT));
     server.serve(REBALANCE, controller::rebalance);
-    Compactor compactor = new Compactor(catalog, controller.fanOut, System::nanoTime);
+    LogTrimmer logs =
+        new LogTrimmer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("controller", controller::campaign);
     Repairer repairer =
         new Repairer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
-    controller.repeat("compactor", () -> controller.ifLeading(compactor::step));
+    controller.repeat("log trimmer", () -> controller.ifLeading(logs::step));
     PollInterval trimming = new PollInterval(System::nanoTime);
     controller.repeat("trimmer", () -> controller.ifLeading(() -> trim(catalog, trimming)));
     return controller;

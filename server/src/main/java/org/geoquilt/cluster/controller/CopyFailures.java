@@ -30,11 +30,11 @@ final class CopyFailures {
     Inventory own = reports.inventories().get(worker);
     return own != null
         && copies.stream()
-            .anyMatch(copy -> isOffered(copy, own.lacking(copy.part(), copy.ranges()), reports));
+            .anyMatch(copy -> isOffered(copy, copy.ranges().minus(own.held(copy.log())), reports));
   }
 
   private static boolean isOffered(Copy copy, KeyRanges keys, ReplicaReports reports) {
-    return copy.peers().stream().anyMatch(peer -> reports.held(peer, copy.part()).intersects(keys));
+    return copy.peers().stream().anyMatch(peer -> reports.held(peer, copy.log()).intersects(keys));
   }
 
   /** Counts an order that has failed, by reports that were asked for after it had ended. */

@@ -1,12 +1,16 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Part;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.placement.Placement;
@@ -17,18 +21,19 @@ import org.geoquilt.tiling.placement.Placement;
  */
 final class Cutover {
   /** Two of three: any single crash leaves one durable copy. */
-  private static final int QUORUM = 2;
+  static final int QUORUM = 2;
 
   private Cutover() {}
 
   /**
    * The target's tiles wherever they are ready, and the current ones elsewhere. A tile is ready if
    * it stays on the same workers, or if a quorum of its new replicas, and no fewer than of its old
-   * ones, hold every part. So one lost tile holds up no other.
+   * ones, hold all the rows. So one lost tile holds up no other.
    */
-  static Layout towards(Layout current, Layout target, List<Part> parts, ReplicaReports reports) {
-    int[] healthyNow = reports.healthyReplicas(current, parts);
-    int[] healthyThen = reports.healthyReplicas(target, parts);
+  static Layout towards(
+      Layout current, Layout target, List<ChangeLog> logs, ReplicaReports reports) {
+    int[] healthyNow = reports.healthyReplicas(current, logs);
+    int[] healthyThen = reports.healthyReplicas(target, logs);
     return mixed(
         current,
         target,
@@ -65,6 +70,43 @@ final class Cutover {
               : tile);
     }
     return new Layout(tiles);
+  }
+
+  /**
+   * Joint quorums: gives each current tile the replicas that it has in the next layout too, after
+   * its own. A load must reach all but one of them, and so reaches a quorum of either set. A tile
+   * that is about to be split is split first.
+   */
+  static Layout shared(Layout current, Layout next) {
+    List<Tile> tiles = new ArrayList<>();
+    for (Tile old : current.tiles()) {
+      for (Tile fresh : next.touching(KeyRanges.of(old.cell()))) {
+        Tile smaller = fresh.cell().level() > old.cell().level() ? fresh : old;
+        tiles.add(
+            smaller.withReplicas(
+                Stream.concat(old.replicas().stream(), fresh.replicas().stream())
+                    .distinct()
+                    .toList()));
+      }
+    }
+    return new Layout(tiles);
+  }
+
+  /** Whether the tile is {@linkplain #shared shared} between two sets of replicas. */
+  static boolean isShared(Tile tile) {
+    return tile.replicas().size() > Placement.REPLICAS;
+  }
+
+  /** Gives each shared tile back to the replicas that it had before. */
+  static Layout unshared(Layout layout) {
+    return layout.tiles().stream().noneMatch(Cutover::isShared)
+        ? layout
+        : new Layout(
+            Lists.transform(
+                layout.tiles(),
+                tile ->
+                    tile.withReplicas(
+                        tile.replicas().stream().limit(Placement.REPLICAS).toList())));
   }
 
   /**
@@ -108,13 +150,16 @@ final class Cutover {
         || healthyThen >= Math.min(fresh.replicas().size(), Math.max(QUORUM, healthyNow));
   }
 
-  /** Whether a part may enter the catalog: a quorum holds it in every tile that it reaches. */
-  static boolean admits(Layout layout, Part part, ReplicaReports reports) {
-    int[] healthy = reports.healthyReplicas(layout, List.of(part));
-    return layout.touching(part.footprint()).stream()
+  /** Whether a quorum of each tile's replicas holds a log's rows at these keys. */
+  static boolean admits(Layout layout, ChangeLog log, KeyRanges keys, ReplicaReports reports) {
+    Map<String, KeyRanges> lacking =
+        Maps.toMap(layout.workers(), worker -> keys.minus(reports.held(worker, log)));
+    return layout.touching(keys).stream()
         .allMatch(
             tile ->
-                healthy[layout.indexOf(tile.cell().firstKey())]
+                tile.replicas().stream()
+                        .filter(worker -> !lacking.get(worker).intersects(tile.cell()))
+                        .count()
                     >= Math.clamp(tile.replicas().size(), 1, QUORUM));
   }
 }

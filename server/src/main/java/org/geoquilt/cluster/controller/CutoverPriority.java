@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.controller;
 
-import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -12,10 +11,10 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 
 /**
- * Starvation avoidance: keeps a stream of loads from starving a move. A move cuts over only if no
- * load has committed since it last caught up. Once it has lost that race it claims priority, and
- * loads wait a moment before they commit. So does any commit that keeps losing the race for the
- * catalog's head, such as a merge's. This is only courtesy: safety rests on the catalog's versions.
+ * Starvation avoidance: keeps a stream of loads from starving a commit that takes longer to decide,
+ * such as a cutover. Once that has lost a few races for the catalog's head it claims priority, and
+ * loads wait a moment before they commit. This is only courtesy: safety rests on the catalog's
+ * versions.
  */
 final class CutoverPriority {
   /** For how many pauses a load waits at most, in case the controller has died with its claim. */
@@ -23,15 +22,12 @@ final class CutoverPriority {
 
   private static final Duration PAUSE = Duration.ofMillis(20);
 
-  private static final Duration FIRST_CLAIM = Duration.ofSeconds(2);
-  private static final Duration FIRST_CLAIM_PER_WORKER = Duration.ofMillis(10);
-  private static final Duration LONGEST_CLAIM = Duration.ofSeconds(16);
+  private static final Duration CLAIM = Duration.ofSeconds(2);
 
   /** After so many lost races for the head, a change claims priority. */
   private static final int LOST_COMMITS = 3;
 
-  /** Less than any move claims, which tells the two kinds apart. */
-  private static final long COMMIT_CLAIM = FIRST_CLAIM.dividedBy(PAUSE) - 1;
+  private static final long COMMIT_CLAIM = CLAIM.dividedBy(PAUSE);
 
   private CutoverPriority() {}
 
@@ -70,14 +66,6 @@ final class CutoverPriority {
     } catch (SqlException _) {
       // The controller releases every claim within seconds.
     }
-  }
-
-  /** Catching up takes longer in a large or busy cluster, so each lost race doubles the claim. */
-  static void claim(Catalog catalog, int racesLost) {
-    Duration first =
-        FIRST_CLAIM.plus(FIRST_CLAIM_PER_WORKER.multipliedBy(catalog.members().workers().size()));
-    Duration claim = Comparators.min(first.multipliedBy(1L << (racesLost - 1)), LONGEST_CLAIM);
-    catalog.putNote(NOTE, claim.dividedBy(PAUSE));
   }
 
   static void release(Catalog catalog) {

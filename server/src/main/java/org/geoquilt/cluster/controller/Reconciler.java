@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
@@ -54,6 +55,7 @@ final class Reconciler {
 
   /** Does whatever is due. */
   void step() {
+    mover.unshare();
     if (pollInterval.isDue(catalog.members().workers().size())) {
       CutoverPriority.release(catalog);
       collectGarbage(Layout.UNPLACED);
@@ -62,11 +64,13 @@ final class Reconciler {
   }
 
   void prepare(List<LoadAnnouncement> announcements) {
+    mover.unshare();
     balancer.prepare(announcements);
   }
 
   /** Whether every tile is now where it should be. */
   boolean rebalance() {
+    mover.unshare();
     boolean done = balancer.rebalance();
     return mover.complete(CopyRate.throttled(catalog, Integer.MAX_VALUE)) && done;
   }
@@ -95,12 +99,18 @@ final class Reconciler {
 
   /** Returns false if the term has ended. */
   private boolean collectGarbage(Layout target) {
+    Snapshot before = catalog.latest();
     ReplicaReports reports = fanOut.reports();
     Retention retention = catalog.retention();
+    @SuppressWarnings("ReferenceEquality") // An equal layout may have come back after another.
+    long reportedAt =
+        retention.snapshots().getLast().layout() == before.layout()
+            ? before.version()
+            : Long.MAX_VALUE;
     // If the term outlasted that read, any successor moves at a later version, which voids this.
     boolean held = term.isHeld();
     if (held) {
-      GarbageCollection.discards(retention, reports, target)
+      GarbageCollection.discards(retention, reports, reportedAt, target)
           .forEach(
               (worker, order) -> discarding.start(worker, () -> fanOut.discard(worker, order)));
     }

@@ -2,16 +2,17 @@ package org.geoquilt.cluster.controller;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.replication.Replicas.Copy;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Retention;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 
@@ -26,21 +27,25 @@ final class RepairPlan {
   static Map<String, List<Copy>> copies(Retention retention, ReplicaReports reports) {
     Map<String, List<Copy>> copies = new TreeMap<>();
     for (Retention.Era era : retention.eras()) {
-      copies(era.layout(), era.parts(), reports)
+      copies(era.layout(), era.logs(), reports)
           .forEach((worker, more) -> copies.merge(worker, more, RepairPlan::extended));
     }
     return copies;
   }
 
-  /** A worker makes several copies at once, so a second copy of one part waits for a later look. */
+  /**
+   * A worker makes several copies at once, so a second copy of one table waits for a later look.
+   */
   private static List<Copy> extended(List<Copy> first, List<Copy> more) {
-    Set<Long> parts = first.stream().map(Copy::part).collect(Collectors.toSet());
-    return Stream.concat(first.stream(), more.stream().filter(copy -> !parts.contains(copy.part())))
+    Set<Long> tables = first.stream().map(copy -> copy.log().storage()).collect(Collectors.toSet());
+    return Stream.concat(
+            first.stream(), more.stream().filter(copy -> !tables.contains(copy.log().storage())))
         .toList();
   }
 
   /** For each worker that has something to fetch and somewhere to fetch it from, its copies. */
-  static Map<String, List<Copy>> copies(Layout layout, List<Part> parts, ReplicaReports reports) {
+  static Map<String, List<Copy>> copies(
+      Layout layout, List<ChangeLog> logs, ReplicaReports reports) {
     Map<String, List<Copy>> copies = new TreeMap<>();
     for (Map.Entry<String, KeyRanges> assigned : layout.rangesByWorker().entrySet()) {
       String worker = assigned.getKey();
@@ -48,24 +53,18 @@ final class RepairPlan {
       if (inventory == null) {
         continue;
       }
-      for (Part part : parts) {
-        KeyRanges wanted =
-            inventory.lacking(part.id(), part.footprint()).intersection(assigned.getValue());
+      for (ChangeLog log : logs) {
+        KeyRanges wanted = assigned.getValue().minus(inventory.held(log));
         if (wanted.isEmpty()) {
           continue;
         }
-        List<String> peers = peers(worker, part, wanted, reports);
-        boolean salvages = inventory.damaged().containsValue(part.id());
+        List<String> peers = peers(worker, log, wanted, reports);
+        boolean salvages = !inventory.damaged().isEmpty();
         if (salvages) {
-          peers =
-              Stream.concat(peers.stream(), damagedPeers(worker, part, reports))
-                  .distinct()
-                  .toList();
+          peers = Stream.concat(peers.stream(), damagedPeers(worker, reports)).distinct().toList();
         }
         if (salvages || !peers.isEmpty()) {
-          copies
-              .computeIfAbsent(worker, _ -> new ArrayList<>())
-              .add(new Copy(part.id(), wanted, peers));
+          copies.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Copy(log, wanted, peers));
         }
       }
     }
@@ -73,9 +72,9 @@ final class RepairPlan {
   }
 
   /** They may have spares for the bad blocks of the worker's own corrupt file. */
-  private static Stream<String> damagedPeers(String worker, Part part, ReplicaReports reports) {
+  private static Stream<String> damagedPeers(String worker, ReplicaReports reports) {
     return reports.inventories().keySet().stream()
-        .filter(peer -> reports.inventories().get(peer).damaged().containsValue(part.id()))
+        .filter(peer -> !reports.inventories().get(peer).damaged().isEmpty())
         .filter(peer -> !peer.equals(worker))
         .sorted();
   }
@@ -85,21 +84,20 @@ final class RepairPlan {
    * makes one segment; otherwise each worker has its own order, which spreads the reading.
    */
   private static List<String> peers(
-      String worker, Part part, KeyRanges wanted, ReplicaReports reports) {
-    List<String> peers = new ArrayList<>();
+      String worker, ChangeLog log, KeyRanges wanted, ReplicaReports reports) {
+    Map<String, Boolean> isPartial = new HashMap<>();
     reports
         .inventories()
         .forEach(
             (peer, inventory) -> {
-              if (inventory.coverage().getOrDefault(part.id(), KeyRanges.NONE).intersects(wanted)) {
-                peers.add(peer);
+              if (!peer.equals(worker) && inventory.hasAny(log, wanted)) {
+                isPartial.put(peer, !inventory.held(log).contains(wanted));
               }
             });
-    peers.sort(
-        Comparator.comparing(
-                (String peer) ->
-                    !reports.inventories().get(peer).lacking(part.id(), wanted).isEmpty())
-            .thenComparingInt(peer -> peer.hashCode() ^ worker.hashCode()));
-    return peers;
+    return isPartial.keySet().stream()
+        .sorted(
+            Comparator.<String, Boolean>comparing(isPartial::get)
+                .thenComparingInt(peer -> peer.hashCode() ^ worker.hashCode()))
+        .toList();
   }
 }

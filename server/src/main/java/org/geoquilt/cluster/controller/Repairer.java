@@ -9,13 +9,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Retention;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -24,7 +24,7 @@ import org.geoquilt.tiling.Layout;
  * up no other worker.
  */
 final class Repairer {
-  private record Observation(Layout layout, List<Part> parts, List<Member> workers) {}
+  private record Observation(Layout layout, List<ChangeLog> logs, List<Member> workers) {}
 
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
@@ -51,12 +51,12 @@ final class Repairer {
   void step() {
     Snapshot snapshot = catalog.latest();
     Observation observed =
-        new Observation(snapshot.layout(), snapshot.parts(), catalog.members().workers());
+        new Observation(snapshot.layout(), snapshot.logs(), catalog.members().workers());
     if (pollInterval.isDue(observed.workers.size()) || !observed.workers.equals(handled.workers)) {
       repairAll(observed.layout);
     } else if (!observed.layout.equals(handled.layout)) {
-      RepairPlan.copies(observed.layout, observed.parts, fanOut.reports()).forEach(this::start);
-    } else if (!observed.parts.equals(handled.parts)) {
+      RepairPlan.copies(observed.layout, observed.logs, fanOut.reports()).forEach(this::start);
+    } else if (!observed.logs.equals(handled.logs)) {
       repairNew(observed);
     }
     handled = observed;
@@ -78,9 +78,16 @@ final class Repairer {
   }
 
   private void repairNew(Observation observed) {
-    Set<Long> known = handled.parts.stream().map(Part::id).collect(Collectors.toSet());
-    List<Part> added = observed.parts.stream().filter(part -> !known.contains(part.id())).toList();
-    KeyRanges keys = added.stream().map(Part::footprint).reduce(KeyRanges.NONE, KeyRanges::union);
+    Map<Long, Long> known =
+        handled.logs.stream().collect(Collectors.toMap(ChangeLog::storage, ChangeLog::version));
+    List<ChangeLog> added =
+        observed.logs.stream()
+            .filter(log -> log.version() > known.getOrDefault(log.storage(), 0L))
+            .toList();
+    KeyRanges keys =
+        added.stream()
+            .map(log -> log.after(known.getOrDefault(log.storage(), 0L)).footprint())
+            .reduce(KeyRanges.NONE, KeyRanges::union);
     RepairPlan.copies(observed.layout, added, fanOut.reportsAt(observed.layout, keys))
         .forEach(this::start);
   }

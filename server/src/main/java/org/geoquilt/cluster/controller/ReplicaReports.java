@@ -3,9 +3,9 @@ package org.geoquilt.cluster.controller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -19,10 +19,11 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
   }
 
   /**
-   * For each tile, in order, how many of its replicas answered and hold all of these parts there.
+   * For each tile, in order, how many of its replicas answered and hold all of these logs' rows
+   * there.
    */
-  public int[] healthyReplicas(Layout layout, List<Part> parts) {
-    Map<String, KeyRanges> lacking = lacking(parts);
+  public int[] healthyReplicas(Layout layout, List<ChangeLog> logs) {
+    Map<String, KeyRanges> lacking = lacking(logs);
     int[] healthy = new int[layout.tiles().size()];
     for (int position = 0; position < healthy.length; position++) {
       Tile tile = layout.tiles().get(position);
@@ -34,24 +35,22 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
     return healthy;
   }
 
-  /** The keys at which a worker holds a part. */
-  KeyRanges held(String worker, long part) {
+  /** The keys at which a worker holds a log's rows. */
+  KeyRanges held(String worker, ChangeLog log) {
     Inventory inventory = inventories.get(worker);
-    return inventory == null
-        ? KeyRanges.NONE
-        : inventory.coverage().getOrDefault(part, KeyRanges.NONE);
+    return inventory == null ? KeyRanges.NONE : inventory.held(log);
   }
 
-  /** For each worker that answered, the keys at which it lacks any of these parts. */
-  Map<String, KeyRanges> lacking(List<Part> parts) {
+  /** For each worker that answered, the keys at which it lacks any of these logs' rows. */
+  Map<String, KeyRanges> lacking(List<ChangeLog> logs) {
     Map<String, KeyRanges> lacking = new HashMap<>();
-    inventories.forEach((worker, inventory) -> lacking.put(worker, lacking(inventory, parts)));
+    inventories.forEach((worker, inventory) -> lacking.put(worker, lacking(inventory, logs)));
     return lacking;
   }
 
-  private static KeyRanges lacking(Inventory inventory, List<Part> parts) {
-    return parts.stream()
-        .map(part -> inventory.lacking(part.id(), part.footprint()))
+  private static KeyRanges lacking(Inventory inventory, List<ChangeLog> logs) {
+    return logs.stream()
+        .map(log -> KeyRanges.ALL.minus(inventory.held(log)))
         .reduce(KeyRanges.NONE, KeyRanges::union);
   }
 

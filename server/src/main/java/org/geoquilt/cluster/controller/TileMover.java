@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.error.SqlException;
@@ -15,6 +14,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -26,7 +26,7 @@ import org.geoquilt.tiling.Layout;
  */
 final class TileMover {
   /** Rounds of catching up with loads that commit during the move. */
-  private static final int ROUNDS = 6;
+  private static final int ROUNDS = 3;
 
   private final Catalog catalog;
   private final Lease term;
@@ -64,19 +64,20 @@ final class TileMover {
    *     what is loaded meanwhile are fetched at full speed
    */
   boolean move(Layout target, CopyRate rate) {
+    unshare();
     Layout current = catalog.latest().layout();
     Layout repaired = Cutover.without(detector.givenUp(current), current, target);
     if (!repaired.equals(current)) {
       Snapshot before = begin(repaired);
-      fill(repaired, before.version(), before.parts(), CopyRate.UNLIMITED);
+      fill(repaired, before.version(), before.logs(), CopyRate.UNLIMITED);
       catchUp(repaired);
     }
     Snapshot start = begin(target);
-    List<Part> parts = new ArrayList<>(start.parts());
-    parts.addAll(handover(target).parts());
+    List<ChangeLog> logs = new ArrayList<>(start.logs());
+    logs.addAll(handover(target).logs());
     // A tile's only copy is one fault from loss.
     boolean endangered = current.tiles().stream().anyMatch(tile -> tile.replicas().size() == 1);
-    fill(target, start.version(), parts, endangered ? CopyRate.UNLIMITED : rate);
+    fill(target, start.version(), logs, endangered ? CopyRate.UNLIMITED : rate);
     return catchUp(target);
   }
 
@@ -89,9 +90,9 @@ final class TileMover {
   boolean complete(CopyRate rate) {
     Snapshot latest = catalog.latest();
     Handover handover = handover(latest.layout());
-    fill(latest.layout(), latest.version(), latest.parts(), CopyRate.UNLIMITED);
-    return handover.parts().isEmpty()
-        || handover.isDone(fill(latest.layout(), latest.version(), handover.parts(), rate));
+    fill(latest.layout(), latest.version(), latest.logs(), CopyRate.UNLIMITED);
+    return handover.logs().isEmpty()
+        || handover.isDone(fill(latest.layout(), latest.version(), handover.logs(), rate));
   }
 
   /**
@@ -103,7 +104,7 @@ final class TileMover {
         term,
         base -> {
           Layout layout =
-              base.parts().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
+              base.logs().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
           return new CatalogChange(base.withVersion(base.version() + 1).withLayout(layout));
         });
   }
@@ -112,30 +113,62 @@ final class TileMover {
     return Handover.to(layout, catalog.members().workers(), fanOut.reports(), catalog.retention());
   }
 
+  /**
+   * Cuts over where no load has come since the last copy. If loads keep coming, the other tiles are
+   * {@linkplain Cutover#shared shared} for one more round, so that no load need wait.
+   */
   private boolean catchUp(Layout target) {
-    Snapshot committed = catalog.latest();
-    boolean overtaken = true;
-    try {
-      for (int round = 0; round < ROUNDS && overtaken; round++) {
-        if (round > 0) {
-          CutoverPriority.claim(catalog, round);
-        }
-        Snapshot copied = catalog.latest();
-        ReplicaReports reports = fill(target, copied.version(), copied.parts(), CopyRate.UNLIMITED);
-        committed = CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports));
-        overtaken =
-            !committed.layout().equals(target) && !copied.parts().containsAll(committed.parts());
+    for (int round = 1; ; round++) {
+      Snapshot copied = catalog.latest();
+      ReplicaReports reports = fill(target, copied.version(), copied.logs(), CopyRate.UNLIMITED);
+      Snapshot committed =
+          CutoverPriority.update(
+              catalog, term, base -> cutOver(base, base.layout(), target, base.logs(), reports));
+      Layout ready = Cutover.towards(committed.layout(), target, copied.logs(), reports);
+      if (ready.equals(committed.layout())) {
+        return ready.equals(target);
+      } else if (round > 1 && (cutOverJointly(ready).equals(target) || round == ROUNDS)) {
+        return catalog.latest().layout().equals(target);
       }
-    } finally {
-      CutoverPriority.release(catalog);
     }
-    return committed.layout().equals(target);
   }
 
-  /** Has the workers fetch what a layout gives them of some parts, and returns what they hold. */
-  private ReplicaReports fill(Layout layout, long version, List<Part> parts, CopyRate rate) {
+  private Layout cutOverJointly(Layout next) {
+    Layout before = catalog.latest().layout();
+    Layout shared = Cutover.shared(before, next);
+    Snapshot joined =
+        CutoverPriority.update(catalog, term, base -> new CatalogChange(base.withLayout(shared)));
+    ReplicaReports reports = fill(next, joined.version(), joined.logs(), CopyRate.UNLIMITED);
+    // A quorum of the new replicas has synced each later change, unless one of them has restarted.
+    return CutoverPriority.update(
+            catalog,
+            term,
+            base -> cutOver(base, before, next, logsToProve(base, joined.version()), reports))
+        .layout();
+  }
+
+  /** An append writes nothing, so its rows must have been copied like the older ones. */
+  private static List<ChangeLog> logsToProve(Snapshot head, long sharedAt) {
+    return head.logs().stream()
+        .flatMap(ChangeLog::withAttached)
+        .map(log -> log.asOf(sharedAt))
+        .toList();
+  }
+
+  /** Ends a cutover that a failure, or another controller, has left half done. */
+  void unshare() {
+    if (catalog.latest().layout().tiles().stream().anyMatch(Cutover::isShared)) {
+      CutoverPriority.update(
+          catalog,
+          term,
+          base -> new CatalogChange(base.withLayout(Cutover.unshared(base.layout()))));
+    }
+  }
+
+  /** Has the workers fetch what a layout gives them of some logs, and returns what they hold. */
+  private ReplicaReports fill(Layout layout, long version, List<ChangeLog> logs, CopyRate rate) {
     ReplicaReports reports = fanOut.reports(version);
-    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, parts, reports);
+    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, logs, reports);
     if (copies.isEmpty()) {
       return reports;
     }
@@ -178,9 +211,10 @@ final class TileMover {
         });
   }
 
-  private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports) {
+  private CatalogChange cutOver(
+      Snapshot base, Layout from, Layout target, List<ChangeLog> logs, ReplicaReports reports) {
     List<Member> reporters = reports.reporters(catalog.members().workers());
-    Layout safe = Cutover.towards(base.layout(), target, base.parts(), reports.of(reporters));
-    return new CatalogChange(base.withLayout(safe), reporters);
+    return new CatalogChange(
+        base.withLayout(Cutover.towards(from, target, logs, reports.of(reporters))), reporters);
   }
 }

@@ -9,11 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.placement.Placement;
 import org.geoquilt.tiling.routing.ReplicaSelector;
@@ -34,7 +32,7 @@ final class TileWeights {
   private final WorkerFanOut fanOut;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final Map<Long, Sample> announced = new HashMap<>();
-  private List<Part> surveyedParts = List.of();
+  private List<ChangeLog> surveyedLogs = List.of();
   private Sample surveyed = Sample.NONE;
 
   TileWeights(WorkerFanOut fanOut, BiFunction<String, WeightSurvey.Request, Sample> surveys) {
@@ -63,9 +61,9 @@ final class TileWeights {
 
   /** The rows of the snapshot and those announced. */
   Sample weigh(Snapshot snapshot, ReplicaReports reports) {
-    if (!snapshot.parts().equals(surveyedParts)) {
-      surveyed = snapshot.parts().isEmpty() ? Sample.NONE : survey(snapshot, reports);
-      surveyedParts = snapshot.parts();
+    if (!snapshot.logs().equals(surveyedLogs)) {
+      surveyed = snapshot.logs().isEmpty() ? Sample.NONE : survey(snapshot, reports);
+      surveyedLogs = snapshot.logs();
     }
     List<Sample> samples = new ArrayList<>(announced.values());
     samples.add(surveyed);
@@ -77,8 +75,8 @@ final class TileWeights {
    */
   private Sample survey(Snapshot snapshot, ReplicaReports reports) {
     Set<String> usable = new HashSet<>(reports.inventories().keySet());
-    Map<String, KeyRanges> lacking = reports.lacking(snapshot.parts());
-    List<List<PartRef>> tables = snapshot.tables().stream().map(TileWeights::rowParts).toList();
+    Map<String, KeyRanges> lacking = reports.lacking(snapshot.logs());
+    List<ChangeLog> tables = snapshot.logs().stream().map(ChangeLog::abridged).toList();
     int detail = Math.clamp(TOTAL_DETAIL / Math.max(1, usable.size()), 1, MOST_DETAIL);
     List<Sample> samples = new ArrayList<>();
     KeyRanges left = KeyRanges.ALL;
@@ -98,10 +96,6 @@ final class TileWeights {
     }
     samples.add(asRecorded(snapshot.layout().touching(left)));
     return Sample.merge(samples);
-  }
-
-  private static List<PartRef> rowParts(Table table) {
-    return table.parts().stream().filter(part -> !part.tombstones()).map(Part::ref).toList();
   }
 
   private static Sample asRecorded(List<Tile> tiles) {

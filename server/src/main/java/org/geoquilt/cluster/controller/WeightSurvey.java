@@ -13,7 +13,7 @@ import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.tiling.sampling.Sample;
@@ -26,12 +26,12 @@ import org.geoquilt.tiling.sampling.Sampler;
  */
 public final class WeightSurvey {
   /**
-   * Asks for a sample of some parts in some ranges.
+   * Asks for a sample of some tables in some ranges.
    *
-   * @param tables for each table, its parts with rows
+   * @param tables for each table, its log, which may be abridged
    * @param detail the size of the answer, in a {@link Sampler}'s workers
    */
-  record Request(List<List<PartRef>> tables, KeyRanges ranges, int detail) {}
+  record Request(List<ChangeLog> tables, KeyRanges ranges, int detail) {}
 
   static final RpcMethod.Unary<Request, Sample> METHOD =
       new RpcMethod.Unary<>("control/Survey", Request.class, Sample.class);
@@ -65,8 +65,9 @@ public final class WeightSurvey {
   static Sample answer(SegmentStore store, Request request) {
     WeightSurvey survey = new WeightSurvey(request);
     try (SegmentRefs refs = store.newRefs()) {
-      for (List<PartRef> parts : request.tables) {
-        survey.weigh(refs.view(parts).rows(), ROWS * request.detail);
+      for (ChangeLog log : request.tables) {
+        refs.catchUp(log, 0);
+        survey.weigh(refs.view(log).rows(), ROWS * request.detail);
       }
     }
     return survey.sampler.sample();

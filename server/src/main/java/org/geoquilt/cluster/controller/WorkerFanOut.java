@@ -145,9 +145,20 @@ class WorkerFanOut {
         meanwhile);
   }
 
-  ReplicaReports merge(Map<String, Replicas.Merge> merges) {
-    return new ReplicaReports(
-        each(merges.keySet(), WORK_LIMIT, worker -> replicas.merge(worker, merges.get(worker))));
+  void checkpoint(String worker, Replicas.Checkpoints order) {
+    checkpoint(Map.of(worker, order), WORK_LIMIT, () -> {});
+  }
+
+  /** Calls {@code meanwhile} every moment, which may throw to stop waiting. */
+  void checkpoint(Map<String, Replicas.Checkpoints> orders, Duration limit, Runnable meanwhile) {
+    each(
+        orders.keySet(),
+        limit,
+        worker -> {
+          replicas.checkpoint(worker, orders.get(worker));
+          return worker;
+        },
+        meanwhile);
   }
 
   void discard(String worker, Replicas.Discard order) {

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.Principal;
@@ -152,10 +151,7 @@ public final class GatewayScope extends QueryScope {
   @Override
   public byte[] encodedTable(long id) {
     return encodedTables.computeIfAbsent(
-        id,
-        _ ->
-            RecordCodec.of(Table.class)
-                .encode(snapshot.table(id).orElseThrow().withStatistics(TableStatistics.NONE)));
+        id, _ -> RecordCodec.of(Table.class).encode(snapshot.table(id).orElseThrow().forTasks()));
   }
 
   @Override

@@ -41,8 +41,8 @@ public final class RemoteReplicas implements Replicas {
   }
 
   @Override
-  public Inventory merge(String worker, Merge merge) {
-    return call(worker, SegmentProtocol.MERGE, merge);
+  public void checkpoint(String worker, Checkpoints order) {
+    call(worker, SegmentProtocol.CHECKPOINT, order);
   }
 
   @Override

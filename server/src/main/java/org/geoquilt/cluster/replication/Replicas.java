@@ -2,8 +2,13 @@ package org.geoquilt.cluster.replication;
 
 import java.util.List;
 import java.util.Set;
-import org.geoquilt.catalog.Part;
+import java.util.function.BooleanSupplier;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerStore;
+import org.geoquilt.storage.layer.TableCheckpoint;
+import org.geoquilt.storage.layer.VersionSpan;
 import org.geoquilt.storage.store.Inventory;
 
 /**
@@ -12,28 +17,51 @@ import org.geoquilt.storage.store.Inventory;
  */
 public interface Replicas {
   /**
-   * Fetch whatever the worker lacks of a part in some ranges, from any of these peers. What none of
-   * them gives, it salvages from corrupt files.
+   * Fetch whatever the worker lacks of a log's rows in some ranges, from any of these peers. What
+   * none of them gives, it salvages from corrupt files. The log is not abridged.
    */
-  record Copy(long part, KeyRanges ranges, List<String> peers) {}
+  record Copy(ChangeLog log, KeyRanges ranges, List<String> peers) {
+    /** A copy of a part that is not committed yet. */
+    public Copy(long part, KeyRanges ranges, List<String> peers) {
+      this(ChangeLog.ofPending(List.of(new PartRef(part, false, ranges))), ranges, peers);
+    }
+  }
 
   /**
-   * Write the rows of several parts in some ranges as a new part, from the worker's own segments.
-   * Tombstones among parts with rows are applied and vanish; tombstones alone stay tombstones.
+   * Take the changes of some tables into synced layers, at the keys that the worker is given.
+   *
+   * @param awaitsMerges whether the call returns only when those layers have been merged
    */
-  record Merge(List<Part> parts, long into, KeyRanges ranges) {}
+  record Checkpoints(List<TableCheckpoint> tables, KeyRanges keys, boolean awaitsMerges) {}
 
   /**
-   * Delete some parts wholly, and cut others down to the ranges that the worker should keep.
+   * Delete some parts, and cut the layers of some storages down to the keys that the worker should
+   * keep.
    *
    * @param version of the catalog on which this was decided; the worker ignores the order if it has
    *     since given its inventory for a later one
    * @param mended corrupt files of parts that have all their replicas again
+   * @param dropped the changes that no snapshot reads any more
    */
   record Discard(
-      long version, Set<Long> deleted, Set<Long> trimmed, KeyRanges kept, Set<String> mended) {
+      long version,
+      Set<Long> deleted,
+      Set<Long> trimmed,
+      KeyRanges kept,
+      Set<String> mended,
+      List<VersionSpan> dropped) {
     public Discard(long version, Set<Long> deleted, Set<Long> trimmed, KeyRanges kept) {
-      this(version, deleted, trimmed, kept, Set.of());
+      this(version, deleted, trimmed, kept, Set.of(), List.of());
+    }
+
+    public boolean isEmpty() {
+      return deleted.isEmpty() && trimmed.isEmpty() && mended.isEmpty() && dropped.isEmpty();
+    }
+
+    /** Carries out what concerns the layers, if the order is still good at each step. */
+    public void applyTo(LayerStore layers, BooleanSupplier stillGood) {
+      dropped.forEach(span -> layers.drop(span, stillGood));
+      trimmed.forEach(storage -> layers.keepOnly(storage, kept, stillGood));
     }
 
     /** No version of the catalog will have these parts, so the order is never out of date. */
@@ -48,8 +76,8 @@ public interface Replicas {
   /** Copies as much as the peers have, no faster than this in all. */
   void copy(String worker, List<Copy> copies, long bytesPerSecond);
 
-  /** Merges wherever the worker holds all the parts; the result says where that was. */
-  Inventory merge(String worker, Merge merge);
+  /** The next inventory says how far the worker got. */
+  void checkpoint(String worker, Checkpoints order);
 
   void discard(String worker, Discard discard);
 }

@@ -96,7 +96,7 @@ final class SegmentAssembly {
   private OutgoingCall<?, SegmentProtocol.Chunk> open(Spool spool) {
     if (reached.add(spool.worker())) {
       peers.ask(
-          spool.worker(), SegmentProtocol.PROBE, new SegmentProtocol.Parts(List.of()), PROBE_LIMIT);
+          spool.worker(), SegmentProtocol.PROBE, new SegmentProtocol.Logs(List.of()), PROBE_LIMIT);
     }
     return peers.open(
         spool.worker(),

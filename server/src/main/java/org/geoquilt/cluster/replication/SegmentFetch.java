@@ -8,20 +8,24 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pull-based replication: one order to copy parts from peers. Several threads work on it, since a
- * small part is all round trips and syncs. A peer that is out of reach is waited for once, and not
- * for every part.
+ * Pull-based replication: one order to copy rows from peers. Several threads work on it, since a
+ * small table is all round trips and syncs. A peer that is out of reach is waited for once, and not
+ * for every table.
  */
 final class SegmentFetch {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFetch.class);
@@ -44,7 +48,7 @@ final class SegmentFetch {
     pace = RateLimiter.create((double) order.bytesPerSecond());
   }
 
-  /** Copies parts until none is waiting. Only a full disk is an error. */
+  /** Makes copies until none is waiting. Only a full disk is an error. */
   void work() {
     for (Replicas.Copy copy = waiting.poll(); copy != null; copy = waiting.poll()) {
       copy(copy);
@@ -57,7 +61,7 @@ final class SegmentFetch {
       if (isAbandoned()) {
         return;
       } else if (!lacking.isEmpty() && isReachable(peer)) {
-        fetch(peer, new SegmentProtocol.Share(copy.part(), lacking));
+        fetch(peer, copy.log(), lacking);
       }
     }
     if (!lacking(copy).isEmpty()) {
@@ -65,16 +69,24 @@ final class SegmentFetch {
           copy.peers().stream()
               .map(peer -> new PeerShelf(peers, peer, () -> isReachable(peer)))
               .toList();
-      store.salvage().recover(copy.part(), copy.ranges(), shelves);
+      store.salvage().recover(copy.log(), copy.ranges(), shelves);
     }
   }
 
   private KeyRanges lacking(Replicas.Copy copy) {
-    return store.inventoryOf(copy.part()).lacking(copy.part(), copy.ranges());
+    KeyRanges committed =
+        copy.ranges().minus(store.layers().snapshot(copy.log().withPending(List.of())).held());
+    return copy.log().pending().stream()
+        .map(part -> lacking(part, copy.ranges()))
+        .reduce(committed, KeyRanges::union);
+  }
+
+  private KeyRanges lacking(PartRef part, KeyRanges keys) {
+    return store.inventoryOf(part.id()).lacking(part.id(), keys.intersection(part.footprint()));
   }
 
   /**
-   * The parts that have been begun are finished, unless they are throttled: those could keep their
+   * The copies that have been begun are finished, unless they are throttled: those could keep their
    * threads from repairs for hours.
    */
   void cancel() {
@@ -93,7 +105,7 @@ final class SegmentFetch {
   /** It finds a way to the peer, and gives up on a silent one sooner than a stream would. */
   private boolean probe(String peer) {
     try {
-      peers.ask(peer, SegmentProtocol.PROBE, new SegmentProtocol.Parts(List.of()), PROBE_LIMIT);
+      peers.ask(peer, SegmentProtocol.PROBE, new SegmentProtocol.Logs(List.of()), PROBE_LIMIT);
       return true;
     } catch (RpcException | SqlException e) {
       LOG.info("cannot copy from {}: {}", peer, e.getMessage());
@@ -101,23 +113,48 @@ final class SegmentFetch {
     }
   }
 
-  private void fetch(String peer, SegmentProtocol.Share share) {
-    try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
-      store.add(share.part(), SegmentProtocol.receiving(() -> paced(call.next())));
+  private void fetch(String peer, ChangeLog log, KeyRanges keys) {
+    try {
+      log.pending()
+          .forEach(
+              part -> fetchPart(peer, new SegmentProtocol.Share(part.id(), lacking(part, keys))));
+      store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap));
     } catch (RpcException | SqlException e) {
       if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
         throw e;
       }
-      LOG.info("could not copy part {} from {}: {}", share.part(), peer, e.getMessage());
+      LOG.info("could not copy table {} from {}: {}", log.storage(), peer, e.getMessage());
       reachable.remove(peer);
     }
   }
 
-  private SegmentProtocol.Chunk paced(SegmentProtocol.Chunk chunk) {
+  private void fetchPart(String peer, SegmentProtocol.Share share) {
+    try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
+      store.add(
+          share.part(),
+          SegmentProtocol.receiving(() -> paced(call.next(), SegmentProtocol.Chunk::bytes)));
+    }
+  }
+
+  /** A peer may need several layers to give all that it has of one gap. */
+  private void fill(String peer, ChangeLog log, LayerMap.Gap gap) {
+    KeyRanges given;
+    try (var call =
+        peers.open(peer, SegmentProtocol.EXPORT_LAYER, LayerTransfer.request(store, log, gap))) {
+      given =
+          LayerTransfer.receive(
+              store, log, () -> paced(call.next(), SegmentProtocol.LayerChunk::bytes));
+    }
+    if (!given.isEmpty() && !given.contains(gap.keys())) {
+      fill(peer, log, new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()));
+    }
+  }
+
+  private <C> C paced(C chunk, Function<C, byte[]> bytes) {
     if (isAbandoned()) {
       throw new RpcException("the caller", "cancelled", null);
     }
-    pace.acquire(chunk == null ? 1 : Math.max(1, chunk.bytes().length));
+    pace.acquire(chunk == null ? 1 : Math.max(1, bytes.apply(chunk).length));
     return chunk;
   }
 }

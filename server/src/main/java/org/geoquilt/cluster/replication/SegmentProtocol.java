@@ -14,8 +14,10 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.store.Inventory;
-import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.Spool;
 
@@ -24,14 +26,23 @@ public final class SegmentProtocol {
   /** Some bytes of a segment file. */
   public record Chunk(long part, byte[] bytes) {}
 
-  public record Parts(List<PartRef> parts) {}
+  /** The logs may be abridged. */
+  public record Logs(List<ChangeLog> logs) {}
 
   public record Held(long incarnation, KeyRanges keys) {}
 
   /** A worker's share of an epoch, as whole segment files, and the probe that goes with it. */
-  public record Append(List<Chunk> files, Parts probe) {}
+  public record Append(List<Chunk> files, Logs probe) {}
 
   record Share(long part, KeyRanges ranges) {}
+
+  /** Asks for a layer that fills a gap, in segments of these parts. */
+  record LayerShare(ChangeLog log, LayerMap.Gap gap, long rowsPart, long tombstonesPart) {}
+
+  /**
+   * The first has the layer. Then come the bytes of each of its parts, and an empty one after each.
+   */
+  record LayerChunk(Optional<Layer> layer, byte[] bytes) {}
 
   record FilesOf(long part) {}
 
@@ -88,13 +99,18 @@ public final class SegmentProtocol {
   static final RpcMethod.ServerStreaming<SpoolShare, Chunk> EXPORT_SPOOL =
       new RpcMethod.ServerStreaming<>("segment/ExportSpool", SpoolShare.class, Chunk.class);
 
-  public static final RpcMethod.Unary<Parts, Held> PROBE =
-      new RpcMethod.Unary<>("segment/Probe", Parts.class, Held.class);
+  public static final RpcMethod.Unary<Logs, Held> PROBE =
+      new RpcMethod.Unary<>("segment/Probe", Logs.class, Held.class);
   static final RpcMethod.Unary<AsOf, Inventory> LIST =
       new RpcMethod.Unary<>("segment/List", AsOf.class, Inventory.class);
 
-  static final RpcMethod.Unary<Replicas.Merge, Inventory> MERGE =
-      new RpcMethod.Unary<>("segment/Merge", Replicas.Merge.class, Inventory.class);
+  static final RpcMethod.Unary<Replicas.Checkpoints, EmptyMessage> CHECKPOINT =
+      new RpcMethod.Unary<>("segment/Checkpoint", Replicas.Checkpoints.class, EmptyMessage.class);
+
+  /** No chunk comes if the worker can fill none of the gap. */
+  static final RpcMethod.ServerStreaming<LayerShare, LayerChunk> EXPORT_LAYER =
+      new RpcMethod.ServerStreaming<>("segment/ExportLayer", LayerShare.class, LayerChunk.class);
+
   public static final RpcMethod.Unary<Replicas.Discard, EmptyMessage> DISCARD =
       new RpcMethod.Unary<>("segment/Discard", Replicas.Discard.class, EmptyMessage.class);
 

@@ -20,11 +20,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Part;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.IncomingCall;
 import org.geoquilt.rpc.PeerRoutes;
@@ -34,7 +31,6 @@ import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.store.Inventory;
-import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentService.class);
   private static final int RECEIVING_THREADS = 16;
-  private static final int REWRITING_THREADS = 2;
+  private static final int DISCARDING_THREADS = 2;
 
   /** Each may hold 8 MiB of frames, and 12 MiB of small runs. */
   private static final int ASSEMBLING_THREADS = 8;
@@ -59,7 +55,7 @@ public final class SegmentService implements AutoCloseable {
   private static final int LISTING_THREADS = 4;
   private static final int THREADS_A_FETCH = 3;
 
-  /** For a move, a repair, and a merged part that follows its tiles. */
+  /** For a move, a repair, and a transaction's part that follows its tiles. */
   private static final int FETCHING_THREADS = 3 * THREADS_A_FETCH;
 
   /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
@@ -73,40 +69,22 @@ public final class SegmentService implements AutoCloseable {
 
   private static final Duration PAUSE_BETWEEN_SCRUBS = Duration.ofSeconds(30);
 
-  /** What is done with a merged segment before the controller hears of it. It must not fail. */
-  public interface AfterMerging {
-    void run(List<Part> sources, Part merged, Runnable pause);
-  }
-
   private final SegmentStore store;
-  private final LongConsumer afterReceiving;
-  private final AfterMerging afterMerging;
+
   private final PeerRoutes peers;
   private final BooleanSupplier coresAreBusy;
   private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
-  private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
+  private final ExecutorService discarders = threads("discard-", DISCARDING_THREADS);
   private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
   private final ExecutorService assemblers = threads("assemble-", ASSEMBLING_THREADS);
   private final ExecutorService listers = threads("list-", LISTING_THREADS);
   private final ExecutorService scrubbers = threads("scrub-", 1);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
-  /**
-   * Starts to serve the store, and to scrub it in the background.
-   *
-   * @param afterReceiving is given a load's part before the load hears that it is stored; it must
-   *     be brief, and must not fail
-   */
+  /** Starts to serve the store, and to scrub it in the background. */
   public SegmentService(
-      SegmentStore store,
-      RpcServer server,
-      PeerRoutes peers,
-      BooleanSupplier coresAreBusy,
-      LongConsumer afterReceiving,
-      AfterMerging afterMerging) {
-    this.afterReceiving = afterReceiving;
-    this.afterMerging = afterMerging;
+      SegmentStore store, RpcServer server, PeerRoutes peers, BooleanSupplier coresAreBusy) {
     this.store = store;
     this.coresAreBusy = coresAreBusy;
     this.peers = peers;
@@ -122,8 +100,10 @@ public final class SegmentService implements AutoCloseable {
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
     server.serve(SegmentProtocol.COPY, this::copy);
-    server.serve(SegmentProtocol.MERGE, merge -> on(rewriters, () -> merge(merge)));
-    server.serve(SegmentProtocol.DISCARD, discard -> on(rewriters, () -> discard(discard)));
+    server.serve(
+        SegmentProtocol.EXPORT_LAYER,
+        (share, call) -> on(exporters, () -> exportLayer(share, call)));
+    server.serve(SegmentProtocol.DISCARD, discard -> on(discarders, () -> discard(discard)));
     scrubber.start();
   }
 
@@ -137,13 +117,14 @@ public final class SegmentService implements AutoCloseable {
             SegmentProtocol.PROBE,
             SegmentProtocol.LIST,
             SegmentProtocol.COPY,
-            SegmentProtocol.MERGE,
+            SegmentProtocol.EXPORT_LAYER,
+            SegmentProtocol.CHECKPOINT,
             SegmentProtocol.DISCARD)
         .forEach(method -> Relay.offer(server, client, method));
   }
 
   /** Its queue has at most a few entries for each open call, and its threads end when idle. */
-  private static ThreadPoolExecutor threads(String name, int count) {
+  static ThreadPoolExecutor threads(String name, int count) {
     ThreadFactory factory = Thread.ofPlatform().name(name, 0).daemon().factory();
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -181,7 +162,7 @@ public final class SegmentService implements AutoCloseable {
   private Inventory store(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
     long part = call.next().part();
     store.add(part, SegmentProtocol.receiving(call::next));
-    afterReceiving.accept(part);
+
     return store.inventoryOf(part);
   }
 
@@ -243,8 +224,8 @@ public final class SegmentService implements AutoCloseable {
     }
   }
 
-  private SegmentProtocol.Held probe(SegmentProtocol.Parts parts) {
-    return new SegmentProtocol.Held(store.incarnation(), store.held(parts.parts()));
+  private SegmentProtocol.Held probe(SegmentProtocol.Logs logs) {
+    return new SegmentProtocol.Held(store.incarnation(), store.held(logs.logs()));
   }
 
   private void copy(SegmentProtocol.Fetch order, IncomingCall<?, ?> call) {
@@ -260,20 +241,17 @@ public final class SegmentService implements AutoCloseable {
                         .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private Inventory merge(Replicas.Merge merge) {
-    List<PartRef> parts = merge.parts().stream().map(Part::ref).toList();
-    BackgroundThrottle pause = new BackgroundThrottle(coresAreBusy);
-    store.merge(parts, merge.into(), merge.ranges(), pause);
-    afterMerging.run(merge.parts(), Part.merging(merge.parts(), merge.into()), pause);
-    return store.inventoryOf(merge.into());
+  private EmptyMessage exportLayer(
+      SegmentProtocol.LayerShare share,
+      IncomingCall<SegmentProtocol.LayerShare, SegmentProtocol.LayerChunk> call) {
+    LayerTransfer.send(store, share, call::send);
+    return new EmptyMessage();
   }
 
-  /** Deletes before it trims, since trimming needs room. */
   private EmptyMessage discard(Replicas.Discard discard) {
-    BackgroundThrottle pause = new BackgroundThrottle(coresAreBusy);
     discard.mended().forEach(store.salvage()::delete);
-    discard.deleted().forEach(part -> store.trim(part, KeyRanges.NONE, discard.version(), pause));
-    discard.trimmed().forEach(part -> store.trim(part, discard.kept(), discard.version(), pause));
+    discard.deleted().forEach(part -> store.discard(part, discard.version()));
+    discard.applyTo(store.layers(), () -> !store.isVoid(discard.version()));
     return new EmptyMessage();
   }
 
@@ -303,7 +281,7 @@ public final class SegmentService implements AutoCloseable {
   @Override
   public void close() {
     scrubber.interrupt();
-    List.of(receivers, exporters, rewriters, fetchers, assemblers, listers, scrubbers)
+    List.of(receivers, exporters, discarders, fetchers, assemblers, listers, scrubbers)
         .forEach(ExecutorService::shutdownNow);
   }
 }

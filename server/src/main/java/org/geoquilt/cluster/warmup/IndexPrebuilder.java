@@ -1,15 +1,15 @@
 package org.geoquilt.cluster.warmup;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndexPrebuild;
@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Speculative indexing: builds one worker's indexes for the {@link LikelyJoins}: in the background,
- * and for a merged part before that takes the place of parts whose indexes queries may be using.
+ * and for a merged segment before that takes the place of segments whose indexes queries may be
+ * using.
  */
 public final class IndexPrebuilder {
   /** On one worker. Indexing fewer rows than this delays no query noticeably. */
@@ -60,39 +61,37 @@ public final class IndexPrebuilder {
    * Builds what queries have used of the sources; and the likely joins, though only where this
    * worker is the preferred replica, since a load may be waiting. Never fails.
    */
-  public void afterMerging(List<Part> sources, Part merged, Runnable pause) {
-    try {
-      if (!merged.tombstones() && rowsHere(merged) > 0) {
-        inherit(sources, merged, pause);
+  public void afterMerging(long storage, List<Segment> sources, Segment merged, Runnable pause) {
+    try (SegmentRefs refs = store.newRefs()) {
+      // A join reads every segment of a table, so the largest speaks for all.
+      Segment largest = Collections.max(sources, Comparator.comparingInt(Segment::rows));
+      List<Segment> others =
+          refs.all().stream()
+              .filter(other -> !sources.contains(other))
+              .flatMap(other -> other.strata().stream())
+              .toList();
+      for (Segment heir : merged.strata()) {
+        JoinIndexPrebuild.inherit(heir, largest.strata(), others, cache, pause);
       }
-      if (store.bytes() >= JitWarmUp.LEAST_STORED_BYTES && rowsHere(merged) >= LEAST_ROWS) {
+      if (store.bytes() >= JitWarmUp.LEAST_STORED_BYTES
+          && merged.rows() >= LEAST_ROWS
+          && store.layers().partsOf(storage).stream()
+              .flatMap(part -> refs.files(part.id()).stream())
+              .allMatch(other -> other.rows() <= largest.rows())) {
         Snapshot snapshot = latest.get();
+        LikelyJoins joins =
+            LikelyJoins.of(
+                snapshot.tables(),
+                table -> table.id() == storage ? List.of(merged) : segments(refs, table));
         build(
-            LikelyJoins.afterMerging(snapshot.tables(), sources, merged),
-            (probes, shapes) -> probes.equals(merged) || shapes.equals(merged),
+            joins,
+            (probes, shapes) ->
+                merged.strata().contains(probes) || merged.strata().contains(shapes),
             preferred(snapshot),
             pause);
       }
     } catch (RuntimeException e) {
-      LOG.info("left the indexes of part {} to the queries: {}", merged.id(), e.toString());
-    }
-  }
-
-  /** A join reads every part of a table, so the largest speaks for all. */
-  private void inherit(List<Part> sources, Part merged, Runnable pause) {
-    Part largest =
-        sources.stream()
-            .filter(part -> !part.tombstones())
-            .max(Comparator.comparingLong(Part::rows))
-            .orElseThrow();
-    try (SegmentRefs refs = store.newRefs()) {
-      List<Segment> others = new ArrayList<>();
-      latest.get().parts().stream()
-          .filter(part -> !part.tombstones() && !sources.contains(part))
-          .forEach(part -> others.addAll(segments(refs, part)));
-      for (Segment heir : segments(refs, merged)) {
-        JoinIndexPrebuild.inherit(heir, segments(refs, largest), others, cache, pause);
-      }
+      LOG.info("left the indexes of table {} to the queries: {}", storage, e.toString());
     }
   }
 
@@ -124,11 +123,15 @@ public final class IndexPrebuilder {
 
   /** False if it was stopped. */
   boolean buildAll(Runnable checkpoint) {
-    try {
+    try (SegmentRefs refs = store.newRefs()) {
       checkpoint.run();
       Snapshot snapshot = latest.get();
       for (KeyRanges homes : List.of(preferred(snapshot), KeyRanges.ALL)) {
-        build(LikelyJoins.of(snapshot.tables()), (_, _) -> true, homes, checkpoint);
+        build(
+            LikelyJoins.of(snapshot.tables(), table -> segments(refs, table)),
+            (_, _) -> true,
+            homes,
+            checkpoint);
       }
     } catch (CancellationException _) {
       return false;
@@ -147,18 +150,16 @@ public final class IndexPrebuilder {
   }
 
   private void build(
-      LikelyJoins joins, BiPredicate<Part, Part> wanted, KeyRanges homes, Runnable checkpoint) {
+      LikelyJoins joins,
+      BiPredicate<Segment, Segment> wanted,
+      KeyRanges homes,
+      Runnable checkpoint) {
     long started = System.nanoTime();
-    try (SegmentRefs refs = store.newRefs()) {
-      for (Part part : joins.parts()) {
+    for (Segment probes : joins.segments()) {
+      if (probes.ownRows() >= LEAST_ROWS) {
         List<Segment> others =
-            joins.shapes().stream()
-                .filter(shapes -> wanted.test(part, shapes))
-                .flatMap(shapes -> segments(refs, shapes).stream())
-                .toList();
-        segments(refs, part).stream()
-            .filter(probes -> probes.ownRows() >= LEAST_ROWS)
-            .forEach(probes -> JoinIndexPrebuild.build(probes, others, homes, cache, checkpoint));
+            joins.shapes().stream().filter(shapes -> wanted.test(probes, shapes)).toList();
+        JoinIndexPrebuild.build(probes, others, homes, cache, checkpoint);
       }
     }
     Duration took = Duration.ofNanos(System.nanoTime() - started);
@@ -170,15 +171,7 @@ public final class IndexPrebuilder {
     }
   }
 
-  private long rowsHere(Part part) {
-    try (SegmentRefs refs = store.newRefs()) {
-      return segments(refs, part).stream().mapToLong(Segment::ownRows).sum();
-    }
-  }
-
-  private static List<Segment> segments(SegmentRefs refs, Part part) {
-    return refs.view(List.of(part.ref())).stratified().rows().stream()
-        .map(TableSegments.Split::segment)
-        .toList();
+  private static List<Segment> segments(SegmentRefs refs, Table table) {
+    return refs.view(table.log()).rows().stream().map(TableSegments.Split::segment).toList();
   }
 }

@@ -1,58 +1,51 @@
 package org.geoquilt.cluster.warmup;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.geoquilt.catalog.Part;
+import java.util.function.Function;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.storage.Segment;
 
 /**
- * Index selection, by a rule of thumb: the parts whose join indexes are worth building before any
- * query has asked: of each of the largest spatial tables, the part that has nearly all its rows,
- * and so will last.
+ * Index selection, by a rule of thumb: the segments whose join indexes are worth building before
+ * any query has asked. Of each of the largest spatial tables they are those that have a good share
+ * of its rows on this worker, and so will last.
+ *
+ * @param shapes those of the segments that can be the other side of an index
  */
-record LikelyJoins(List<Part> parts) {
+record LikelyJoins(List<Segment> segments, List<Segment> shapes) {
   /** The pairs grow with the square of this. */
   private static final int MOST_TABLES = 6;
 
-  private static final double NEARLY_ALL = 0.8;
+  private static final double LEAST_SHARE = 0.25;
 
-  static LikelyJoins of(List<Table> tables) {
-    return new LikelyJoins(
-        tables.stream()
-            .flatMap(table -> mainPart(table).stream())
-            .filter(part -> !part.geometry().extent().isEmpty())
-            .sorted(Comparator.comparingLong(Part::rows).reversed())
-            .limit(MOST_TABLES)
-            .toList());
+  /** The function gives a table's segments of rows on this worker. */
+  static LikelyJoins of(List<Table> tables, Function<Table, List<Segment>> stored) {
+    LikelyJoins joins = new LikelyJoins(new ArrayList<>(), new ArrayList<>());
+    tables.stream()
+        .filter(table -> !table.geometry().extent().isEmpty())
+        .sorted(Comparator.comparingLong(Table::rows).reversed())
+        .limit(MOST_TABLES)
+        .forEachOrdered(
+            table -> joins.add(stored.apply(table), !table.geometry().isMostlyPoints()));
+    return joins;
   }
 
-  /** As they will be once some parts have become one. */
-  static LikelyJoins afterMerging(List<Table> tables, List<Part> sources, Part merged) {
-    return of(
-        tables.stream()
-            .map(
-                table ->
-                    table.parts().containsAll(sources)
-                        ? table.withParts(replaced(table.parts(), sources, merged))
-                        : table)
-            .toList());
-  }
-
-  private static List<Part> replaced(List<Part> parts, List<Part> sources, Part merged) {
-    return Stream.concat(parts.stream().filter(part -> !sources.contains(part)), Stream.of(merged))
-        .toList();
-  }
-
-  private static Optional<Part> mainPart(Table table) {
-    return table.parts().stream()
-        .filter(part -> !part.tombstones() && part.rows() >= NEARLY_ALL * table.rows())
-        .findFirst();
-  }
-
-  /** Those that can be the other side of an index. */
-  List<Part> shapes() {
-    return parts.stream().filter(part -> !part.geometry().isMostlyPoints()).toList();
+  private void add(List<Segment> ofTable, boolean areShapes) {
+    double rows = ofTable.stream().mapToDouble(Segment::rows).sum();
+    for (Segment segment : ofTable) {
+      boolean awaitsMerge =
+          ofTable.stream()
+              .anyMatch(
+                  other ->
+                      !other.equals(segment)
+                          && other.rows() >= LEAST_SHARE * rows
+                          && other.coverage().intersects(segment.coverage()));
+      if (segment.rows() >= LEAST_SHARE * rows && !awaitsMerge) {
+        segments.addAll(segment.strata());
+        shapes.addAll(areShapes ? segment.strata() : List.of());
+      }
+    }
   }
 }

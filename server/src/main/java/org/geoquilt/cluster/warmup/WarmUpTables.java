@@ -18,11 +18,15 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
+import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.SegmentMerger;
 import org.geoquilt.tiling.Layout;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -129,7 +133,16 @@ final class WarmUpTables {
   }
 
   private Part merge(Part one, Part other) {
-    store.merge(List.of(one.ref(), other.ref()), ++lastPart, KeyRanges.ALL, () -> {});
+    PartIdentity merged = PartIdentity.outsideAnyCluster(++lastPart);
+    try (SegmentRefs refs = store.newRefs()) {
+      List<SegmentFile> files =
+          List.of(refs.files(one.id()).getFirst(), refs.files(other.id()).getFirst());
+      store.add(
+          lastPart,
+          out ->
+              SegmentMerger.write(
+                  merged, KeyRanges.ALL, files, List.of(), Volume.of(scratch), out, () -> {}));
+    }
     return new Part(
         lastPart,
         false,

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.Dispatcher;
@@ -22,7 +21,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.write.Spools;
 import org.geoquilt.tiling.Layout;
@@ -103,8 +102,16 @@ final class WorkerScope extends QueryScope {
   }
 
   private TableSegments view(long id) {
-    List<PartRef> parts = decodedTable(id).parts().stream().map(Part::ref).toList();
-    TableSegments view = refs.view(parts);
+    ChangeLog log = decodedTable(id).log();
+    TableSegments view = refs.view(log);
+    if (!view.held().contains(task.ranges())) {
+      await(
+          () -> {
+            refs.catchUp(log, task.snapshot());
+            return null;
+          });
+      view = refs.view(log);
+    }
     KeyRanges missing = task.ranges().minus(view.held());
     if (!missing.isEmpty()) {
       throw new MissingException(missing);

@@ -16,7 +16,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 
 /**
  * Runs an epoch's requests with one call to each worker: the segments of all its parts and the
@@ -67,11 +67,11 @@ final class EpochTransport implements Transport {
 
   private void send(String worker, List<ReplicaRequest> requests) {
     List<SegmentProtocol.Chunk> files = new ArrayList<>();
-    List<PartRef> probed = List.of();
+    List<ChangeLog> probed = List.of();
     for (ReplicaRequest request : requests) {
       switch (request) {
         case ReplicaRequest.Ship ship -> files.add(segment(ship));
-        case ReplicaRequest.Probe probe -> probed = probe.parts();
+        case ReplicaRequest.Probe probe -> probed = probe.logs();
         case ReplicaRequest.Assemble _, ReplicaRequest.Copy _ ->
             throw new IllegalArgumentException("an epoch has all its rows at the gateway");
       }
@@ -81,7 +81,7 @@ final class EpochTransport implements Transport {
       return;
     }
     long bytes = files.stream().mapToLong(file -> file.bytes().length).sum();
-    var append = new SegmentProtocol.Append(files, new SegmentProtocol.Parts(probed));
+    var append = new SegmentProtocol.Append(files, new SegmentProtocol.Logs(probed));
     countOpen(worker, bytes);
     Thread.startVirtualThread(
         () -> {

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.KeySearch.Wanted;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.vector.Batch;
@@ -45,12 +45,12 @@ final class KeyFilter {
   /** Reading more keys than this would hold up one statement for seconds. */
   private static final long MAX_SUMMARIZED_KEYS = 1 << 24;
 
-  /** The values of a key's first column in some stored parts. */
-  private record Span(Set<Part> parts, LongSummaryStatistics values) {}
+  /** The values of a key's first column in some stored rows. */
+  private record Span(KnownRows rows, LongSummaryStatistics values) {}
 
-  /** The keys of stored parts that are too large for {@link #hashes}, with those parts' ids. */
-  private record Summary(Set<Long> parts, KeyBloomFilter keys) {
-    static final Summary NONE = new Summary(Set.of(), new KeyBloomFilter(0));
+  /** The keys of stored rows that are too many for {@link #hashes}. */
+  private record Summary(KnownRows rows, KeyBloomFilter keys) {
+    static final Summary NONE = new Summary(KnownRows.NONE, new KeyBloomFilter(0));
   }
 
   private final LongPredicate grantsBytes;
@@ -63,8 +63,8 @@ final class KeyFilter {
   /** The ids of the parts that the load had when the filter was last emptied. */
   private Set<Long> earlierParts = Set.of();
 
-  /** The ids of the stored parts whose keys were read into it. */
-  private final Set<Long> readParts = new HashSet<>();
+  /** The stored rows whose keys were read into it. */
+  private KnownRows read = KnownRows.NONE;
 
   private final Map<UniqueKey, Span> spans = new HashMap<>();
   private Summary summary = Summary.NONE;
@@ -153,12 +153,11 @@ final class KeyFilter {
     return false;
   }
 
-  /** Of a table's parts of rows, those whose keys it lacks. */
-  List<Part> unknownAmong(List<Part> parts, Set<Part> own) {
-    return parts.stream()
-        .filter(part -> !own.contains(part) || earlierParts.contains(part.id()))
-        .filter(part -> !readParts.contains(part.id()))
-        .toList();
+  /** Those of a table's rows whose keys it lacks. The table's pending parts are the load's own. */
+  Table unknownAmong(Table table) {
+    return read.removeFrom(
+        table.withPending(
+            table.pending().stream().filter(part -> earlierParts.contains(part.id())).toList()));
   }
 
   /** Whether the statement's keys may repeat any that the filter has, or should have. */
@@ -167,21 +166,20 @@ final class KeyFilter {
   }
 
   /**
-   * Whether these stored parts may have one of the statement's keys. It probes them until the
-   * probes have cost as much as reading their keys would, and then reads those.
+   * Whether these stored rows may have one of the statement's keys. It probes them until the probes
+   * have cost as much as reading their keys would, and then reads those.
    */
-  boolean mayOccurIn(List<Part> all, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
+  boolean mayOccurIn(Table all, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
     boolean notInSummary =
         statementBytes <= MAX_LISTED_BYTES && keys.stream().noneMatch(this::summaryMayHave);
-    List<Part> parts =
-        all.stream().filter(part -> !(notInSummary && summary.parts.contains(part.id()))).toList();
-    if (parts.isEmpty()) {
+    Table rows = notInSummary ? summary.rows.removeFrom(all) : all;
+    if (rows.log().isEmpty()) {
       return false;
     }
-    long stored = parts.stream().mapToLong(Part::rows).sum();
+    long stored = rows.rows();
     if (stored <= probes * KEYS_PER_PROBE + statementRows && hasRoomFor(stored * keys.size())) {
-      keys.forEach(key -> in.apply(key).read(parts, values -> addHashes(key, values.flat())));
-      parts.forEach(part -> readParts.add(part.id()));
+      keys.forEach(key -> in.apply(key).read(rows, values -> addHashes(key, values.flat())));
+      read = read.plus(rows);
       probes = 0;
       return matched;
     }
@@ -191,7 +189,7 @@ final class KeyFilter {
     if (notInSummary && stored <= probes * KEYS_PER_PROBE && stored * keys.size() > MAX_HASHES) {
       summarize(all, keys, in);
     }
-    return keys.stream().anyMatch(key -> probe(in.apply(key), parts));
+    return keys.stream().anyMatch(key -> probe(in.apply(key), rows));
   }
 
   private boolean summaryMayHave(UniqueKey key) {
@@ -200,36 +198,35 @@ final class KeyFilter {
         .anyMatch(row -> !hasNull(values, row) && summary.keys.mayContain(hash(key, values, row)));
   }
 
-  private void summarize(
-      List<Part> parts, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
-    long count = keys.size() * parts.stream().mapToLong(Part::rows).sum();
+  private void summarize(Table rows, List<UniqueKey> keys, Function<UniqueKey, KeySearch> in) {
+    long count = keys.size() * rows.rows();
     if (count <= MAX_SUMMARIZED_KEYS && grantsBytes.test(KeyBloomFilter.bytesFor(count))) {
       KeyBloomFilter filter = new KeyBloomFilter(count);
       for (UniqueKey key : keys) {
-        in.apply(key).read(parts, values -> forEachHash(key, values.flat(), filter::add));
+        in.apply(key).read(rows, values -> forEachHash(key, values.flat(), filter::add));
       }
-      summary = new Summary(Set.copyOf(parts.stream().map(Part::id).toList()), filter);
+      summary = new Summary(KnownRows.NONE.plus(rows), filter);
       probes = 0;
     }
   }
 
   /** New ids mostly lie beyond all that are stored, which needs no query once that is known. */
-  private boolean probe(KeySearch search, List<Part> parts) {
+  private boolean probe(KeySearch search, Table rows) {
     Wanted.Listed wanted = listed(search.key());
     if (search.key().types().getFirst().isInteger()) {
       Span stored = spans.get(search.key());
-      if (stored != null && stored.parts.containsAll(parts)) {
+      if (stored != null && stored.rows.removeFrom(rows).log().isEmpty()) {
         LongSummaryStatistics own = KeySearch.span(wanted.keys().column(0));
         if (own.getMin() > stored.values.getMax() || own.getMax() < stored.values.getMin()) {
           return false;
         }
       } else if (probes > 0 && Long.bitCount(probes) == 1) {
         // It is asked for ever more rarely, since other loads may keep outdating it.
-        spans.put(search.key(), new Span(Set.copyOf(parts), search.span(parts)));
+        spans.put(search.key(), new Span(KnownRows.NONE.plus(rows), search.span(rows)));
       }
     }
     probes++;
-    return search.findsAny(wanted, parts);
+    return search.findsAny(wanted, rows);
   }
 
   private Wanted.Listed listed(UniqueKey key) {
@@ -247,7 +244,7 @@ final class KeyFilter {
   void completeWith(List<Part> own) {
     if (!complete) {
       hashes = new LongOpenHashSet();
-      readParts.clear();
+      read = KnownRows.NONE;
       earlierParts = Set.copyOf(own.stream().map(Part::id).toList());
       complete = true;
       generation++;

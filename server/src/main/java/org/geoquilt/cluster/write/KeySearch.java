@@ -50,26 +50,29 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
   /** To group a table costs less than to join it with more than this share of its rows. */
   private static final double LARGE_SHARE = 0.25;
 
-  /** Whether these parts have one of the values. Deleted rows count, so true is only a hint. */
-  boolean findsAny(Wanted wanted, List<Part> parts) {
+  /**
+   * Whether some of the table's rows have one of the values. Deleted rows may count, so true is
+   * only a hint.
+   */
+  boolean findsAny(Wanted wanted, Table rows) {
     Plan found = new Limit(matching(wanted), 0, 1);
-    return queries.firstRows(found, only(parts, wanted), purpose()).isPresent();
+    return queries.firstRows(found, only(rows, wanted), purpose()).isPresent();
   }
 
-  /** Gives the keys of these parts, deleted rows included. */
-  void read(List<Part> parts, Consumer<Batch> keys) {
-    queries.run(scan(table.id()), only(parts, new Wanted.All()), purpose(), keys);
+  /** Gives the keys of some of the table's rows, perhaps with deleted ones. */
+  void read(Table rows, Consumer<Batch> keys) {
+    queries.run(scan(table.id()), only(rows, new Wanted.All()), purpose(), keys);
   }
 
-  /** The least and the greatest value of the key's first column, an integer, in these parts. */
-  LongSummaryStatistics span(List<Part> parts) {
+  /** The least and the greatest value of the key's first column, an integer, in these rows. */
+  LongSummaryStatistics span(Table rows) {
     Type type = key.types().getFirst();
     Plan ends =
         new Aggregate(
             scan(table.id()),
             List.of(),
             List.of(PlanBuilder.call("min", type, 0), PlanBuilder.call("max", type, 0)));
-    Batch row = queries.firstRows(ends, only(parts, new Wanted.All()), purpose()).orElseThrow();
+    Batch row = queries.firstRows(ends, only(rows, new Wanted.All()), purpose()).orElseThrow();
     LongSummaryStatistics span = span(row.column(0));
     span.combine(span(row.column(1)));
     return span;
@@ -96,7 +99,7 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
     Expr repeated = Expressions.call(">", PlanBuilder.lastColumn(groups), PlanBuilder.bigint(1));
     Plan first = new Limit(PlanBuilder.filter(groups, repeated), 0, 1);
     queries
-        .firstRows(first, only(table.parts(), wanted), purpose())
+        .firstRows(first, only(table, wanted), purpose())
         .ifPresent(
             duplicate -> {
               throw violation(duplicate);
@@ -154,9 +157,10 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
     return new Scan(id, table.name(), key.positions(), key.types(), Expr.TRUE);
   }
 
-  /** A snapshot in which the table has just these parts. */
-  private Snapshot only(List<Part> parts, Wanted wanted) {
-    Snapshot narrowed = snapshot.withTable(table.withParts(parts));
+  /** A snapshot in which the table has just these rows. */
+  private Snapshot only(Table rows, Wanted wanted) {
+    Snapshot narrowed =
+        snapshot.withTable(table.withCommitted(rows.committed()).withPending(rows.pending()));
     return wanted instanceof Wanted.Stored(List<Part> own)
         ? narrowed.withTable(
             new Table(WANTED_TABLE, "", table.columns(), own).withStatistics(table.statistics()))

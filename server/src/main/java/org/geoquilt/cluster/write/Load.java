@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +23,7 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.RowIdSpace;
 import org.geoquilt.tiling.sampling.Sample;
@@ -45,8 +45,8 @@ public final class Load implements AutoCloseable {
   private final LoadCommitter committer;
   private final GroupCommit group;
 
-  /** The tables that are kept from compaction, each with the snapshot from which on. */
-  private final Map<Long, Snapshot> frozen = new TreeMap<>();
+  /** The tables that are to be truncated, each with the snapshot whose rows must go. */
+  private final Map<Long, Snapshot> truncations = new TreeMap<>();
 
   /** It is stored before any part takes its id, which keeps garbage collection away from them. */
   private final Lease lease;
@@ -95,7 +95,7 @@ public final class Load implements AutoCloseable {
       group.checkDeletions(later, queries);
       writes.rebase(later);
     }
-    frozen.replaceAll((_, _) -> later);
+    truncations.replaceAll((_, _) -> later);
   }
 
   /** Whether others have committed what may keep it from being rebased, and so from committing. */
@@ -125,13 +125,13 @@ public final class Load implements AutoCloseable {
     Runnable ofWrites = writes.savepoint();
     Runnable ofKeys = keys.savepoint();
     Runnable ofCommitter = committer.savepoint();
-    Set<Long> keptFrozen = Set.copyOf(frozen.keySet());
+    Set<Long> keptTruncations = Set.copyOf(truncations.keySet());
     return () -> {
       ofWrites.run();
       ofSorters.run();
       ofKeys.run();
       ofCommitter.run();
-      frozen.keySet().retainAll(keptFrozen);
+      truncations.keySet().retainAll(keptTruncations);
     };
   }
 
@@ -277,19 +277,15 @@ public final class Load implements AutoCloseable {
 
   /**
    * Deletes every row that this load sees. It conflicts as {@link #delete} does. Rows that others
-   * append are spared, so from now on no compaction may mix them with those that are to go.
+   * append are spared.
    */
   public void truncate(long table) {
     abandonRows(table);
-    TableEdit edit = writes.seen(table).truncated();
-    writes.put(
-        edit.kind() == TableEdit.Kind.CREATE
-            ? edit
-            : freeze(table).flatMap(edit::following).orElse(edit));
+    writes.put(writes.seen(table).truncated());
   }
 
   /**
-   * Keeps a table from compaction, for {@link #truncate}.
+   * Notes which rows a {@link #truncate} must remove: those that are committed by now.
    *
    * @return the conflict, if others have changed its rows since the snapshot. After a {@link
    *     #rebase} there is none
@@ -298,16 +294,17 @@ public final class Load implements AutoCloseable {
     return writes
         .base()
         .table(table)
-        .filter(seen -> freeze(table).filter(now -> now.hasRowsOf(seen)).isEmpty())
+        .filter(seen -> toTruncate(table).filter(now -> now.hasRowsOf(seen)).isEmpty())
         .map(seen -> TableEdit.conflict("wrote to", seen));
   }
 
-  private Optional<Table> freeze(long table) {
-    if (!frozen.containsKey(table)) {
-      frozen.put(
-          table, catalog.freeze(lease, Set.copyOf(Sets.union(frozen.keySet(), Set.of(table)))));
+  private Optional<Table> toTruncate(long table) {
+    if (!truncations.containsKey(table)) {
+      try (SnapshotPin latest = catalog.pin()) {
+        truncations.put(table, latest.snapshot());
+      }
     }
-    return frozen.get(table).table(table);
+    return truncations.get(table).table(table);
   }
 
   /** Adds valid rows, with all the table's columns. */

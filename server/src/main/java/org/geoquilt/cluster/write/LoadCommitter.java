@@ -2,7 +2,6 @@ package org.geoquilt.cluster.write;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -233,7 +232,7 @@ final class LoadCommitter {
   private <T> T replicateAndPublish(List<StagedPart> staged, CommitPoint<T> point) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       replicate(staged);
-      writer.confirm(staged, writes::keptParts);
+      writer.confirm(staged, writes::keptLogs);
       if (!hasPriority) {
         preparation.yieldToCutover();
       }
@@ -282,30 +281,36 @@ final class LoadCommitter {
   void replicateSpooled(List<StagedPart> staged, Sample rows, Runnable checkpoint) {
     if (!staged.isEmpty()) {
       prepare(rows.weight(), () -> rows);
-      writer.replicate(staged, catalog::latest, writes::keptParts, checkpoint);
+      writer.replicate(staged, catalog::latest, writes::keptLogs, checkpoint);
     }
   }
 
   /** A load without rows asks nothing of the workers, so lost tables can always be dropped. */
   private boolean replicate(List<StagedPart> staged) {
     if (!staged.isEmpty()) {
-      writer.replicate(staged, catalog::latest, writes::keptParts, () -> {});
+      writer.replicate(staged, catalog::latest, writes::keptLogs, () -> {});
     }
     return !staged.isEmpty();
   }
 
   /**
-   * Parts that were merged or removed since the snapshot do not move with their tiles, and a query
-   * needs them on one worker with this load's. False if that was not needed, or not possible.
+   * Rows that were dropped or truncated since the snapshot do not move with their tiles, and a
+   * query needs them on one worker with this load's. False if that was not needed, or not possible.
    */
   private boolean replicateToOldReplicas(List<StagedPart> staged) {
     Snapshot latest = catalog.latest();
     if (latest.layout().equals(writes.base().layout())
-        || Set.copyOf(latest.parts()).containsAll(writes.base().parts())) {
+        || writes.base().logs().stream()
+            .allMatch(
+                log ->
+                    latest
+                        .table(log.storage())
+                        .filter(now -> now.log().floor() == log.floor())
+                        .isPresent())) {
       return false;
     }
     try {
-      writer.replicate(staged, writes::base, writes::keptParts, () -> {});
+      writer.replicate(staged, writes::base, writes::keptLogs, () -> {});
       return true;
     } catch (SqlException e) {
       if (e.state() != SqlState.UNAVAILABLE && e.state() != SqlState.DISK_FULL) {

@@ -23,7 +23,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.write.Spool;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -80,19 +80,19 @@ final class QuorumWriter {
    * progress.
    *
    * @param target gives the snapshot whose layout counts, and is asked again and again
-   * @param kept of a snapshot, the committed parts that the load will leave in it
+   * @param kept of a snapshot, the logs of the committed rows that the load will leave in it
    * @param checkpoint called in each round; it throws to stop waiting
    */
   void replicate(
       List<StagedPart> staged,
       Supplier<Snapshot> target,
-      Function<Snapshot, List<PartRef>> kept,
+      Function<Snapshot, List<ChangeLog>> kept,
       Runnable checkpoint) {
     await(staged, Proof.EVERY_TILE, true, target, kept, checkpoint);
   }
 
   /** Asks the workers again if {@link #replicate} began so long ago that some may have gone. */
-  void confirm(List<StagedPart> staged, Function<Snapshot, List<PartRef>> kept) {
+  void confirm(List<StagedPart> staged, Function<Snapshot, List<ChangeLog>> kept) {
     if (!staged.isEmpty() && transport.nanoTime() - started > FRESH.toNanos()) {
       await(staged, Proof.EVERY_TILE, false, catalog::latest, kept, () -> {});
     }
@@ -103,17 +103,17 @@ final class QuorumWriter {
    * does, unless every tile can be reached and a quorum still holds these tables.
    */
   void requireStored(Set<Long> tables, Runnable checkpoint) {
-    Function<Snapshot, List<PartRef>> handed =
+    Function<Snapshot, List<ChangeLog>> handed =
         snapshot ->
             tables.stream()
                 .flatMap(id -> snapshot.table(id).stream())
-                .flatMap(table -> table.parts().stream().map(Part::ref))
+                .map(table -> table.log().abridged())
                 .toList();
-    Function<Snapshot, List<PartRef>> all =
-        snapshot -> snapshot.parts().stream().map(Part::ref).toList();
+    Function<Snapshot, List<ChangeLog>> all =
+        snapshot -> snapshot.logs().stream().map(ChangeLog::abridged).toList();
     KeyRanges keys =
         handed.apply(catalog.latest()).stream()
-            .map(PartRef::footprint)
+            .map(ChangeLog::footprint)
             .reduce(KeyRanges.NONE, KeyRanges::union);
     if (!keys.isEmpty()) {
       await(List.of(), Proof.EVERY_TILE, false, catalog::latest, all, checkpoint);
@@ -131,7 +131,7 @@ final class QuorumWriter {
       Proof wanted,
       boolean awaitsThird,
       Supplier<Snapshot> target,
-      Function<Snapshot, List<PartRef>> kept,
+      Function<Snapshot, List<ChangeLog>> kept,
       Runnable checkpoint) {
     replicas.values().forEach(ReplicaState::forgetProbe);
     proof = wanted;
@@ -300,7 +300,7 @@ final class QuorumWriter {
   }
 
   private void dispatch(
-      List<StagedPart> staged, List<PartRef> committed, Set<String> probed, boolean probeAgain) {
+      List<StagedPart> staged, List<ChangeLog> committed, Set<String> probed, boolean probeAgain) {
     // Loads that began with the same workers would all wait for those few.
     List<String> workers = new ArrayList<>(assigned.keySet());
     long seed = staged.isEmpty() ? 0 : staged.getFirst().part().id();
@@ -420,10 +420,7 @@ final class QuorumWriter {
   private static String lastResort(Tile tile, Snapshot latest) {
     List<String> tables =
         latest.tables().stream()
-            .filter(
-                table ->
-                    table.parts().stream()
-                        .anyMatch(part -> part.footprint().intersects(tile.cell())))
+            .filter(table -> table.footprint().intersects(tile.cell()))
             .map(table -> '"' + table.name() + '"')
             .toList();
     return tables.isEmpty()

@@ -4,7 +4,8 @@ import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.Spool;
 
@@ -45,8 +46,8 @@ sealed interface ReplicaRequest {
     }
   }
 
-  /** Say at which keys all these parts are held. */
-  record Probe(String worker, List<PartRef> parts) implements ReplicaRequest {}
+  /** Say at which keys the rows of all these logs are held. */
+  record Probe(String worker, List<ChangeLog> logs) implements ReplicaRequest {}
 
   /** How a request ended. */
   sealed interface Report {

@@ -1,7 +1,6 @@
 package org.geoquilt.cluster.write;
 
 import java.util.List;
-import java.util.Set;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -18,17 +17,17 @@ import org.geoquilt.plan.Scan;
  * still there. An UPDATE deletes the old row, so this covers updates too.
  *
  * <p>The other load's tombstones cannot always be compared, since a merge may have applied them.
- * But the catalog counts a table's rows as those of its parts less its tombstones. If each of this
- * load's tombstones names a live row, a scan finds exactly that many. If one names a row that is
- * gone, however it went, the scan finds more.
+ * But the catalog counts a table's rows as those that were added less its tombstones. If each of
+ * this load's tombstones names a live row, a scan finds exactly that many. If one names a row that
+ * is gone, however it went, the scan finds more.
  */
 final class RowConflicts {
   private RowConflicts() {}
 
   /**
    * Whether others may have deleted a row that the edit deletes, as far as the catalog tells. Two
-   * tombstones of one row lie at the same keys, so disjoint footprints rule that out, unless a
-   * merge or a truncation has removed parts.
+   * tombstones of one row lie at the same keys, so disjoint footprints rule that out, unless the
+   * log has been trimmed or truncated.
    */
   static boolean arePossible(TableEdit edit, Table current) {
     if (edit.kind() != TableEdit.Kind.KEEP
@@ -36,10 +35,7 @@ final class RowConflicts {
         || edit.added().stream().noneMatch(Part::tombstones)) {
       return false;
     }
-    Set<Part> seen = Set.copyOf(edit.table().parts());
-    List<Part> newer = current.parts().stream().filter(part -> !seen.contains(part)).toList();
-    return current.parts().size() - newer.size() < seen.size()
-        || deletedAt(newer).intersects(deletedAt(edit.added()));
+    return current.log().deletedSince(edit.table().log()).intersects(deletedAt(edit.added()));
   }
 
   /** The same for any table of a write set. */
@@ -71,7 +67,7 @@ final class RowConflicts {
         Table table = advanced.applyTo(head).orElseThrow();
         // Its new name may be that of a table which this load drops.
         Snapshot next =
-            head.withTable(head.table(table.id()).orElseThrow().withParts(table.parts()));
+            head.withTable(head.table(table.id()).orElseThrow().withPending(table.pending()));
         if (table.rows() < 0 || count(table, next, queries) != table.rows()) {
           throw TableEdit.conflict("updated or deleted the same row of", edit.table());
         }

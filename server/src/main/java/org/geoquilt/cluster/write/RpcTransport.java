@@ -23,6 +23,7 @@ import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.Inventory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,7 +157,9 @@ final class RpcTransport implements Transport {
     new RemoteReplicas(new PeerRoutes(client, List::of))
         .copy(order.worker(), copies, Long.MAX_VALUE);
     ReplicaRequest.Done held =
-        probe(new ReplicaRequest.Probe(order.worker(), List.of(order.ref())));
+        probe(
+            new ReplicaRequest.Probe(
+                order.worker(), List.of(ChangeLog.ofPending(List.of(order.ref())))));
     if (!held.keys().contains(order.ranges())) {
       throw new SqlException(SqlState.UNAVAILABLE, "no peer could give it the transaction's rows");
     }
@@ -164,8 +167,8 @@ final class RpcTransport implements Transport {
   }
 
   private ReplicaRequest.Done probe(ReplicaRequest.Probe probe) {
-    SegmentProtocol.Parts parts = new SegmentProtocol.Parts(probe.parts());
-    var held = client.call(probe.worker(), SegmentProtocol.PROBE, parts, PROBE_LIMIT);
+    SegmentProtocol.Logs logs = new SegmentProtocol.Logs(probe.logs());
+    var held = client.call(probe.worker(), SegmentProtocol.PROBE, logs, PROBE_LIMIT);
     return new ReplicaRequest.Done(probe, held.incarnation(), held.keys());
   }
 

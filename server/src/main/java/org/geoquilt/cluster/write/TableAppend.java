@@ -2,7 +2,6 @@ package org.geoquilt.cluster.write;
 
 import com.google.common.collect.Lists;
 import java.util.List;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -12,8 +11,8 @@ import org.geoquilt.error.SqlState;
 
 /**
  * A metadata-only move, like attaching a partition: gives all the rows of one table to another, and
- * drops the first. No row moves, since a segment knows its part and not its table, and row ids are
- * unique across tables.
+ * drops the first. No row moves, since the target's log takes in that of the source, and row ids
+ * are unique across tables.
  */
 record TableAppend(Table source, Table target) {
   /** From tables that are a source and its target by turns. */
@@ -81,7 +80,7 @@ record TableAppend(Table source, Table target) {
     return snapshot
         .withoutTable(from.id())
         .withTable(
-            to.withParts(Stream.concat(to.parts().stream(), from.parts().stream()).toList())
+            to.withCommitted(to.committed().attaching(snapshot.version() + 1, from.committed()))
                 .withStatistics(to.statistics().merge(from.statistics())));
   }
 }

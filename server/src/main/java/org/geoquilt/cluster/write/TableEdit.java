@@ -73,7 +73,7 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
   TableEdit havingSeen(Table later) {
     int deletions = Math.toIntExact(later.deletions() - table.deletions());
     return new TableEdit(
-        table.withParts(later.parts()).counting(deletions, 0), defined, kind, added);
+        table.withCommitted(later.committed()).counting(deletions, 0), defined, kind, added);
   }
 
   TableEdit truncated() {
@@ -82,24 +82,11 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
   }
 
   /**
-   * This truncation, of the parts that now hold its rows. Nothing if a deletion has come between,
-   * or if those rows may share a part with newer ones.
-   */
-  Optional<TableEdit> following(Table current) {
-    if (current.deletions() != table.deletions() || appendedTo(current).isEmpty()) {
-      return Optional.empty();
-    }
-    boolean sameRows = current.rows() == table.rows();
-    return Optional.of(
-        sameRows ? new TableEdit(table.withParts(current.parts()), defined, kind, added) : this);
-  }
-
-  /**
    * The table after this edit, nothing if it is dropped, or an error if another load is in the way.
    */
   Optional<Table> applyTo(Snapshot snapshot) {
     if (kind == Kind.CREATE) {
-      return Optional.of(defined.withParts(added));
+      return Optional.of(defined.withPending(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
     // A comment or a plain index is in the way only of what would write over it.
@@ -122,39 +109,21 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     if (removes()) {
       return Optional.empty();
     }
-    // Tombstones name row ids, which compaction keeps; only another deletion can spoil them.
+    // Tombstones name row ids, which merges keep; only another deletion can spoil them.
     boolean deletes = kind == Kind.TRUNCATE || added.stream().anyMatch(Part::tombstones);
     if (kind == Kind.TRUNCATE
         ? current.deletions() != table.deletions()
         : RowConflicts.arePossible(this, current)) {
       throw conflict("deleted from");
     }
-    List<Part> parts =
-        new ArrayList<>(
-            kind == Kind.KEEP
-                ? current.parts()
-                : appendedTo(current).orElseThrow(() -> conflict("appended to")));
-    parts.addAll(added);
-    Table next = current.definedAs(redefines ? defined : withOwnIndexes(current));
+    // A truncation spares the rows that others have appended since the load's snapshot.
+    Table kept = kind == Kind.KEEP ? current : current.since(table);
+    Table next = kept.definedAs(redefines ? defined : withOwnIndexes(current));
     return Optional.of(
         next.withIdentity(
                 next.identity().withRightsOf((changesRights ? defined : current).identity()))
-            .withParts(parts)
+            .withPending(Stream.concat(current.pending().stream(), added.stream()).toList())
             .counting(deletes ? 1 : 0, 0));
-  }
-
-  /**
-   * The parts that others appended since this load's snapshot, which its truncation spares. Nothing
-   * if a compaction may have mixed them with the older ones.
-   */
-  private Optional<List<Part>> appendedTo(Table current) {
-    if (current.rows() == table.rows()) {
-      return Optional.of(List.of());
-    }
-    Set<Part> old = Set.copyOf(table.parts());
-    List<Part> appended = current.parts().stream().filter(part -> !old.contains(part)).toList();
-    boolean apart = current.parts().size() - appended.size() == old.size();
-    return apart ? Optional.of(appended) : Optional.empty();
   }
 
   /**

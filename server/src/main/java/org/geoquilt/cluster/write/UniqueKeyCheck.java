@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -154,12 +153,11 @@ final class UniqueKeyCheck implements AutoCloseable {
     if (filter.hasMatch()) {
       return true;
     }
-    Set<Part> own = Set.copyOf(writes.edit(table.id()).added());
-    List<Part> unknown = filter.unknownAmong(withRows(table.parts()), own);
-    if (unknown.isEmpty()) {
+    Table unknown = filter.unknownAmong(table);
+    if (unknown.log().isEmpty()) {
       return false;
     }
-    Snapshot snapshot = unknown.stream().anyMatch(own::contains) ? sealed.get() : writes.base();
+    Snapshot snapshot = unknown.pending().isEmpty() ? writes.base() : sealed.get();
     return filter.mayOccurIn(
         unknown, UniqueKey.of(table), key -> new KeySearch(queries, snapshot, table, key));
   }
@@ -190,8 +188,7 @@ final class UniqueKeyCheck implements AutoCloseable {
     Table now = current(edit, head);
     boolean othersWrote =
         known.chosen ? !now.hasRowsOf(known.seen) : now.keyWrites() != known.seen.keyWrites();
-    return known.unchecked != Unchecked.NONE
-        || (othersWrote && !partsSince(known.seen, now).isEmpty());
+    return known.unchecked != Unchecked.NONE || (othersWrote && now.since(known.seen).rows() > 0);
   }
 
   /**
@@ -207,7 +204,7 @@ final class UniqueKeyCheck implements AutoCloseable {
         Snapshot next = writes.applyTo(head);
         Table table = next.table(id).orElseThrow();
         Wanted own = new Wanted.Stored(withRows(edit.added()));
-        List<Part> since = partsSince(known.seen, current(edit, head));
+        Table since = current(edit, head).since(known.seen);
         for (UniqueKey key : UniqueKey.of(table)) {
           KeySearch search = new KeySearch(queries, next, table, key);
           // Those who wrote meanwhile did not know of a key that this load adds.
@@ -242,8 +239,8 @@ final class UniqueKeyCheck implements AutoCloseable {
    */
   boolean tryAdvance(Table now, List<Batch> rows, Snapshot head, LoadQueries queries) {
     Progress known = progress.get(now.id());
-    List<Part> since = partsSince(known.seen, now);
-    for (UniqueKey key : since.isEmpty() ? List.<UniqueKey>of() : UniqueKey.of(now)) {
+    Table since = now.since(known.seen);
+    for (UniqueKey key : since.rows() == 0 ? List.<UniqueKey>of() : UniqueKey.of(now)) {
       Batch values =
           Batch.concat(key.types(), Lists.transform(rows, each -> each.select(key.positions())));
       if (new KeySearch(queries, head, now, key).findsAny(new Wanted.Listed(values), since)) {
@@ -252,12 +249,6 @@ final class UniqueKeyCheck implements AutoCloseable {
     }
     progress.put(now.id(), new Progress(now, known.chosen, known.unchecked));
     return true;
-  }
-
-  /** A merged part counts as new, since it may hold new rows beside the old ones. */
-  private static List<Part> partsSince(Table seen, Table now) {
-    Set<Part> old = Set.copyOf(seen.parts());
-    return withRows(now.parts()).stream().filter(part -> !old.contains(part)).toList();
   }
 
   private static List<Part> withRows(List<Part> parts) {

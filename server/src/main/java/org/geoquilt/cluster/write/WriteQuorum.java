@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.placement.Placement;
 
 /** The rule by which a load is saved, apart from how the answers were got. */
 final class WriteQuorum {
@@ -30,7 +31,9 @@ final class WriteQuorum {
         KeyRanges lacked = lacking.computeIfAbsent(worker, name -> keys.minus(has.apply(name)));
         complete += lacked.intersects(tile.cell()) ? 0 : 1;
       }
-      if (complete < needed) {
+      // A tile that is changing hands lists both sets of replicas, and needs a quorum of each.
+      boolean isShared = needed > 1 && tile.replicas().size() > Placement.REPLICAS;
+      if (complete < (isShared ? tile.replicas().size() - 1 : needed)) {
         return Optional.of(tile);
       }
     }

@@ -10,10 +10,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.CatalogObject;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 
 /** A load's write set: what it does to each table, on top of the snapshot that it reads. */
 final class WriteSet {
@@ -214,14 +213,14 @@ final class WriteSet {
     return next;
   }
 
-  /** Of a snapshot, the committed parts that the edits leave in it. */
-  List<PartRef> keptParts(Snapshot snapshot) {
+  /** Of a snapshot, the abridged logs of the committed rows that the edits leave in it. */
+  List<ChangeLog> keptLogs(Snapshot snapshot) {
     return snapshot.tables().stream()
         .filter(
             table ->
                 !edits.containsKey(table.id()) || edit(table.id()).kind() == TableEdit.Kind.KEEP)
-        .flatMap(table -> table.parts().stream())
-        .map(Part::ref)
+        .map(table -> table.log().abridged())
+        .filter(log -> !log.isEmpty())
         .toList();
   }
 }

@@ -161,7 +161,7 @@ public record SystemTables(
     try (SnapshotPin pin = services.catalog().pin()) {
       Snapshot snapshot = pin.snapshot();
       int[] healthy =
-          services.control().replicaReports().healthyReplicas(snapshot.layout(), snapshot.parts());
+          services.control().replicaReports().healthyReplicas(snapshot.layout(), snapshot.logs());
       return IntStream.range(0, healthy.length)
           .mapToObj(at -> tile(snapshot.layout().tiles().get(at), healthy[at]));
     }

@@ -2,13 +2,13 @@ package org.geoquilt.cluster.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -19,6 +19,11 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Retention;
+import org.geoquilt.storage.LayerHeader;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.layer.LayerReport;
+import org.geoquilt.storage.layer.VersionSpan;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -28,6 +33,7 @@ import org.junit.jupiter.api.Test;
 class DecisionsTest {
   private static final Part PART = part(1, false, 100);
   private static final List<Part> PARTS = List.of(PART);
+  private static final List<ChangeLog> LOGS = snapshot(Layout.UNPLACED, PARTS).logs();
 
   private static Part part(long id, boolean tombstones, long rows) {
     return new Part(id, tombstones, rows, KeyRanges.ALL, GeometrySummary.NONE);
@@ -55,7 +61,7 @@ class DecisionsTest {
   }
 
   private static Snapshot snapshot(Layout layout, List<Part> parts) {
-    return new Snapshot(5, List.of(new Table(0, "t", List.of(), parts)), layout);
+    return new Snapshot(5, List.of(new Table(0, "t", List.of(), parts).committedAt(2, 0)), layout);
   }
 
   @Test
@@ -81,18 +87,18 @@ class DecisionsTest {
   @Test
   void aTileCutsOverOnlyWhenTwoNewReplicasHoldEveryPart() {
     Layout current = layout("abc");
-    assertThat(Cutover.towards(current, layout("ade"), PARTS, reports("a", "bcde")))
+    assertThat(Cutover.towards(current, layout("ade"), LOGS, reports("a", "bcde")))
         .isEqualTo(current);
-    assertThat(Cutover.towards(current, layout("ade"), PARTS, reports("ad", "bce")))
+    assertThat(Cutover.towards(current, layout("ade"), LOGS, reports("ad", "bce")))
         .isEqualTo(layout("ade"));
-    List<Part> later = List.of(PART, part(2, false, 1));
+    List<ChangeLog> later = snapshot(current, List.of(PART, part(2, false, 1))).logs();
     assertThat(Cutover.towards(current, layout("ade"), later, reports("abcde", "")))
         .isEqualTo(current);
   }
 
   @Test
   void aCutoverNeverLowersTheNumberOfGoodReplicas() {
-    assertThat(Cutover.towards(layout("abc"), layout("abd"), PARTS, reports("abc", "")))
+    assertThat(Cutover.towards(layout("abc"), layout("abd"), LOGS, reports("abc", "")))
         .isEqualTo(layout("abc"));
   }
 
@@ -101,9 +107,9 @@ class DecisionsTest {
     Layout current = layout("abc", "xyz", "abc", "abc");
     assertThat(
             Cutover.towards(
-                current, layout("abd", "efg", "abd", "cba"), PARTS, reports("abcd", "efg")))
+                current, layout("abd", "efg", "abd", "cba"), LOGS, reports("abcd", "efg")))
         .isEqualTo(layout("abd", "xyz", "abd", "cba"));
-    assertThat(Cutover.towards(current, layout("efg"), PARTS, reports("abcd", "efg")))
+    assertThat(Cutover.towards(current, layout("efg"), LOGS, reports("abcd", "efg")))
         .isEqualTo(current);
     assertThat(Cutover.towards(current, layout("efg"), List.of(), reports("", "efg")))
         .isEqualTo(layout("efg"));
@@ -114,16 +120,16 @@ class DecisionsTest {
     Member restarted =
         new Member("b", Member.Role.WORKER, "", "host", 8, true, false, 1, Optional.empty());
     ReplicaReports reports = reports("ab", "");
-    assertThat(Cutover.admits(layout("abc"), PART, reports)).isTrue();
+    assertThat(Cutover.admits(layout("abc"), LOGS.getFirst(), KeyRanges.ALL, reports)).isTrue();
     ReplicaReports current =
         reports.of(reports.reporters(List.of(worker("a", true, false), restarted)));
-    assertThat(Cutover.admits(layout("abc"), PART, current)).isFalse();
+    assertThat(Cutover.admits(layout("abc"), LOGS.getFirst(), KeyRanges.ALL, current)).isFalse();
   }
 
   @Test
   void aReplicaIsRepairedEvenFromAWorkerThatIsNoLongerOne() {
-    assertThat(RepairPlan.copies(layout("abc"), PARTS, reports("x", "ay")))
-        .isEqualTo(Map.of("a", List.of(new Copy(1, KeyRanges.ALL, List.of("x")))));
+    assertThat(RepairPlan.copies(layout("abc"), LOGS, reports("x", "ay")))
+        .isEqualTo(Map.of("a", List.of(new Copy(LOGS.getFirst(), KeyRanges.ALL, List.of("x")))));
   }
 
   @Test
@@ -135,7 +141,7 @@ class DecisionsTest {
     Retention pinned = new Retention(9, List.of(snapshot(layout("abx"), PARTS), now));
     assertThat(GarbageCollection.discards(pinned, reports("abcx", ""))).isEmpty();
     assertThat(GarbageCollection.discards(latest, reports("abcx", "")))
-        .isEqualTo(Map.of("x", new Discard(5, Set.of(), Set.of(1L), KeyRanges.NONE)));
+        .isEqualTo(Map.of("x", new Discard(5, Set.of(1L), Set.of(), KeyRanges.NONE)));
   }
 
   @Test
@@ -178,68 +184,55 @@ class DecisionsTest {
         .containsOnlyKeys(letters("abc"));
   }
 
-  @Test
-  void manySmallLoadsLeaveFewPartsAndAreRewrittenFewTimes() {
-    Snapshot snapshot = snapshot(layout("abc"), List.of());
-    long rewritten = 0;
-    for (int load = 0; load < 2000; load++) {
-      List<Part> parts = new ArrayList<>(snapshot.parts());
-      parts.add(part(2L * load, false, 5000));
-      snapshot = snapshot(snapshot.layout(), parts);
-      Optional<Compaction> chosen =
-          Compaction.choose(snapshot.tables().getFirst(), Duration.ZERO, 8);
-      if (chosen.isPresent()) {
-        Part merged = chosen.get().merged(2L * load + 1);
-        snapshot = chosen.get().applied(snapshot, merged).orElseThrow();
-        rewritten += merged.rows();
-      }
-      assertThat(snapshot.parts().size()).isLessThan(14);
-    }
-    assertThat(snapshot.tables().getFirst().rows()).isEqualTo(10_000_000);
-    assertThat(rewritten).isLessThan(8 * 10_000_000L);
+  /** Some workers have the table's one change in a layer, and the others only in its part. */
+  private static ReplicaReports layered(String withLayer, String withPart) {
+    Map<String, Inventory> inventories = new HashMap<>(reports(withPart, "").inventories());
+    Layer layer = new Layer(KeyRanges.ALL, new LayerHeader(0, 2, 0), List.of());
+    LayerReport report = new LayerReport(Map.of(0L, List.of(layer)), Map.of(), Set.of(), Map.of());
+    letters(withLayer)
+        .forEach(
+            worker -> inventories.put(worker, new Inventory(7, 1, Map.of(), Map.of(), report)));
+    return new ReplicaReports(inventories);
   }
 
   @Test
-  void aTableThatIsLeftAloneEndsAsOnePart() {
-    Table table =
-        new Table(0, "t", List.of(), List.of(part(1, false, 10_000_000), part(2, false, 5)));
-    assertThat(Compaction.choose(table, Duration.ofSeconds(30), 8)).isEmpty();
-    assertThat(Compaction.choose(table, Duration.ofMinutes(2), 8).orElseThrow().sources())
-        .hasSize(2);
+  void testLogIsTrimmedOnlyWhenNoReplicaThatAnswersStillNeedsIt() {
+    ChangeLog log = LOGS.getFirst();
+    BiPredicate<ReplicaReports, Integer> mayTrim =
+        (reports, replicas) ->
+            LogTrimmer.mayTrim(layout("abc"), log, log.trimmed(2), reports, replicas);
+
+    assertThat(mayTrim.test(layered("abc", ""), 3)).isTrue();
+    assertThat(mayTrim.test(layered("ab", ""), 3)).isFalse();
+    assertThat(mayTrim.test(layered("ab", ""), 2)).isTrue();
+    assertThat(mayTrim.test(layered("ab", "c"), 2)).isFalse();
+    assertThat(mayTrim.test(layered("ax", ""), 2)).isFalse();
   }
 
   @Test
-  void smallLoadsDoNotHaveALargePartRewritten() {
-    List<Part> parts = List.of(part(1, false, 40_000), part(2, false, 40), part(3, false, 40));
-    Table table = new Table(0, "t", List.of(), parts);
-    assertThat(Compaction.choose(table, Duration.ofSeconds(30), 8).orElseThrow().sources())
-        .isEqualTo(parts.subList(1, 3));
+  void testLayersGoWithTheirKeysAndWithTheirTable() {
+    Snapshot now = snapshot(layout("abc"), PARTS);
+    assertThat(GarbageCollection.discards(new Retention(9, List.of(now)), layered("abx", "")))
+        .isEmpty();
+    assertThat(GarbageCollection.discards(new Retention(9, List.of(now)), layered("abcx", "")))
+        .isEqualTo(Map.of("x", new Discard(5, Set.of(), Set.of(0L), KeyRanges.NONE)));
+
+    Snapshot dropped = now.withoutTable(0);
+    assertThat(
+            GarbageCollection.discards(new Retention(9, List.of(now, dropped)), layered("abc", "")))
+        .isEmpty();
+    assertThat(
+            GarbageCollection.discards(new Retention(9, List.of(dropped)), layered("a", ""))
+                .get("a")
+                .dropped())
+        .containsExactly(new VersionSpan(0, 0, 5));
   }
 
   @Test
-  void aLoadWaitsOnlyToBeMergedWithLargeLoadsThatRanBesideIt() {
-    Part own = part(1, false, 5_000_000);
-    Part other = part(2, false, 5_000_000);
-    Snapshot empty = snapshot(layout("abc"), List.of());
-    Snapshot both = snapshot(layout("abc"), List.of(own, other));
-    Snapshot merged = snapshot(layout("abc"), List.of(part(3, false, 10_000_000)));
-    assertThat(Compaction.mergesWithConcurrentLoad(List.of(own), empty, both, 3)).isTrue();
-    assertThat(Compaction.mergesWithConcurrentLoad(List.of(own), empty, merged, 3)).isFalse();
-    Snapshot afterOther = snapshot(layout("abc"), List.of(other));
-    assertThat(Compaction.mergesWithConcurrentLoad(List.of(own), afterOther, both, 3)).isFalse();
-  }
+  void testSharedTileGoesBackToItsOldReplicas() {
+    Layout shared = Cutover.shared(layout("abc"), layout("abc", "def", "abd", "abc"));
 
-  @Test
-  void tombstonesAreAppliedOnlyTogetherWithEveryPart() {
-    Part rows = part(1, false, 1_000_000);
-    Snapshot few = snapshot(layout("abc"), List.of(rows, part(2, true, 10), part(3, true, 20)));
-    Compaction ofTombstones =
-        Compaction.choose(few.tables().getFirst(), Duration.ofSeconds(2), 3).orElseThrow();
-    assertThat(ofTombstones.merged(4)).isEqualTo(part(4, true, 30));
-
-    Snapshot many = snapshot(layout("abc"), List.of(rows, part(2, true, 400_000)));
-    Compaction ofAll = Compaction.choose(many.tables().getFirst(), Duration.ZERO, 3).orElseThrow();
-    assertThat(ofAll.merged(4)).isEqualTo(part(4, false, 600_000));
-    assertThat(ofAll.applied(snapshot(layout("abc"), List.of(rows)), ofAll.merged(4))).isEmpty();
+    assertThat(shared).isEqualTo(layout("abc", "abcdef", "abcd", "abc"));
+    assertThat(Cutover.unshared(shared)).isEqualTo(layout("abc", "abc", "abc", "abc"));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -246,18 +245,6 @@ class HealingTest implements Replicas {
   }
 
   @Test
-  void aMergeGetsPastLoadsThatAlwaysCommitFirst() {
-    place("a", "b", "c");
-    LongStream.range(0, 8).forEach(_ -> load(1));
-    overtakeEveryCommit();
-
-    new Compactor(catalog, fanOut, nanos::get).step();
-
-    assertThat(catalog.latest().parts()).hasSize(2);
-    assertThat(catalog.note("claimed-right-of-way")).contains(0L);
-  }
-
-  @Test
   void aMoveGetsPastLoadsThatAlwaysCommitFirst() {
     place("a", "b", "c");
     join("d");
@@ -363,10 +350,15 @@ class HealingTest implements Replicas {
     try (Lease write = loader.openWrite()) {
       Part part = new Part(loader.newId(), false, rows, KeyRanges.ALL, GeometrySummary.NONE);
       layout().rangesByWorker().forEach((worker, keys) -> disks.get(worker).put(part.id(), keys));
-      List<Part> parts = new ArrayList<>(loader.latest().parts());
-      parts.add(part);
+
       loader.update(
-          write, base -> new CatalogChange(base.withTable(new Table(0, "t", List.of(), parts))));
+          write,
+          base ->
+              new CatalogChange(
+                  base.withTable(
+                      base.table(0)
+                          .orElse(new Table(0, "t", List.of(), List.of()))
+                          .withPending(List.of(part)))));
     }
   }
 
@@ -389,7 +381,7 @@ class HealingTest implements Replicas {
   private int fewestHealthyReplicas() {
     Snapshot now = loader.latest();
     ReplicaReports reports = new WorkerFanOut(loader.members(), this).reports();
-    return Arrays.stream(reports.healthyReplicas(now.layout(), now.parts())).min().orElseThrow();
+    return Arrays.stream(reports.healthyReplicas(now.layout(), now.logs())).min().orElseThrow();
   }
 
   @Override
@@ -400,7 +392,12 @@ class HealingTest implements Replicas {
   @Override
   public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
     if (!unableToFetch.contains(worker)) {
-      copies.forEach(copy -> disks.get(worker).merge(copy.part(), copy.ranges(), KeyRanges::union));
+      copies.forEach(
+          copy ->
+              copy.log()
+                  .listedParts()
+                  .forEach(
+                      part -> disks.get(worker).merge(part.id(), copy.ranges(), KeyRanges::union)));
     }
     if (bytesPerSecond < Long.MAX_VALUE) {
       throttled.add(worker);
@@ -409,17 +406,14 @@ class HealingTest implements Replicas {
   }
 
   @Override
-  public Inventory merge(String worker, Merge merge) {
-    disks.get(worker).put(merge.into(), merge.ranges());
-    return inventory(worker, 0);
+  public void checkpoint(String worker, Checkpoints order) {
+    throw new AssertionError("no log is trimmed");
   }
 
   @Override
   public void discard(String worker, Discard order) {
     Map<Long, KeyRanges> disk = disks.get(worker);
-    order
-        .trimmed()
-        .forEach(id -> disk.computeIfPresent(id, (_, has) -> has.intersection(order.kept())));
+
     disk.keySet().removeAll(order.deleted());
   }
 }

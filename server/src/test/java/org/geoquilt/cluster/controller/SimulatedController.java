@@ -18,7 +18,7 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * A coordinator that runs the real {@link Reconciler}, {@link Repairer} and {@link Compactor}.
+ * A coordinator that runs the real {@link Reconciler}, {@link Repairer} and {@link LogTrimmer}.
  * While the faults last it also has the real {@link TileMover} go to layouts drawn at random.
  */
 public final class SimulatedController {
@@ -31,7 +31,7 @@ public final class SimulatedController {
   private final Catalog catalog;
 
   /** Its own connection, since a catalog's locks must not be waited for in simulated time. */
-  private final Catalog compactorCatalog;
+  private final Catalog trimmerCatalog;
 
   private final Catalog repairerCatalog;
 
@@ -77,7 +77,7 @@ public final class SimulatedController {
     this.world = world;
     time = world.time();
     catalog = world.newCatalog();
-    compactorCatalog = world.newCatalog();
+    trimmerCatalog = world.newCatalog();
     repairerCatalog = world.newCatalog();
   }
 
@@ -119,16 +119,22 @@ public final class SimulatedController {
     }
   }
 
-  /** Compacts whenever it thinks that it leads, until the run ends. */
+  /** Orders checkpoints and trims the log whenever it thinks that it leads, until the run ends. */
   public void compact() {
-    // A fast clock, so that tables count as quiet while loads are still under way.
+    // A fast clock, so that the log is trimmed while loads are still under way.
     LongSupplier hurried = () -> 4 * time.nanos();
-    Compactor compactor =
-        new Compactor(compactorCatalog, new SimulatedFanOut(compactorCatalog), hurried);
+    LogTrimmer trimmer =
+        new LogTrimmer(
+            trimmerCatalog,
+            new SimulatedFanOut(trimmerCatalog),
+            Runnable::run,
+            hurried,
+            world.random().nextInt(4),
+            world.random().nextInt(4));
     while (true) {
-      attempt(compactorCatalog::maintain);
+      attempt(trimmerCatalog::maintain);
       if (leading) {
-        attempt(compactor::step);
+        attempt(trimmer::step);
       }
       tick();
     }

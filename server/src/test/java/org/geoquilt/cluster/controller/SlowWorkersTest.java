@@ -64,12 +64,13 @@ class SlowWorkersTest {
     @Override
     public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
       Uninterruptibles.sleepUninterruptibly(fetchTime);
-      copies.forEach(copy -> add(worker, copy.part(), copy.ranges()));
+      copies.forEach(
+          copy -> copy.log().listedParts().forEach(part -> add(worker, part.id(), copy.ranges())));
     }
 
     @Override
-    public Inventory merge(String worker, Merge merge) {
-      throw new AssertionError("nothing is compacted");
+    public void checkpoint(String worker, Checkpoints order) {
+      throw new AssertionError("no log is trimmed");
     }
 
     @Override
@@ -96,7 +97,7 @@ class SlowWorkersTest {
         CompletableFuture.runAsync(
             () -> {
               while (!moved.get()) {
-                CutoverPriority.respect(catalog);
+
                 load();
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
               }
@@ -114,7 +115,7 @@ class SlowWorkersTest {
 
   @Test
   void aMoveDoesNotWaitForGarbageCollection() {
-    disks.add("d", catalog.latest().parts().getFirst().id(), KeyRanges.ALL);
+    disks.add("d", catalog.latest().listedParts().getFirst().id(), KeyRanges.ALL);
     Reconciler reconciler = reconciler((_, _) -> Sample.NONE);
 
     reconciler.step();
@@ -152,11 +153,17 @@ class SlowWorkersTest {
         System::nanoTime);
   }
 
-  /** Replaces the table's one part, so that each round of a move has as much to fetch. */
+  /** Reaches the replicas of the layout on which it commits, and never gives way to a move. */
   private void load() {
     Part part = new Part(catalog.newId(), false, 1, KeyRanges.ALL, GeometrySummary.NONE);
-    OLD.forEach(worker -> disks.add(worker, part.id(), KeyRanges.ALL));
-    update(base -> base.withTable(new Table(0, "t", List.of(), List.of(part))));
+    update(
+        base -> {
+          base.layout().workers().forEach(worker -> disks.add(worker, part.id(), KeyRanges.ALL));
+          return base.withTable(
+              base.table(0)
+                  .orElse(new Table(0, "t", List.of(), List.of()))
+                  .withPending(List.of(part)));
+        });
   }
 
   private void update(UnaryOperator<Snapshot> change) {

@@ -11,8 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
@@ -42,8 +40,6 @@ class SmallLoadsTest implements Replicas {
   private final Set<String> called = ConcurrentHashMap.newKeySet();
   private final List<Part> parts = new ArrayList<>();
   private long nanos;
-  private long mostMergedRows = Long.MAX_VALUE;
-  private Runnable duringFailure = () -> {};
 
   @BeforeEach
   void placeHalfOfTheTilesOnEachThreeWorkers() {
@@ -68,68 +64,6 @@ class SmallLoadsTest implements Replicas {
     repairer.step();
     assertThat(called).containsExactlyInAnyOrderElementsOf(NEAR);
     assertThat(disks.get("c")).containsKey(parts.getLast().id());
-  }
-
-  @Test
-  void onlyTheirReplicasMergeSmallParts() {
-    for (int load = 0; load < 8; load++) {
-      load(1, ONE_TILE, NEAR);
-    }
-    new Compactor(catalog, fanOut, () -> nanos).step();
-    assertThat(called).containsExactlyInAnyOrderElementsOf(NEAR);
-    assertThat(catalog.latest().parts()).hasSize(2);
-  }
-
-  @Test
-  void aMergeThatFailsHoldsUpNeitherSmallOnesNorItselfOnceTheWorkersChange() {
-    parts.add(new Part(catalog.newId(), true, 1L << 26, KeyRanges.ALL, GeometrySummary.NONE));
-    disks.values().forEach(disk -> disk.put(parts.getLast().id(), KeyRanges.ALL));
-    for (int load = 0; load < 8; load++) {
-      load(1, ONE_TILE, NEAR);
-    }
-    mostMergedRows = 1000;
-    Compactor compactor = new Compactor(catalog, fanOut, () -> nanos);
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(10);
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(3);
-
-    mostMergedRows = Long.MAX_VALUE;
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(3);
-    catalog.members().join(new Registration("g", Member.Role.WORKER, "g", "g", 1));
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(1);
-  }
-
-  @Test
-  void aMergeThatARestartSpoiledIsTriedAgainThoughTheWorkerWasBackBeforeItEnded() {
-    Compactor compactor =
-        afterASmallMergeHasFailed(
-            () -> catalog.members().join(new Registration("a", Member.Role.WORKER, "a", "a", 2)));
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(2);
-  }
-
-  @Test
-  void aSmallMergeThatWasKeptWaitingAndFailedHoldsUpOthersForSecondsOnly() {
-    Compactor compactor = afterASmallMergeHasFailed(() -> {});
-    nanos += Duration.ofSeconds(31).toNanos();
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(2);
-  }
-
-  private Compactor afterASmallMergeHasFailed(Runnable meanwhile) {
-    for (int load = 0; load < 8; load++) {
-      load(1, ONE_TILE, NEAR);
-    }
-    mostMergedRows = 0;
-    duringFailure = meanwhile;
-    Compactor compactor = new Compactor(catalog, fanOut, () -> nanos);
-    compactor.step();
-    assertThat(catalog.latest().parts()).hasSize(9);
-    mostMergedRows = Long.MAX_VALUE;
-    return compactor;
   }
 
   @Test
@@ -168,8 +102,15 @@ class SmallLoadsTest implements Replicas {
     Part part = new Part(catalog.newId(), false, rows, footprint, GeometrySummary.NONE);
     onto.forEach(worker -> disks.get(worker).put(part.id(), footprint));
     parts.add(part);
-    Table table = new Table(0, "t", List.of(), List.copyOf(parts));
-    catalog.update(term, base -> new CatalogChange(base.withTable(table)));
+
+    catalog.update(
+        term,
+        base ->
+            new CatalogChange(
+                base.withTable(
+                    base.table(0)
+                        .orElse(new Table(0, "t", List.of(), List.of()))
+                        .withPending(List.of(part)))));
     called.clear();
   }
 
@@ -182,20 +123,17 @@ class SmallLoadsTest implements Replicas {
   @Override
   public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
     called.add(worker);
-    copies.forEach(copy -> disks.get(worker).merge(copy.part(), copy.ranges(), KeyRanges::union));
+    copies.forEach(
+        copy ->
+            copy.log()
+                .listedParts()
+                .forEach(
+                    part -> disks.get(worker).merge(part.id(), copy.ranges(), KeyRanges::union)));
   }
 
   @Override
-  public Inventory merge(String worker, Merge merge) {
-    if (merge.parts().stream().mapToLong(Part::rows).sum() > mostMergedRows) {
-      nanos += Duration.ofSeconds(10).toNanos();
-      if (worker.equals("a")) {
-        duringFailure.run();
-      }
-      throw new SqlException(SqlState.DISK_FULL, "no room");
-    }
-    disks.get(worker).put(merge.into(), merge.ranges());
-    return inventory(worker, 0);
+  public void checkpoint(String worker, Checkpoints order) {
+    throw new AssertionError("no log is trimmed");
   }
 
   @Override

@@ -35,6 +35,7 @@ import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.sampling.Sample;
 import org.locationtech.jts.geom.Point;
 
@@ -205,9 +206,9 @@ final class Client implements LoadPreparation {
     KeyRanges unread = KeyRanges.ALL;
     for (SimulatedWorker worker : workers) {
       world.time().sleep(world.latency());
-      Disk.Share answer = worker.disk().merged(snapshot.parts(), unread);
-      rows.addAll(answer.rows());
-      unread = unread.minus(answer.coverage());
+      ChangeLog log = snapshot.table(TABLE).orElseThrow().log();
+      ChangeLog sent = log.abridgedAfter(log.version() - world.random().nextInt(3));
+      unread = unread.minus(worker.read(sent, snapshot.version(), unread, rows));
     }
     if (!unread.isEmpty()) {
       throw new SqlException(SqlState.UNAVAILABLE, "no replica has " + unread);

@@ -24,7 +24,7 @@ final class Nemesis {
     }
     SimulatedWorker worker = any(world.workers());
     SimulatedWorker victim = world.referee().victim();
-    switch (random.nextInt(11)) {
+    switch (random.nextInt(12)) {
       case 0, 1 -> {
         worker.crash();
         bringBack(worker);
@@ -34,6 +34,15 @@ final class Nemesis {
         bringBack(victim);
       }
       case 4 -> victim.losePart(random);
+      case 11 -> {
+        worker.crashAfterWrites(random.nextInt(4));
+        time.after(
+            random.nextLong(1000),
+            () -> {
+              worker.crash();
+              bringBack(worker);
+            });
+      }
       case 5 -> {
         worker.setFull(true);
         time.after(outage(), () -> worker.setFull(false));

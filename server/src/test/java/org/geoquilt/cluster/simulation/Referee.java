@@ -3,19 +3,23 @@ package org.geoquilt.cluster.simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -35,6 +39,10 @@ final class Referee {
   private final Set<Long> failed = new HashSet<>();
   private final Map<String, Long> committedAt = new HashMap<>();
   private final TreeMap<Long, Set<Long>> valuesAt = new TreeMap<>(Map.of(0L, Set.of()));
+
+  /** Every part that a load has committed and no truncation has removed, with its version. */
+  private final Map<PartRef, Long> parts = new LinkedHashMap<>();
+
   private Snapshot head;
   private long acknowledged;
   private long attempts;
@@ -119,10 +127,15 @@ final class Referee {
             .distinct()
             .toList();
     loads.forEach(this::committed);
-    if (loads.isEmpty() && !head.parts().equals(before.parts())) {
-      count("compactions");
+    ChangeLog log = logOf(head);
+    log.changes()
+        .forEach(change -> change.parts().forEach(part -> parts.put(part, change.version())));
+    parts.values().removeIf(version -> version <= log.floor());
+    if (loads.isEmpty() && log.base() > logOf(before).base()) {
+      count("logs trimmed");
     } else if (!head.layout().equals(before.layout())) {
-      count("layouts");
+      boolean shared = head.layout().tiles().stream().anyMatch(tile -> tile.replicas().size() > 3);
+      count(shared ? "layouts shared" : "layouts");
     }
     checkQuorums(before);
     checkNothingIsLost();
@@ -141,13 +154,13 @@ final class Referee {
 
   /** A part that is new, or a tile that has new replicas, is on two of them. */
   private void checkQuorums(Snapshot before) {
-    for (Part part : head.parts()) {
+    for (PartRef part : parts.keySet()) {
       for (Tile tile : head.layout().touching(part.footprint())) {
         KeyRanges keys = KeyRanges.of(tile.cell()).intersection(part.footprint());
         boolean moved =
             before.layout().touching(keys).stream()
                 .anyMatch(old -> !old.replicas().containsAll(tile.replicas()));
-        if (moved || !before.parts().contains(part)) {
+        if (moved || parts.get(part) > before.version()) {
           long copies = copies(part, tile, SimulatedWorker::promised);
           require(copies >= 2, "a tile was entrusted to fewer than two replicas");
         }
@@ -156,18 +169,21 @@ final class Referee {
   }
 
   /** How many of a tile's replicas have its share of the part; one without a disk counts. */
-  private long copies(Part part, Tile tile, Function<SimulatedWorker, Disk> disks) {
+  private long copies(PartRef part, Tile tile, Function<SimulatedWorker, Disk> disks) {
     KeyRanges keys = KeyRanges.of(tile.cell()).intersection(part.footprint());
     return tile.replicas().stream()
         .map(workers::get)
         .map(disks)
-        .filter(disk -> disk == null || disk.share(part.id()).coverage().contains(keys))
+        .filter(
+            disk ->
+                disk == null
+                    || disk.keysOf(logOf(head).storage(), parts.get(part), part).contains(keys))
         .count();
   }
 
   /** Only the victim's losses bring a tile below two copies, and its replicas have the rows. */
   void checkNothingIsLost() {
-    for (Part part : head.parts()) {
+    for (PartRef part : parts.keySet()) {
       for (Tile tile : head.layout().touching(part.footprint())) {
         long copies = copies(part, tile, worker -> worker == victim ? null : worker.disk());
         require(copies >= 2, "a copy that was counted on has been thrown away");
@@ -182,22 +198,19 @@ final class Referee {
   }
 
   private void checkReadable(Snapshot snapshot, Function<Tile, List<SimulatedWorker>> holders) {
-    List<Part> parts = snapshot.parts();
+
     List<SimulatedRow> rows = new ArrayList<>();
     for (Tile tile : snapshot.layout().tiles()) {
-      Disk pooled = Disk.EMPTY;
       KeyRanges keys = KeyRanges.of(tile.cell());
-      for (Part part : parts) {
-        for (SimulatedWorker holder : holders.apply(tile)) {
-          Disk.Share share = holder.disk().share(part.id());
-          if (holder != victim && share.coverage().intersects(tile.cell())) {
-            pooled = pooled.adding(part.id(), share);
-          }
-        }
-      }
-      Disk.Share read = pooled.merged(parts, keys);
-      require(read.coverage().equals(keys), "committed rows are lost");
-      rows.addAll(read.rows());
+      Disk pooled =
+          Disk.pooling(
+              holders.apply(tile).stream()
+                  .filter(holder -> holder != victim)
+                  .map(SimulatedWorker::disk)
+                  .toList());
+      LayerMap.Cover cover = new LayerMap(logOf(snapshot), pooled).snapshot();
+      require(cover.held().contains(keys), "committed rows are lost");
+      rows.addAll(pooled.read(cover, keys));
     }
     checkAnswer(snapshot, rows);
   }
@@ -227,15 +240,19 @@ final class Referee {
   }
 
   private boolean holdsJust(Disk disk, KeyRanges keys) {
-    Set<Long> strays = new HashSet<>(disk.parts().keySet());
-    for (Part part : head.parts()) {
-      strays.remove(part.id());
-      KeyRanges has = disk.share(part.id()).coverage().intersection(part.footprint());
-      if (!has.equals(keys.intersection(part.footprint()))) {
-        return false;
-      }
-    }
-    return strays.isEmpty();
+    ChangeLog log = logOf(head);
+    LayerMap map = new LayerMap(log, disk);
+    Set<Long> read =
+        map.snapshot().pieces().stream()
+            .map(piece -> piece.part().id())
+            .collect(Collectors.toSet());
+    return map.unlayered(keys).isEmpty()
+        && read.containsAll(disk.parts().keySet())
+        && disk.parts().values().stream().allMatch(share -> keys.contains(share.coverage()));
+  }
+
+  private static ChangeLog logOf(Snapshot snapshot) {
+    return snapshot.tables().stream().map(Table::log).findFirst().orElse(ChangeLog.empty(0));
   }
 
   static void require(boolean promise, String broken) {

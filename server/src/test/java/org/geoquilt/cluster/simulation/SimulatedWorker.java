@@ -1,12 +1,16 @@
 package org.geoquilt.cluster.simulation;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -14,8 +18,14 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.layer.LayerCompactor;
+import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.LayerStore;
+import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.store.Inventory;
-import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.write.Spool;
 
 /** A worker whose calls take no time, and whose process and disk fail on command. */
@@ -23,11 +33,18 @@ public final class SimulatedWorker {
   private final String name;
   private final MemoryEnsemble.Client connection;
   private final Catalog catalog;
-  private Disk disk = Disk.EMPTY;
-  private Disk oldCopy = Disk.EMPTY;
+  private final IntSupplier serials;
+  private final LongSupplier nanos;
+  private Disk disk = Disk.pooling(List.of());
+  private Disk oldCopy = Disk.pooling(List.of());
 
-  /** For each incarnation, what it started with and has synced: its disk, but for later damage. */
-  private final Map<Long, Disk> undamaged = new HashMap<>(Map.of(1L, Disk.EMPTY));
+  /** One run of the worker's process, with the disk as that left it. */
+  private record Incarnation(Disk disk, LayerStore layers, LayerCompactor compactor) {}
+
+  private final Map<Long, Incarnation> incarnations = new TreeMap<>();
+
+  /** After so many more steps of writes to layers the process dies; negative for never. */
+  private int writesToLive = -1;
 
   /** By the id of their write, and then by their own. */
   private final Map<Long, Map<Long, Set<SimulatedRow>>> spools = new TreeMap<>();
@@ -40,11 +57,44 @@ public final class SimulatedWorker {
   private boolean reachable = true;
   private boolean fetches = true;
 
-  SimulatedWorker(String name, MemoryEnsemble ensemble) {
+  SimulatedWorker(String name, MemoryEnsemble ensemble, IntSupplier serials, LongSupplier nanos) {
+    this.serials = serials;
+    this.nanos = nanos;
     this.name = name;
     connection = ensemble.connect();
     catalog = new Catalog(connection);
+    start();
     join();
+  }
+
+  private void start() {
+    long started = incarnation;
+    Disk found = disk;
+    disk = new Disk(serials, () -> checkWrite(started));
+    disk.addSynced(found);
+    LayerStore layers = new LayerStore(disk, disk.manifests(), nanos);
+    disk.parts().keySet().removeIf(part -> MergedParts.isMerged(part) && !layers.uses(part));
+    layers.follow(catalog.history());
+    incarnations.put(incarnation, new Incarnation(disk, layers, new LayerCompactor(layers)));
+  }
+
+  private void checkWrite(long writer) {
+    if (writer != incarnation || !running) {
+      return;
+    } else if (writesToLive-- == 0) {
+      crash();
+      requireRunning();
+    } else if (full) {
+      throw new SqlException(SqlState.DISK_FULL, name + " is full");
+    }
+  }
+
+  private LayerStore layers() {
+    return incarnations.get(incarnation).layers;
+  }
+
+  private LayerCompactor compactor() {
+    return incarnations.get(incarnation).compactor;
   }
 
   String name() {
@@ -57,7 +107,7 @@ public final class SimulatedWorker {
 
   /** What the catalog may count on: the word of the incarnation that it knows. */
   Disk promised() {
-    return undamaged.get(joinedAs);
+    return incarnations.get(joinedAs).disk.undamaged();
   }
 
   public long incarnation() {
@@ -69,12 +119,57 @@ public final class SimulatedWorker {
     if (full && !share.coverage().isEmpty()) {
       throw new SqlException(SqlState.DISK_FULL, name + " is full");
     }
-    disk = disk.adding(part, share);
-    undamaged.compute(incarnation, (_, before) -> before.adding(part, share));
+    disk.add(part, share);
   }
 
-  public KeyRanges held(List<PartRef> parts) {
-    return served().held(parts);
+  public KeyRanges held(List<ChangeLog> logs) {
+    requireRunning();
+    return logs.stream()
+        .map(log -> layers().held(log, compactor().assigned()))
+        .reduce(KeyRanges.ALL, KeyRanges::intersection);
+  }
+
+  /**
+   * Gives the live rows at those of the keys that it holds, and returns these keys. Even one that
+   * has crashed answers, as its process would have.
+   */
+  KeyRanges read(ChangeLog log, long snapshot, KeyRanges keys, List<SimulatedRow> rows) {
+    layers().catchUp(log, snapshot);
+    LayerMap.Cover cover = layers().snapshot(log);
+    rows.addAll(incarnations.get(incarnation).disk.read(cover, keys));
+    return cover.held().intersection(keys);
+  }
+
+  /** Fetches what it lacks of a log's rows, as far as the peer has them. */
+  void fetch(ChangeLog log, KeyRanges keys, SimulatedWorker peer) {
+    requireRunning();
+    log.pending().forEach(part -> store(part.id(), peer.disk.share(part.id()).within(keys)));
+    KeyRanges lacking = keys.minus(layers().snapshot(log).held());
+    for (LayerMap.Gap gap : peer.running ? layers().gaps(log, lacking) : List.<LayerMap.Gap>of()) {
+      peer.layers()
+          .filling(log, gap)
+          .ifPresent(given -> install(log, given.layer(), peer.disk.merged(given)));
+    }
+  }
+
+  private void install(ChangeLog log, Layer layer, Map<PartRef, Disk.Share> parts) {
+    parts.forEach((part, share) -> store(part.id(), share));
+    compactor().installCopy(log, layer.storedAs(List.copyOf(parts.keySet())));
+  }
+
+  void checkpoint(Replicas.Checkpoints order) {
+    requireRunning();
+    order.tables().forEach(table -> compactor().checkpoint(table, order.keys()));
+  }
+
+  /** Makes the merges that are due. Anything may happen during the pause of one on disk. */
+  void merge(Runnable afterMergeInMemory, Runnable pause) {
+    if (running) {
+      compactor().report().synced().keySet().stream()
+          .filter(compactor()::mergeRecent)
+          .forEach(_ -> afterMergeInMemory.run());
+      compactor().mergeSynced(pause);
+    }
   }
 
   /** Keeps a task's rows, if it is well enough to run one. */
@@ -94,25 +189,30 @@ public final class SimulatedWorker {
     return !spools.isEmpty();
   }
 
-  /** The disk, for a call that reads it. */
-  Disk served() {
-    requireRunning();
-    return disk;
-  }
-
   Inventory inventory(long version) {
     promisedVersion = Math.max(promisedVersion, version);
-    Inventory stored = served().inventory(incarnation);
-    Map<Long, KeyRanges> coverage = new HashMap<>(stored.coverage());
+    requireRunning();
+    Map<Long, KeyRanges> coverage =
+        new HashMap<>(Maps.transformValues(disk.parts(), Disk.Share::coverage));
+    coverage.keySet().removeIf(MergedParts::isMerged);
     spools.keySet().forEach(write -> coverage.put(write, KeyRanges.NONE));
-    return new Inventory(incarnation, stored.bytes(), coverage);
+    return new Inventory(
+        incarnation, disk.parts().size(), coverage, Map.of(), compactor().report());
   }
 
-  void trim(long part, KeyRanges kept, long version) {
-    if (running && reachable && version >= promisedVersion) {
-      spools.remove(part);
-      disk = disk.trimming(part, kept);
-      undamaged.replaceAll((_, before) -> before.trimming(part, kept));
+  void discard(Replicas.Discard order) {
+    if (running && reachable && order.version() >= promisedVersion) {
+      spools.keySet().removeAll(order.deleted());
+      for (Incarnation each : incarnations.values()) {
+        order.deleted().stream()
+            .filter(part -> !each.layers.uses(part))
+            .forEach(each.disk::discard);
+        try {
+          order.applyTo(each.layers, () -> true);
+        } catch (SqlException _) {
+          // The manifest could not be written. What is left is discarded again later.
+        }
+      }
     }
   }
 
@@ -124,7 +224,15 @@ public final class SimulatedWorker {
 
   void crash() {
     running = false;
+    writesToLive = -1;
     spools.clear();
+    // Whatever the dead process was in the middle of no longer reaches the disk.
+    disk = Disk.pooling(List.of(disk));
+  }
+
+  /** Makes the process die between two steps of a checkpoint, a merge or a copy. */
+  void crashAfterWrites(int count) {
+    writesToLive = count;
   }
 
   /** The catalog notices that it is gone, or wrongly thinks so. */
@@ -136,7 +244,8 @@ public final class SimulatedWorker {
   void restart() {
     if (!running) {
       running = true;
-      undamaged.put(++incarnation, disk);
+      incarnation++;
+      start();
       promisedVersion = catalog.latest().version();
     }
   }
@@ -174,7 +283,7 @@ public final class SimulatedWorker {
   void loseDisk(boolean forOldCopy) {
     crash();
     Disk lost = disk;
-    disk = forOldCopy ? oldCopy : Disk.EMPTY;
+    disk = forOldCopy ? oldCopy : Disk.pooling(List.of());
     oldCopy = lost;
   }
 
@@ -182,7 +291,7 @@ public final class SimulatedWorker {
   void losePart(RandomGenerator random) {
     List<Long> parts = List.copyOf(disk.parts().keySet());
     if (!parts.isEmpty()) {
-      disk = disk.trimming(parts.get(random.nextInt(parts.size())), KeyRanges.NONE);
+      disk.damage(parts.get(random.nextInt(parts.size())));
     }
   }
 }

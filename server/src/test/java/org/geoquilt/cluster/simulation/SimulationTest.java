@@ -21,7 +21,11 @@ class SimulationTest {
       assertThat(totals)
           .containsKeys(
               "compactions",
+              "checkpoints",
+              "merges in memory",
+              "logs trimmed",
               "layouts",
+              "layouts shared",
               "epochs of several loads",
               "verdicts Committed",
               "verdicts EpochFailed",

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.geoquilt.catalog.Snapshot;
@@ -16,6 +17,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.layer.LayerManifest;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -30,6 +32,7 @@ public final class World implements Replicas {
   private final Map<String, SimulatedWorker> workers = new TreeMap<>();
   private final List<Link> links = new ArrayList<>();
   private final Referee referee;
+  private int mergedParts;
 
   /** The chance that a message is lost or late. Some runs have a good network, some a bad one. */
   private double lossRate;
@@ -41,8 +44,11 @@ public final class World implements Replicas {
     random = new SplittableRandom(seed);
     slowDiscards = random.nextBoolean();
     lossRate = random.nextBoolean() ? 0.01 : random.nextDouble(0.12);
+    // A fast clock, so that tables count as quiet while loads are still under way.
+    LongSupplier hurried = () -> 4 * time.nanos();
     for (int number = 0; number < WORKERS; number++) {
-      workers.put("w" + number, new SimulatedWorker("w" + number, ensemble));
+      workers.put(
+          "w" + number, new SimulatedWorker("w" + number, ensemble, () -> ++mergedParts, hurried));
     }
     referee = new Referee(new Catalog(ensemble.connect()), workers, workers().getFirst());
   }
@@ -78,6 +84,7 @@ public final class World implements Replicas {
       catalog.update(lease, empty -> new CatalogChange(first.apply(empty)));
     }
     referee.observe();
+    workers.values().forEach(worker -> time.spawn(() -> keepMerging(worker)));
   }
 
   /** A new node's way to the catalog. */
@@ -144,17 +151,36 @@ public final class World implements Replicas {
   private void copy(String worker, Copy copy) {
     for (String peer : copy.peers()) {
       if (!loses() && worker(peer).isReachable() && worker(worker).fetches()) {
-        worker(worker)
-            .store(copy.part(), worker(peer).disk().share(copy.part()).within(copy.ranges()));
+        worker(worker).fetch(copy.log(), copy.ranges(), worker(peer));
       }
     }
   }
 
   @Override
-  public Inventory merge(String worker, Merge merge) {
-    worker(worker)
-        .store(merge.into(), worker(worker).served().merged(merge.parts(), merge.ranges()));
-    return inventory(worker, 0);
+  public void checkpoint(String worker, Checkpoints order) {
+    try {
+      worker(worker).checkpoint(order);
+      referee.count("checkpoints");
+    } finally {
+      referee.checkNothingIsLost();
+    }
+  }
+
+  /** Has a worker merge whenever it likes, until the run ends. */
+  private void keepMerging(SimulatedWorker worker) {
+    while (true) {
+      time.sleep(random.nextLong(1, 1500));
+      List<LayerManifest> before = List.copyOf(worker.disk().manifests());
+      worker.merge(
+          () -> referee.count("merges in memory"),
+          () -> {
+            referee.count("compactions");
+            time.sleep(latency() + random.nextLong(300));
+          });
+      if (!before.equals(worker.disk().manifests())) {
+        referee.checkNothingIsLost();
+      }
+    }
   }
 
   @Override
@@ -167,8 +193,7 @@ public final class World implements Replicas {
   }
 
   private void obey(String worker, Discard order) {
-    order.deleted().forEach(part -> worker(worker).trim(part, KeyRanges.NONE, order.version()));
-    order.trimmed().forEach(part -> worker(worker).trim(part, order.kept(), order.version()));
+    worker(worker).discard(order);
     referee.checkNothingIsLost();
   }
 }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.format.RandomRows;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,18 +23,16 @@ class IndexPrebuilderTest {
   @TempDir Path directory;
 
   @Test
-  void aTableInSeveralPartsIsLeftUntilTheyMerge() {
+  void testTableInSeveralLargeSegmentsIsLeftUntilTheyMerge() {
     Table points = WarmUpTables.described().table(WarmUpTables.POINTS).orElseThrow();
-    Table cells = WarmUpTables.described().table(WarmUpTables.CELLS).orElseThrow();
-    Part one = points.parts().getFirst();
-    List<Part> halves = List.of(one, Part.merging(List.of(one), 8));
-    List<Table> tables = List.of(points.withParts(halves), cells);
-    Part merged = Part.merging(halves, 9);
+    RandomRows rows = RandomRows.of(new Random(1), 100, 0, true);
+    Segment one = rows.part(1).covering(KeyRanges.ALL);
+    Segment other = rows.part(2).covering(KeyRanges.ALL);
+    Segment small = rows.only(row -> row < 5).part(3).covering(KeyRanges.ALL);
 
-    assertThat(LikelyJoins.of(tables).parts()).isEqualTo(cells.parts());
-    LikelyJoins after = LikelyJoins.afterMerging(tables, halves, merged);
-    assertThat(after.parts()).containsExactly(merged, cells.parts().getFirst());
-    assertThat(after.shapes()).isEqualTo(cells.parts());
+    assertThat(LikelyJoins.of(List.of(points), _ -> List.of(one, other)).segments()).isEmpty();
+    assertThat(LikelyJoins.of(List.of(points), _ -> List.of(one, small)).segments())
+        .isEqualTo(one.strata());
   }
 
   @Test

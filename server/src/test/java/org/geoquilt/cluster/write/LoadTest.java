@@ -18,7 +18,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -47,11 +46,12 @@ import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.Inventory;
-import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -100,6 +100,7 @@ class LoadTest {
 
   private void start(String name) {
     SegmentStore store = SegmentStore.open(Volume.of(directory.resolve(name)), catalog.cluster());
+    store.layers().follow(catalog.history());
     RpcServer server =
         new RpcServer(
             name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
@@ -108,13 +109,7 @@ class LoadTest {
         new Worker(
             store,
             server,
-            new SegmentService(
-                store,
-                server,
-                new PeerRoutes(client, List::of),
-                () -> false,
-                _ -> {},
-                (_, _, _) -> {})));
+            new SegmentService(store, server, new PeerRoutes(client, List::of), () -> false)));
     String address = "localhost:" + server.port();
     catalog
         .members()
@@ -146,7 +141,7 @@ class LoadTest {
     workers.remove("w1").stop();
     commit(load -> load.append(table, points(0, 1000)));
     start("w1");
-    Part part = parts().getFirst();
+    PartRef part = parts().getFirst();
     KeyRanges wanted =
         catalog.latest().layout().rangesByWorker().get("w1").intersection(part.footprint());
     Replicas replicas = new RemoteReplicas(new PeerRoutes(client, List::of));
@@ -256,8 +251,9 @@ class LoadTest {
           (_, snapshot, _, _) -> {
             Table found = snapshot.table(keyed).orElseThrow();
             for (String name : snapshot.layout().workers()) {
-              List<PartRef> parts = found.parts().stream().map(Part::ref).toList();
-              assertThat(workers.get(name).store.held(parts)).isEqualTo(KeyRanges.ALL);
+
+              assertThat(workers.get(name).store.held(List.of(found.log())))
+                  .isEqualTo(KeyRanges.ALL);
               searched.add(name);
             }
           });
@@ -410,8 +406,8 @@ class LoadTest {
     }
   }
 
-  private List<Part> parts() {
-    return catalog.latest().table(table).orElseThrow().parts();
+  private List<PartRef> parts() {
+    return catalog.latest().table(table).orElseThrow().log().listedParts().toList();
   }
 
   private static Batch points(int from, int to) {
@@ -428,13 +424,12 @@ class LoadTest {
 
   /** Reads each key from the first running worker that holds it. */
   private List<Long> idsIn(Snapshot snapshot) {
-    List<PartRef> parts =
-        snapshot.table(table).orElseThrow().parts().stream().map(Part::ref).toList();
+    ChangeLog log = snapshot.table(table).orElseThrow().log();
     Map<Long, Long> byRowId = new HashMap<>();
     KeyRanges unread = KeyRanges.ALL;
     for (Worker worker : workers.values()) {
       try (var refs = worker.store.newRefs()) {
-        TableSegments view = refs.view(parts);
+        TableSegments view = refs.view(log);
         forEachRow(
             view.rows(),
             (segment, row) ->

@@ -24,6 +24,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.Spool;
 import org.geoquilt.storage.write.TestSegments;
@@ -101,7 +102,7 @@ public final class SimulatedTransport implements Transport {
       travel();
       KeyRanges keys =
           switch (request) {
-            case ReplicaRequest.Probe probe -> worker.held(probe.parts());
+            case ReplicaRequest.Probe probe -> worker.held(probe.logs());
             case ReplicaRequest.Ship(_, PartSorter sorter, KeyRanges ranges) -> {
               worker.store(sorter.part(), parts.get(sorter.part()).within(ranges));
               yield ranges;
@@ -137,7 +138,7 @@ public final class SimulatedTransport implements Transport {
   private KeyRanges copy(SimulatedWorker worker, ReplicaRequest.Copy order) {
     world.copy(
         order.worker(), List.of(new Replicas.Copy(order.part(), order.ranges(), order.peers())), 0);
-    if (!worker.held(List.of(order.ref())).contains(order.ranges())) {
+    if (!worker.held(List.of(ChangeLog.ofPending(List.of(order.ref())))).contains(order.ranges())) {
       throw new SqlException(SqlState.UNAVAILABLE, "no peer had the rows");
     }
     return order.ranges();

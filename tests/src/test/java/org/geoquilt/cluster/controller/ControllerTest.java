@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadFactory;
@@ -35,6 +34,9 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
@@ -66,7 +68,7 @@ class ControllerTest {
 
   @Test
   @Tag("slow")
-  void parallelLoadsLandBalancedAndBecomeOnePart() {
+  void parallelLoadsLandBalancedAndBecomeOneLayer() {
     IntStream.range(0, 4)
         .mapToObj(
             seed ->
@@ -74,10 +76,11 @@ class ControllerTest {
         .toList()
         .forEach(CompletableFuture::join);
     assertThat(busiest(catalog.latest().layout())).isLessThan(1.1);
-    await(() -> catalog.latest().parts().size() == 1 && isTidy());
+    LayerWatch.awaitOneLayer(cluster, "places");
+    await(this::isTidy);
     await(() -> catalog.latest().layout().weight() > 70_000);
     assertThat(catalog.latest().layout().weight()).isCloseTo(80_000, withinPercentage(12));
-    assertThat(catalog.latest().parts().getFirst().rows()).isEqualTo(80_000);
+    assertThat(catalog.latest().requireTable("places").rows()).isEqualTo(80_000);
 
     commit(load -> load.drop(table));
     await(
@@ -117,8 +120,8 @@ class ControllerTest {
     }
     long rows = 20_000 + writers.stream().mapToLong(CompletableFuture::join).sum();
     assertThat(catalog.refreshLayout().workers()).hasSize(5).doesNotContain("worker-1");
-    await(() -> catalog.latest().parts().size() <= 2 && isTidy());
-    assertThat(catalog.latest().parts().stream().mapToLong(Part::rows).sum()).isEqualTo(rows);
+    await(() -> catalog.latest().listedParts().size() <= ChangeLog.ABRIDGED_PARTS && isTidy());
+    assertThat(catalog.latest().requireTable("places").rows()).isEqualTo(rows);
     assertThat(control.replicaReports().inventories().get("worker-1").bytes()).isZero();
 
     control.drain("worker-2", () -> {});
@@ -178,7 +181,7 @@ class ControllerTest {
       Snapshot old = pin.snapshot();
       await(
           () ->
-              Arrays.stream(control.replicaReports().healthyReplicas(old.layout(), old.parts()))
+              Arrays.stream(control.replicaReports().healthyReplicas(old.layout(), old.logs()))
                   .allMatch(healthy -> healthy == 3));
     }
   }
@@ -214,19 +217,15 @@ class ControllerTest {
     Snapshot snapshot = catalog.latest();
     ReplicaReports reports = control.replicaReports();
     Map<String, KeyRanges> assigned = snapshot.layout().rangesByWorker();
-    Map<Long, KeyRanges> footprints =
-        snapshot.parts().stream().collect(Collectors.toMap(Part::id, Part::footprint));
     for (String worker : reports.inventories().keySet()) {
-      for (Map.Entry<Long, KeyRanges> held :
-          reports.inventories().get(worker).coverage().entrySet()) {
-        KeyRanges spare = held.getValue().minus(assigned.getOrDefault(worker, KeyRanges.NONE));
-        if (!footprints.containsKey(held.getKey())
-            || spare.intersects(footprints.get(held.getKey()))) {
-          return false;
-        }
+      Inventory disk = reports.inventories().get(worker);
+      KeyRanges keys = assigned.getOrDefault(worker, KeyRanges.NONE);
+      if (!disk.layers().usedParts().containsAll(disk.coverage().keySet())
+          || !disk.layers().of(table).stream().map(Layer::keys).allMatch(keys::contains)) {
+        return false;
       }
     }
-    return Arrays.stream(reports.healthyReplicas(snapshot.layout(), snapshot.parts()))
+    return Arrays.stream(reports.healthyReplicas(snapshot.layout(), snapshot.logs()))
         .allMatch(healthy -> healthy == 3);
   }
 

@@ -86,7 +86,7 @@ class DeadLinksTest {
   private boolean isWhole() {
     Snapshot snapshot = catalog.latest();
     return Arrays.stream(
-            control.replicaReports().healthyReplicas(snapshot.layout(), snapshot.parts()))
+            control.replicaReports().healthyReplicas(snapshot.layout(), snapshot.logs()))
         .allMatch(healthy -> healthy == 3);
   }
 }

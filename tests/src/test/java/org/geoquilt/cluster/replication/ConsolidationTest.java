@@ -41,7 +41,7 @@ class ConsolidationTest {
                                       .directory("worker-" + number)
                                       .resolve("segments")
                                       .toFile()
-                                      .list()
+                                      .list((_, name) -> name.endsWith(".segment"))
                                       .length
                                   <= 1));
       assertThat(analyst.run(QUERY)).isEqualTo(answer);

@@ -105,7 +105,13 @@ class DamageTest {
     Path segment = segmentOf("worker-1");
 
     new RemoteReplicas(cluster.node("worker-1").routes())
-        .discard("worker-1", new Replicas.Discard(version - 1, Set.of(), parts, KeyRanges.NONE));
+        .discard(
+            "worker-1",
+            new Replicas.Discard(
+                version - 1,
+                parts,
+                Set.of(cluster.catalog().latest().requireTable("places").id()),
+                KeyRanges.NONE));
 
     assertThat(segment).exists();
   }

@@ -1,4 +1,4 @@
-package org.geoquilt.storage.store;
+package org.geoquilt.storage;
 
 import java.util.List;
 import java.util.function.Function;
@@ -9,13 +9,6 @@ public record PartRef(long id, long nonce, boolean tombstones, KeyRanges footpri
   /** One that no catalog lists, and that needs no {@linkplain PartIdentity nonce}. */
   public PartRef(long id, boolean tombstones, KeyRanges footprint) {
     this(id, 0, tombstones, footprint);
-  }
-
-  /**
-   * Of the part that these become. Each worker makes its own segment of that, so none can draw one.
-   */
-  public static long mergedNonce(List<PartRef> sources) {
-    return sources.stream().mapToLong(PartRef::nonce).sum();
   }
 
   /**

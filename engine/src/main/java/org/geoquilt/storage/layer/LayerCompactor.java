@@ -1,0 +1,359 @@
+package org.geoquilt.storage.layer;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.KeyRanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a worker's layers. No other node needs to agree, because a new layer answers every snapshot
+ * from the horizon on just as its sources did. There are three steps, for any threads:
+ *
+ * <ol>
+ *   <li>{@link #mergeRecent} keeps a feed's changes in few segments, in memory and without a sync.
+ *   <li>{@link #checkpoint} takes the changes into synced layers. Small ones are rewritten as one,
+ *       and large ones keep their files.
+ *   <li>{@link #mergeSynced} merges those layers, and drops deleted rows.
+ * </ol>
+ *
+ * <p>Each reads its interval through a {@link LayerMap}, so it cannot cross a change that is
+ * missing.
+ */
+public final class LayerCompactor {
+  /** After a merge has failed, as on a full disk, none is tried for this long. */
+  private static final Duration REST = Duration.ofSeconds(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(LayerCompactor.class);
+
+  /** A task traces so many recent changes that have no rows here before they are joined. */
+  private static final int MOST_RECENT_SLICES = 8;
+
+  private final LayerStore store;
+  private final LayerFiles files;
+
+  /** Held during a merge in memory. */
+  private final ReentrantLock mergingRecent = new ReentrantLock();
+
+  /** Held during a checkpoint. */
+  private final ReentrantLock absorbing = new ReentrantLock();
+
+  /** The storages whose synced layers are being merged, each with the newest version concerned. */
+  private final Multimap<Long, Long> merging =
+      Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
+
+  private final Map<Long, Long> restsUntil = new ConcurrentHashMap<>();
+  private volatile KeyRanges assigned = KeyRanges.ALL;
+
+  public LayerCompactor(LayerStore store) {
+    this.store = store;
+    files = store.files;
+  }
+
+  /** The keys of the last checkpoint, and all keys before the first. */
+  public KeyRanges assigned() {
+    return assigned;
+  }
+
+  /** What the controller needs to know of the layers. */
+  public LayerReport report() {
+    Set<Long> usedParts = store.usedParts();
+    Map<Long, List<Layer>> synced = new HashMap<>();
+    Map<Long, KeyRanges> unsound = new HashMap<>();
+    Map<Long, Long> horizons = new HashMap<>();
+    for (TableLayers table : store.tables()) {
+      synced.put(table.storage, new ArrayList<>());
+      for (Layer layer : table.synced) {
+        Layer sound = layer.held(files::coverage);
+        synced.get(table.storage).add(sound.storedAs(List.of()));
+        if (!sound.keys().equals(layer.keys())) {
+          unsound.merge(table.storage, layer.keys().minus(sound.keys()), KeyRanges::union);
+        }
+      }
+      Optional.ofNullable(table.checkpoint)
+          .ifPresent(last -> horizons.put(table.storage, last.horizon()));
+    }
+    return new LayerReport(synced, unsound, usedParts, horizons);
+  }
+
+  /**
+   * Merges some of a storage's newest changes in memory, if that is due, and says whether it was.
+   */
+  public boolean mergeRecent(long storage) {
+    mergingRecent.lock();
+    try {
+      int timeline = store.timeline();
+      TableLayers table = store.table(storage);
+      List<Change> recent =
+          table.changes.unbrokenTail(
+              table.synced.stream()
+                  .mapToLong(Layer::through)
+                  .reduce(table.absorbingThrough, Math::max));
+      if (recent.size() < 2) {
+        return false;
+      }
+      long from = recent.getFirst().previous();
+      long through = recent.getLast().version();
+      ChangeLog log =
+          new ChangeLog(
+              storage,
+              timeline,
+              0,
+              from,
+              KeyRanges.ALL,
+              through,
+              KeyRanges.ALL,
+              List.of(recent.getLast()),
+              List.of());
+      List<Layer> slices = store.map(log, true).cover(assigned, from, through).slices();
+      Optional<Layer> merged =
+          MergePolicy.IN_MEMORY
+              .choose(slices, files::size)
+              .map(layer -> rewritten(log, layer, true, () -> {}))
+              .or(
+                  () ->
+                      slices.size() > MOST_RECENT_SLICES
+                          ? MergePolicy.chooseBlank(slices, files::size)
+                          : Optional.empty());
+      merged.ifPresent(layer -> store.installInMemory(log, layer));
+      return merged.isPresent();
+    } finally {
+      mergingRecent.unlock();
+    }
+  }
+
+  /**
+   * Takes a table's changes into synced layers, at those of the worker's keys where it has them.
+   */
+  public void checkpoint(TableCheckpoint order, KeyRanges keys) {
+    ChangeLog log = order.log();
+    store.catchUp(log, 0);
+    if (!store.learn(log)) {
+      return;
+    }
+    assigned = keys;
+    TableLayers table = store.table(log.storage());
+    absorbing.lock();
+    try {
+      reserve(table, log.version());
+      absorb(log, keys);
+      TableCheckpoint last = table.checkpoint == null ? order : table.checkpoint;
+      table.checkpoint =
+          new TableCheckpoint(
+              log.version() >= last.log().version() ? log : last.log(),
+              Math.max(order.horizon(), last.horizon()));
+      table.settled = false;
+      table.changes.forget(0, log.base());
+    } finally {
+      table.absorbingThrough = 0;
+      absorbing.unlock();
+    }
+  }
+
+  /** Keeps merges in memory from replacing what a checkpoint is about to read. */
+  private void reserve(TableLayers table, long through) {
+    mergingRecent.lock();
+    try {
+      table.absorbingThrough = through;
+    } finally {
+      mergingRecent.unlock();
+    }
+  }
+
+  private void absorb(ChangeLog log, KeyRanges keys) {
+    List<LayerMap.Gap> gaps = store.gaps(log, keys);
+    if (gaps.isEmpty()) {
+      return;
+    }
+    TableLayers table = store.table(log.storage());
+    List<Change> changes =
+        table.changes.between(
+            gaps.stream().mapToLong(LayerMap.Gap::from).min().orElseThrow(), log.version());
+    changes.forEach(change -> change.attached().forEach(source -> absorb(source, keys)));
+    List<Layer> made = new ArrayList<>();
+    try {
+      gaps.forEach(gap -> fill(log, gap, made));
+    } catch (RuntimeException e) {
+      made.forEach(store::deleteUnused);
+      throw e;
+    }
+    if (!made.isEmpty()) {
+      store.install(log, made);
+    }
+    for (Change change : changes) {
+      change.parts().stream()
+          .filter(part -> store.isNeedless(table, part, change.version()))
+          .forEach(part -> files.delete(part.id()));
+    }
+  }
+
+  /** Makes layers for as much of a gap as follows its beginning without a break. */
+  private void fill(ChangeLog log, LayerMap.Gap gap, List<Layer> made) {
+    NavigableSet<Long> ends = new TreeSet<>(List.of(log.base(), gap.through()));
+    Set<Long> large = new HashSet<>();
+    for (Change change : store.table(log.storage()).changes.between(gap.from(), gap.through())) {
+      if (isLarge(change)) {
+        ends.addAll(List.of(change.previous(), change.version()));
+        large.add(change.version());
+      }
+    }
+    KeyRanges keys = gap.keys();
+    long from = gap.from();
+    for (long through : ends.subSet(gap.from(), false, gap.through(), true)) {
+      Layer layer = store.map(log, true).cover(keys, from, through).joined().orElse(null);
+      if (layer == null) {
+        return;
+      }
+      boolean keepsFiles =
+          (large.contains(through) || layer.pieces().size() <= 1)
+              && layer.pieces().stream().noneMatch(piece -> files.size(piece).inMemory());
+      made.add(keepsFiles ? layer : rewritten(log, layer, false, () -> {}));
+      keys = layer.keys();
+      from = through;
+    }
+  }
+
+  private boolean isLarge(Change change) {
+    return !change.attached().isEmpty()
+        || change.parts().stream()
+            .map(part -> files.size(Piece.whole(part, change.version())))
+            .anyMatch(
+                size ->
+                    size.rows() > MergePolicy.MOST_ROWS_IN_MEMORY
+                        || size.bytes() > MergePolicy.MOST_BYTES_IN_MEMORY);
+  }
+
+  /**
+   * Makes the merges of synced layers that are due, calling {@code pause} every few thousand rows.
+   * While one thread is in a long merge, another that calls this merges the newer layers.
+   */
+  public void mergeSynced(Runnable pause) {
+    restsUntil.values().removeIf(end -> end - store.now() <= 0);
+    for (TableLayers table : store.tables()) {
+      if (!table.settled && table.checkpoint != null && !restsUntil.containsKey(table.storage)) {
+        Duration unchanged = Duration.ofNanos(store.now() - table.changedAt);
+        Duration sinceCopy = Duration.ofNanos(store.now() - table.copiedAt);
+        table.settled =
+            Comparators.min(unchanged, sinceCopy).compareTo(MergePolicy.SETTLED) >= 0
+                && !merging.containsKey(table.storage);
+        merge(table, MergePolicy.onDisk(unchanged, sinceCopy), pause);
+      }
+    }
+  }
+
+  /** Whether {@link #mergeSynced} would have nothing to look at. */
+  public boolean isSettled() {
+    return store.tables().stream().allMatch(table -> table.settled || table.checkpoint == null);
+  }
+
+  /**
+   * Merges a table's synced layers as if its loads had ended, and says whether no merge is left.
+   */
+  public boolean mergeLoaded(long storage, Runnable pause) {
+    TableLayers table = store.table(storage);
+    if (table.checkpoint != null) {
+      merge(table, MergePolicy.onDisk(MergePolicy.QUIET, Duration.ZERO), pause);
+    }
+    return !merging.containsKey(storage);
+  }
+
+  private void merge(TableLayers table, MergePolicy policy, Runnable pause) {
+    try {
+      // Each merge leaves fewer layers or rows. The limit is for a feed that keeps adding some.
+      int left = table.synced.size() + 2;
+      while (left > 0 && mergeOnce(table, policy, pause)) {
+        left--;
+      }
+    } catch (SqlException e) {
+      LOG.warn("the layers of table {} will be merged later: {}", table.storage, e.getMessage());
+      table.settled = false;
+      restsUntil.put(table.storage, store.now() + REST.toNanos());
+    }
+  }
+
+  private record Choice(Layer layer, boolean rewrites) {}
+
+  private boolean mergeOnce(TableLayers table, MergePolicy policy, Runnable pause) {
+    TableCheckpoint checkpoint = table.checkpoint;
+    Choice choice;
+    synchronized (merging) {
+      choice = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);
+      if (choice == null) {
+        return false;
+      }
+      merging.put(table.storage, choice.layer.through());
+    }
+    try {
+      ChangeLog log = checkpoint.log();
+      Layer merged =
+          choice.rewrites
+              ? rewritten(log, choice.layer.expiring(checkpoint.horizon()), false, pause)
+              : choice.layer;
+      store.install(log, List.of(merged));
+      return true;
+    } finally {
+      merging.remove(table.storage, choice.layer.through());
+    }
+  }
+
+  private Optional<Choice> choose(
+      TableLayers table, TableCheckpoint checkpoint, MergePolicy policy) {
+    ChangeLog log = checkpoint.log();
+    long busyThrough = merging.get(table.storage).stream().reduce(0L, Math::max);
+    LayerMap map = store.map(log, false);
+    KeyRanges whole = KeyRanges.ALL.minus(map.unlayered(KeyRanges.ALL));
+    List<Layer> slices =
+        map.cover(whole, log.floor(), log.version()).slices().stream()
+            .filter(slice -> slice.through() > busyThrough)
+            .toList();
+    if (slices.stream().anyMatch(slice -> slice.from() < busyThrough)) {
+      return Optional.empty();
+    } else if (busyThrough == 0
+        && policy.isWorthPurging(slices, checkpoint.horizon(), files::size)) {
+      return Optional.of(new Choice(Layer.joining(slices), true));
+    }
+    return policy
+        .choose(slices, files::size)
+        .or(
+            () ->
+                table.synced.stream()
+                    .filter(
+                        layer ->
+                            layer.from() >= Math.max(log.floor(), busyThrough)
+                                && layer.held(files::coverage).equals(layer))
+                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files))
+                    .findFirst())
+        .map(layer -> new Choice(layer, true))
+        .or(
+            () ->
+                MergePolicy.chooseBlank(slices, files::size)
+                    .map(layer -> new Choice(layer, false)));
+  }
+
+  private Layer rewritten(ChangeLog log, Layer layer, boolean inMemory, Runnable pause) {
+    return layer.storedAs(
+        files.rewrite(
+            new Rewrite(log.storage(), layer, layer.from() <= log.floor()), inMemory, pause));
+  }
+
+  /** Adds a layer that was copied from a peer. */
+  public void installCopy(ChangeLog log, Layer layer) {
+    store.table(log.storage()).copiedAt = store.now();
+    store.install(log, List.of(layer));
+  }
+}

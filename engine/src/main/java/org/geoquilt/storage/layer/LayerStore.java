@@ -1,0 +1,541 @@
+package org.geoquilt.storage.layer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's layers: which it has, which changes it has heard of, and so what it can answer.
+ * {@link LayerCompactor} makes the layers. Thread-safe, and readers never wait for a disk.
+ *
+ * <p>A layer counts as synced only once a manifest lists it, and the files that it replaces are
+ * deleted only after that. A key is given up only on the controller's word.
+ */
+public final class LayerStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LayerStore.class);
+
+  private static final int MOST_READS = 4;
+
+  final LayerFiles files;
+  private final LongSupplier nanos;
+  private final Map<Long, TableLayers> tables = new ConcurrentSkipListMap<>();
+
+  /** Held while the synced layers change and their manifest is written. */
+  private final ReentrantLock saving = new ReentrantLock();
+
+  /** How many pieces of any layers name each part. Guarded by this. */
+  private final Multiset<Long> uses = HashMultiset.create();
+
+  private final AtomicLong generation = new AtomicLong();
+  private final AtomicLong replacements = new AtomicLong();
+  private volatile CatalogView catalog;
+  private volatile Timelines history;
+
+  private volatile LongConsumer onChange = _ -> {};
+
+  public LayerStore(LayerFiles files, List<LayerManifest> manifests, LongSupplier nanos) {
+    this.files = files;
+    this.nanos = nanos;
+    for (LayerManifest manifest : manifests) {
+      TableLayers table = table(manifest.storage());
+      table.history = manifest.history();
+      replace(table, manifest.layers(), List.of());
+    }
+  }
+
+  /**
+   * Connects the store to its catalog, before it serves. One without a catalog can only be read.
+   *
+   * @throws IllegalStateException if the catalog has lost changes that are here, and no operator
+   *     has accepted that
+   */
+  public void follow(CatalogView view) {
+    catalog = view;
+    followHistory(
+        tables.values().stream()
+            .filter(table -> table.history != null)
+            .mapToLong(table -> table.history.version())
+            .max()
+            .orElse(0));
+  }
+
+  /** Sets who is told a storage's id when changes of it become known. It must not wait. */
+  public void onChange(LongConsumer listener) {
+    onChange = listener;
+  }
+
+  /** It differs after anything that may give {@link #snapshot} another result, files aside. */
+  public long generation() {
+    return generation.get();
+  }
+
+  /** What a query reads. The store takes note of the changes that the log lists. */
+  public LayerMap.Cover snapshot(ChangeLog log) {
+    return learn(log) ? consistently(() -> map(log, true).snapshot()) : LayerMap.Cover.NOTHING;
+  }
+
+  /**
+   * The keys at which a log's rows are held. It catches up if some of the expected ones are not.
+   */
+  public KeyRanges held(ChangeLog log, KeyRanges expected) {
+    long before = generation();
+    KeyRanges held = snapshot(log).held();
+    if (held.contains(expected)) {
+      return held;
+    }
+    catchUp(log, 0);
+    return generation() == before ? held : snapshot(log).held();
+  }
+
+  /** What the synced layers lack of a table at these keys. */
+  public List<LayerMap.Gap> gaps(ChangeLog log, KeyRanges keys) {
+    return learn(log) ? map(log, false).gaps(keys) : List.of();
+  }
+
+  /** What this worker can give to one that has this gap. */
+  public Optional<Rewrite> filling(ChangeLog log, LayerMap.Gap gap) {
+    return learn(log)
+        ? map(log, true)
+            .filling(gap)
+            .map(layer -> new Rewrite(log.storage(), layer, layer.from() <= log.floor()))
+        : Optional.empty();
+  }
+
+  LayerMap map(ChangeLog log, boolean withMemory) {
+    return new LayerMap(
+        log,
+        new LayerMap.Holdings() {
+          @Override
+          public List<Layer> layers(long storage) {
+            TableLayers table = tables.get(storage);
+            return table == null ? List.of() : sound(layersOf(table, withMemory));
+          }
+
+          @Override
+          public KeyRanges coverage(PartRef part) {
+            return files.coverage(part);
+          }
+
+          @Override
+          public Optional<Change> change(long storage, long version) {
+            return Optional.ofNullable(tables.get(storage))
+                .flatMap(table -> table.changes.at(version));
+          }
+        });
+  }
+
+  private synchronized List<Layer> layersOf(TableLayers table, boolean withMemory) {
+    return withMemory
+        ? Stream.concat(table.synced.stream(), table.inMemory.stream()).toList()
+        : table.synced;
+  }
+
+  private List<Layer> sound(List<Layer> layers) {
+    return layers.stream()
+        .map(layer -> layer.held(files::coverage))
+        .filter(layer -> !layer.keys().isEmpty())
+        .toList();
+  }
+
+  /**
+   * Reads the store again if a merge has come between, since that deletes files which the reader
+   * may then take for missing. After a few attempts it accepts that.
+   */
+  public <T> T consistently(Supplier<T> read) {
+    for (int attempt = 1; ; attempt++) {
+      long before = replacements.get();
+      T result = read.get();
+      if (replacements.get() == before || attempt == MOST_READS) {
+        return result;
+      }
+    }
+  }
+
+  /** The parts of loads that any layer has rows in. */
+  synchronized Set<Long> usedParts() {
+    return uses.elementSet().stream()
+        .filter(part -> !MergedParts.isMerged(part))
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether any layer has rows in this part, so that it must not be deleted. */
+  public synchronized boolean uses(long part) {
+    return uses.contains(part);
+  }
+
+  /** The parts that a storage's synced layers have rows in, sound or not. */
+  public List<PartRef> partsOf(long storage) {
+    return Stream.ofNullable(tables.get(storage))
+        .flatMap(table -> table.synced.stream())
+        .flatMap(layer -> layer.parts().stream())
+        .toList();
+  }
+
+  /** The parts here that hold the same table's rows, or tombstones, as any worker's merged part. */
+  public Set<Long> relativesOf(long merged) {
+    return tables.keySet().stream()
+        .flatMap(
+            storage ->
+                partsOf(storage).stream()
+                    .filter(part -> MergedParts.isOf(merged, storage, part.tombstones())))
+        .map(PartRef::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** Notes a log's changes, unless it is of another history than the layers. */
+  boolean learn(ChangeLog log) {
+    if (!isOfThisHistory(log)) {
+      try {
+        followHistory(Math.max(log.version(), history.version()));
+      } catch (SqlException | IllegalStateException e) {
+        LOG.warn("table {} is missing here: {}", log.storage(), e.getMessage());
+      }
+      if (!isOfThisHistory(log)) {
+        return false;
+      }
+    }
+    if (!log.changes().isEmpty() && table(log.storage()).changes.addAll(log.changes())) {
+      table(log.storage()).changedAt = now();
+      generation.incrementAndGet();
+      onChange.accept(log.storage());
+    }
+    return true;
+  }
+
+  private boolean isOfThisHistory(ChangeLog log) {
+    Timelines known = history;
+    TableLayers table = tables.get(log.storage());
+    return known == null
+        || (log.timeline() <= known.current()
+            && log.version() <= known.endOf(log.timeline())
+            && (table == null || !table.changes.contradict(log.changes())));
+  }
+
+  /**
+   * Fetches the changes that an abridged log leaves out, if any of them is unknown here.
+   *
+   * @param snapshot as in {@link CatalogView#changes}
+   */
+  public void catchUp(ChangeLog log, long snapshot) {
+    if (catalog == null || log.base() == log.version() || !learn(log)) {
+      return;
+    }
+    TableLayers table = table(log.storage());
+    table.fetching.lock();
+    try {
+      long known = table.changes.unbrokenFrom(log.base());
+      if (known < log.version()) {
+        catalog
+            .changes(new VersionSpan(log.storage(), known, log.version()), snapshot)
+            .ifPresent(this::learn);
+      }
+    } catch (SqlException e) {
+      LOG.info("the changes of table {} are out of reach: {}", log.storage(), e.getMessage());
+    } finally {
+      table.fetching.unlock();
+    }
+  }
+
+  /**
+   * Adds layers of a log's changes durably, and gives up what they make needless. Their parts must
+   * be synced. If this fails, those that were written for them are deleted.
+   */
+  public void install(ChangeLog log, List<Layer> added) {
+    boolean mayBeListed = false;
+    saving.lock();
+    try {
+      if (log.version() > history.version()) {
+        followHistory(Math.max(log.version(), history.version()));
+      }
+      if (log.version() > history.version() || !isOfThisHistory(log)) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE, "the catalog does not show version " + log.version());
+      }
+      TableLayers table = table(log.storage());
+      List<Layer> next =
+          withoutCovered(Stream.concat(added.stream(), table.synced.stream()).toList());
+      // A manifest whose write fails may still be the one that the next start finds. The files of
+      // the
+      // old one are then not listed, so its own must stay.
+      mayBeListed = true;
+      saveOrRestore(table, next, added);
+      List<Long> unused;
+      synchronized (this) {
+        List<Layer> inMemory = new ArrayList<>(table.inMemory);
+        inMemory.removeIf(
+            old ->
+                added.stream()
+                    .anyMatch(
+                        layer ->
+                            layer.header().overlaps(old.header())
+                                && layer.keys().intersects(old.keys())));
+        unused = replace(table, next, inMemory);
+      }
+      unused.forEach(files::delete);
+      mayBeListed = false;
+    } finally {
+      saving.unlock();
+      if (!mayBeListed) {
+        added.forEach(this::deleteUnused);
+      }
+    }
+  }
+
+  private void saveOrRestore(TableLayers table, List<Layer> next, List<Layer> added) {
+    try {
+      save(table, next);
+    } catch (SqlException e) {
+      save(table, table.synced);
+      added.forEach(this::deleteUnused);
+      throw e;
+    }
+  }
+
+  /** Deletes the merged parts of a layer that was not installed, or was at once replaced. */
+  public void deleteUnused(Layer layer) {
+    layer.parts().stream()
+        .map(PartRef::id)
+        .filter(part -> MergedParts.isMerged(part) && !uses(part))
+        .forEach(files::delete);
+  }
+
+  void installInMemory(ChangeLog log, Layer added) {
+    List<Long> unused = List.of();
+    synchronized (this) {
+      if (isOfThisHistory(log)) {
+        TableLayers table = table(log.storage());
+        List<Layer> next = new ArrayList<>(table.inMemory);
+        next.removeIf(old -> old.header().overlaps(added.header()));
+        next.addFirst(added);
+        unused = replace(table, table.synced, next);
+      }
+    }
+    unused.forEach(files::delete);
+    deleteUnused(added);
+  }
+
+  /** Writes the manifests anew that are damaged or gone. */
+  public void saveAgainUnless(LongPredicate isSound) {
+    for (TableLayers table : tables.values()) {
+      saving.lock();
+      try {
+        if (!table.synced.isEmpty() && !isSound.test(table.storage)) {
+          LOG.warn(
+              "the manifest of table {} is damaged or gone, and is written again", table.storage);
+          files.save(new LayerManifest(table.storage, table.history, table.synced));
+        }
+      } catch (SqlException e) {
+        LOG.warn(
+            "the manifest of table {} could not be written: {}", table.storage, e.getMessage());
+      } finally {
+        saving.unlock();
+      }
+    }
+  }
+
+  private void save(TableLayers table, List<Layer> layers) {
+    files.save(new LayerManifest(table.storage, history, layers));
+    table.history = history;
+  }
+
+  /**
+   * Takes from each layer the keys at which a sound one, the newer of two alike, has all it has.
+   */
+  private List<Layer> withoutCovered(List<Layer> layers) {
+    List<Layer> left = new ArrayList<>(layers);
+    for (int at = 0; at < left.size(); at++) {
+      Layer covering = left.get(at).held(files::coverage);
+      for (int other = 0; other < left.size(); other++) {
+        Layer layer = left.get(other);
+        if (other != at && covering.header().includes(layer.header())) {
+          left.set(other, layer.within(layer.keys().minus(covering.keys())));
+        }
+      }
+    }
+    left.removeIf(layer -> layer.keys().isEmpty());
+    return left;
+  }
+
+  /** Returns the parts that nothing needs any more. */
+  private synchronized List<Long> replace(
+      TableLayers table, List<Layer> synced, List<Layer> inMemory) {
+    List<Piece> before = pieces(table);
+    table.settled &= synced.equals(table.synced);
+    table.synced = List.copyOf(synced);
+    table.inMemory = List.copyOf(inMemory);
+    pieces(table).forEach(piece -> uses.add(piece.part().id()));
+    before.forEach(piece -> uses.remove(piece.part().id()));
+    generation.incrementAndGet();
+    replacements.incrementAndGet();
+    return before.stream()
+        .filter(piece -> isNeedless(table, piece.part(), piece.version()))
+        .map(piece -> piece.part().id())
+        .toList();
+  }
+
+  private List<Piece> pieces(TableLayers table) {
+    return layersOf(table, true).stream().flatMap(layer -> layer.pieces().stream()).toList();
+  }
+
+  /**
+   * Whether a part that came with this version can go. A load's part may be one of only two copies
+   * at keys where this worker lacks an earlier change, so it stays until layers have all of it.
+   */
+  boolean isNeedless(TableLayers table, PartRef part, long version) {
+    if (uses(part.id()) || MergedParts.isMerged(part.id())) {
+      return !uses(part.id());
+    }
+    return sound(table.synced.stream().filter(layer -> layer.header().includes(version)).toList())
+        .stream()
+        .map(Layer::keys)
+        .reduce(files.coverage(part), KeyRanges::minus)
+        .isEmpty();
+  }
+
+  /** Gives up a storage's other keys, if the order is still good at the moment when they go. */
+  public void keepOnly(long storage, KeyRanges kept, BooleanSupplier stillGood) {
+    shrink(storage, layer -> Optional.of(layer.within(kept)), stillGood);
+  }
+
+  /** Gives up changes that no snapshot reads any more, as after a DROP or a TRUNCATE. */
+  public void drop(VersionSpan span, BooleanSupplier stillGood) {
+    table(span.storage()).changes.forget(span.from(), span.through());
+    shrink(
+        span.storage(),
+        layer -> {
+          if (layer.from() < span.from()) {
+            return Optional.of(layer);
+          }
+          return layer.through() <= span.through()
+              ? Optional.empty()
+              : Optional.of(layer.cut(span.through(), layer.through()));
+        },
+        stillGood);
+  }
+
+  private void shrink(
+      long storage, Function<Layer, Optional<Layer>> rest, BooleanSupplier stillGood) {
+    UnaryOperator<List<Layer>> shrunk =
+        layers ->
+            withoutCovered(layers.stream().flatMap(layer -> rest.apply(layer).stream()).toList());
+    saving.lock();
+    try {
+      TableLayers table = table(storage);
+      List<Layer> before = table.synced;
+      List<Long> unused = List.of();
+      synchronized (this) {
+        if (stillGood.getAsBoolean()) {
+          unused = replace(table, shrunk.apply(table.synced), shrunk.apply(table.inMemory));
+        }
+      }
+      // The files go first, since a full disk may have no room for the manifest until then.
+      unused.forEach(files::delete);
+      if (!table.synced.equals(before)) {
+        save(table, table.synced);
+      }
+      synchronized (this) {
+        if (layersOf(table, true).isEmpty() && table.changes.isEmpty()) {
+          tables.remove(storage);
+        }
+      }
+    } finally {
+      saving.unlock();
+    }
+  }
+
+  /**
+   * Reads the catalog's history, and cuts off the changes that it has given up, as pg_rewind does.
+   */
+  private void followHistory(long expectedVersion) {
+    saving.lock();
+    try {
+      Timelines now = catalog.timelines(expectedVersion);
+      if (history != null
+          && !now.supersedes(history)
+          && now.lastSharedVersion(history) < history.version()) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE, "the catalog went back to before version " + history.version());
+      }
+      tables.values().forEach(table -> rewind(table, now));
+      if (history != null && now.supersedes(history)) {
+        forgetUnsynced(now);
+      }
+      history = now;
+    } finally {
+      saving.unlock();
+    }
+  }
+
+  private void rewind(TableLayers table, Timelines now) {
+    long shared = table.synced.isEmpty() ? 0 : now.lastSharedVersion(table.history);
+    if (table.synced.stream()
+        .allMatch(layer -> Math.max(layer.through(), layer.header().oldest()) <= shared)) {
+      return;
+    }
+    checkState(
+        now.supersedes(table.history), "the catalog went back to before this worker's newest rows");
+    LOG.warn(
+        "the catalog has given up the changes of table {} after version {}", table.storage, shared);
+    files.keepAbandoned(new LayerManifest(table.storage, table.history, table.synced));
+    List<Layer> kept =
+        table.synced.stream()
+            .filter(layer -> layer.from() < shared && layer.header().oldest() <= shared)
+            .map(layer -> layer.cut(0, shared))
+            .toList();
+    files.save(new LayerManifest(table.storage, now, kept));
+    table.history = now;
+    replace(table, kept, List.of()).forEach(files::delete);
+  }
+
+  private synchronized void forgetUnsynced(Timelines now) {
+
+    for (TableLayers table : tables.values()) {
+      table.changes.forget(0, Long.MAX_VALUE);
+      table.checkpoint = null;
+      replace(table, table.synced, List.of()).forEach(files::delete);
+    }
+    history = now;
+    generation.incrementAndGet();
+  }
+
+  TableLayers table(long storage) {
+    return tables.computeIfAbsent(storage, _ -> new TableLayers(storage, now()));
+  }
+
+  Collection<TableLayers> tables() {
+    return tables.values();
+  }
+
+  int timeline() {
+    return history == null ? 0 : history.current();
+  }
+
+  long now() {
+    return nanos.getAsLong();
+  }
+}

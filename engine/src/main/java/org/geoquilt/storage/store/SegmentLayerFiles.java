@@ -1,0 +1,179 @@
+package org.geoquilt.storage.store;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.disk.DiskErrors;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.layer.LayerFiles;
+import org.geoquilt.storage.layer.LayerManifest;
+import org.geoquilt.storage.layer.LayerMerger;
+import org.geoquilt.storage.layer.MergedParts;
+import org.geoquilt.storage.layer.Piece;
+import org.geoquilt.storage.layer.Rewrite;
+
+/** Keeps the layers of a {@link SegmentStore} in its segments and manifests. */
+final class SegmentLayerFiles implements LayerFiles {
+  /** A merge needs this many times the bytes that it keeps, for its file and its scratch file. */
+  private static final double ROOM = 1.5;
+
+  private final SegmentStore store;
+  private final SegmentDirectory directory;
+  private final ManifestFiles manifests;
+  private final AtomicInteger serials = new AtomicInteger(new SecureRandom().nextInt());
+  volatile boolean closed;
+  volatile MergeListener listener = (_, _, _, _) -> {};
+
+  SegmentLayerFiles(SegmentStore store, SegmentDirectory directory, ManifestFiles manifests) {
+    this.store = store;
+    this.directory = directory;
+    this.manifests = manifests;
+  }
+
+  /** An id for a merged part that no other has here. */
+  long newPart(long storage, boolean tombstones) {
+    long part = MergedParts.id(storage, tombstones, serials.incrementAndGet());
+    return store.layers().uses(part) ? newPart(storage, tombstones) : part;
+  }
+
+  @Override
+  public KeyRanges coverage(PartRef part) {
+    return SegmentSet.coverage(store.segmentsOf(part));
+  }
+
+  @Override
+  public Size size(Piece piece) {
+    List<StoredSegment> segments =
+        store.segmentsOf(piece.part()).stream()
+            .filter(
+                stored ->
+                    stored.segment().rows() > 0
+                        && stored.segment().coverage().intersects(piece.keys()))
+            .toList();
+    return new Size(
+        segments.size(),
+        segments.stream().mapToLong(stored -> stored.segment().rows()).sum(),
+        segments.stream().mapToLong(stored -> surplusRows(stored, piece)).sum(),
+        segments.stream().mapToLong(StoredSegment::bytes).sum(),
+        segments.stream().allMatch(stored -> stored.segment().onlyPoints()),
+        segments.stream().anyMatch(StoredSegment::isInMemory));
+  }
+
+  /** An estimate, by where the rows have their homes. */
+  private long surplusRows(StoredSegment stored, Piece piece) {
+    Segment segment = stored.segment();
+    if (!piece.isCut() && piece.keys().contains(segment.coverage())) {
+      return 0;
+    }
+    try (SegmentRefs refs = store.newRefs()) {
+      if (!refs.retain(List.of(stored))) {
+        return 0;
+      }
+      KeyRanges gone = segment.coverage().minus(piece.keys());
+      long rows = 0;
+      for (int range = 0; range < gone.size(); range++) {
+        rows +=
+            segment.firstRowFrom(gone.endKey(range)) - segment.firstRowFrom(gone.firstKey(range));
+      }
+      return Math.max(rows, stored.rowsOutside(piece).cardinality());
+    }
+  }
+
+  @Override
+  public List<PartRef> rewrite(Rewrite rewrite, boolean inMemory, Runnable pause) {
+    List<PartRef> written = new ArrayList<>();
+    try (SegmentRefs refs = store.newRefs()) {
+      LayerMerger merger =
+          refs.merger(rewrite)
+              .orElseThrow(
+                  () ->
+                      new SqlException(
+                          SqlState.UNAVAILABLE, "a segment went before it was merged"));
+      if (!inMemory) {
+        requireRoom(rewrite.layer());
+      }
+      for (boolean tombstones : merger.kinds()) {
+        PartRef part =
+            new PartRef(
+                newPart(rewrite.storage(), tombstones),
+                rewrite.storage(),
+                tombstones,
+                rewrite.layer().keys());
+        SegmentStore.Content content = out -> merger.write(tombstones, part.id(), out, pause);
+        written.add(part);
+        if (inMemory) {
+          store.addInMemory(content);
+        } else {
+          store.add(part.id(), content);
+        }
+        List<SegmentFile> files = refs.files(part.id());
+        if (files.isEmpty()) {
+          throw new SqlException(SqlState.DATA_CORRUPTED, "a merged segment was damaged at once");
+        } else if (files.getFirst().rows() == 0) {
+          delete(written.removeLast().id());
+        } else if (!inMemory && !tombstones) {
+          listener.merged(rewrite.storage(), merger.sourcesOfRows(), files.getFirst(), pause);
+        }
+      }
+      return written;
+    } catch (RuntimeException | Error e) {
+      written.forEach(part -> delete(part.id()));
+      throw e;
+    }
+  }
+
+  /** A merge that filled the disk before it failed would make loads fail too. */
+  private void requireRoom(Layer layer) {
+    double bytes =
+        layer.pieces().stream()
+            .map(this::size)
+            .mapToDouble(
+                size ->
+                    (double) size.bytes()
+                        * (double) (size.rows() - size.surplusRows())
+                        / (double) Math.max(1, size.rows()))
+            .sum();
+    if ((double) directory.scratch().path().toFile().getUsableSpace() < ROOM * bytes) {
+      throw new SqlException(SqlState.DISK_FULL, "the disk has no room for a merge");
+    }
+  }
+
+  @Override
+  public void save(LayerManifest manifest) {
+    // Another process may own the directory by now.
+    if (closed) {
+      throw new SqlException(SqlState.UNAVAILABLE, "the store is closed");
+    }
+    manifests.write(manifest);
+  }
+
+  @Override
+  public void keepAbandoned(LayerManifest manifest) {
+    Volume aside = directory.abandoned("version-" + manifest.history().version());
+    try (SegmentRefs refs = store.newRefs()) {
+      for (Layer layer : manifest.layers()) {
+        refs.link(layer.parts(), aside.path(), true);
+      }
+      new ManifestFiles(aside, directory.cluster()).write(manifest);
+    } catch (IOException e) {
+      throw DiskErrors.of("keep the rows that the catalog gave up", aside.path(), e);
+    }
+  }
+
+  @Override
+  public void delete(long part) {
+    store.delete(part);
+    if (MergedParts.isMerged(part)) {
+      directory.deleteQuarantined(part, KeyRanges.ALL);
+    }
+  }
+}

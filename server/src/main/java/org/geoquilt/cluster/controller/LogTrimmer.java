@@ -1,0 +1,160 @@
+package org.geoquilt.cluster.controller;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Retention;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.TableCheckpoint;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+
+/**
+ * Keeps the tables' change logs short. It has each worker take the listed changes into synced
+ * layers, and at its next step has the catalog forget those that the replicas report to have there.
+ * With each order it also tells the worker which deleted rows no snapshot reads any more.
+ */
+final class LogTrimmer {
+  /** A log that still grows is left as it is until it lists more parts than this. */
+  private static final int SHORT_LOG_PARTS = 32;
+
+  /**
+   * Up to so many changes wait for a replica that is away. After that it must copy them from a
+   * peer, even those that it had.
+   */
+  private static final int PATIENT_CHANGES = 512;
+
+  private final Catalog catalog;
+  private final WorkerFanOut fanOut;
+  private final BackgroundJobs ordering;
+  private final PollInterval pollInterval;
+  private final int shortLogParts;
+  private final int patientChanges;
+
+  /** For each storage, its version at the last step. */
+  private Map<Long, Long> ordered = Map.of();
+
+  LogTrimmer(Catalog catalog, WorkerFanOut fanOut, Executor background, LongSupplier nanos) {
+    this(catalog, fanOut, background, nanos, SHORT_LOG_PARTS, PATIENT_CHANGES);
+  }
+
+  LogTrimmer(
+      Catalog catalog,
+      WorkerFanOut fanOut,
+      Executor background,
+      LongSupplier nanos,
+      int shortLogParts,
+      int patientChanges) {
+    this.catalog = catalog;
+    this.fanOut = fanOut;
+    this.shortLogParts = shortLogParts;
+    this.patientChanges = patientChanges;
+    ordering = new BackgroundJobs(background);
+    pollInterval = new PollInterval(nanos);
+  }
+
+  /** Does whatever is due, and does not wait for the workers' checkpoints. */
+  void step() {
+    if (!pollInterval.isDue(catalog.members().workers().size())
+        || catalog.latest().logs().isEmpty()) {
+      return;
+    }
+    ReplicaReports reports = fanOut.reports();
+    if (catalog.latest().logs().stream().anyMatch(this::isDue)) {
+      try (Lease lease = catalog.openWrite()) {
+        CutoverPriority.update(catalog, lease, head -> trimmed(head, reports));
+      }
+    }
+    order(catalog.retention(), reports);
+  }
+
+  private boolean isDue(ChangeLog log) {
+    long through = ordered.getOrDefault(log.storage(), 0L);
+    int parts = log.changes().stream().mapToInt(change -> change.parts().size()).sum();
+    return through > log.base()
+        && (parts > shortLogParts || (through == log.version() && !log.abridged().equals(log)));
+  }
+
+  private CatalogChange trimmed(Snapshot head, ReplicaReports reports) {
+    List<Member> reporters = reports.reporters(catalog.members().workers());
+    Snapshot next = head;
+    for (Table table : head.tables()) {
+      ChangeLog log = table.log();
+      if (isDue(log)) {
+        ChangeLog shorter = log.trimmed(ordered.get(log.storage()));
+        int replicas = log.changes().size() > patientChanges ? Cutover.QUORUM : Integer.MAX_VALUE;
+        if (mayTrim(head.layout(), log, shorter, reports.of(reporters), replicas)) {
+          next = next.withTable(table.withCommitted(table.committed().withLog(shorter)));
+        }
+      }
+    }
+    return new CatalogChange(next, reporters);
+  }
+
+  /**
+   * Whether so many replicas of each tile, or all that it has, can do without the changes that the
+   * shorter log no longer lists.
+   */
+  static boolean mayTrim(
+      Layout layout, ChangeLog log, ChangeLog shorter, ReplicaReports reports, int replicas) {
+    int[] before = reports.healthyReplicas(layout, List.of(log.asOf(shorter.base())));
+    int[] after = reports.healthyReplicas(layout, List.of(shorter.asOf(shorter.base())));
+    for (int position = 0; position < after.length; position++) {
+      Tile tile = layout.tiles().get(position);
+      int needed =
+          Cutover.isShared(tile) ? Math.max(replicas, tile.replicas().size() - 1) : replicas;
+      if (shorter.baseFootprint().intersects(tile.cell())
+          && after[position]
+              < Math.max(before[position], Math.min(needed, tile.replicas().size()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void order(Retention retention, ReplicaReports reports) {
+    Snapshot latest = retention.snapshots().getLast();
+    Map<Long, Long> horizons = retention.horizons();
+    // While a bulk load has reserved the layout, merging its tables would only repeat work.
+    long reserved = LayoutReservation.active(catalog).orElse(Long.MAX_VALUE);
+    List<ChangeLog> logs =
+        latest.logs().stream()
+            .filter(log -> log.storage() < reserved || log.changes().size() > PATIENT_CHANGES)
+            .toList();
+    new TreeMap<>(reports.inventories())
+        .forEach(
+            (worker, inventory) -> {
+              KeyRanges keys =
+                  latest.layout().rangesByWorker().getOrDefault(worker, KeyRanges.NONE);
+              List<TableCheckpoint> tables =
+                  logs.stream()
+                      .filter(log -> isNews(log, horizons.get(log.storage()), inventory, keys))
+                      .map(log -> new TableCheckpoint(log.abridged(), horizons.get(log.storage())))
+                      .toList();
+              if (!tables.isEmpty()) {
+                ordering.start(
+                    worker,
+                    () -> fanOut.checkpoint(worker, new Replicas.Checkpoints(tables, keys, false)));
+              }
+            });
+    ordered = logs.stream().collect(Collectors.toMap(ChangeLog::storage, ChangeLog::version));
+  }
+
+  private static boolean isNews(ChangeLog log, Long horizon, Inventory worker, KeyRanges keys) {
+    return !worker.unlayered(log, keys).isEmpty()
+        || (!worker.layers().of(log.storage()).isEmpty()
+            && !horizon.equals(worker.layers().horizons().get(log.storage())));
+  }
+}

@@ -1,0 +1,113 @@
+package org.geoquilt.cluster.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.disk.DiskErrors;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.LayerMerger;
+import org.geoquilt.storage.layer.Rewrite;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentStore;
+
+/**
+ * Copies the rows of a table between workers by key and version, whatever files each keeps them in.
+ */
+final class LayerTransfer {
+  /** A merge may replace the sources between their choice and their opening. */
+  private static final int MOST_OPENINGS = 3;
+
+  private LayerTransfer() {}
+
+  /** The giver's end: sends a layer that fills some of the gap, or nothing. */
+  static void send(
+      SegmentStore store,
+      SegmentProtocol.LayerShare share,
+      Consumer<SegmentProtocol.LayerChunk> call) {
+    try (SegmentRefs refs = store.newRefs()) {
+      for (int attempt = 1; attempt <= MOST_OPENINGS; attempt++) {
+        Rewrite rewrite = store.layers().filling(share.log(), share.gap()).orElse(null);
+        Optional<LayerMerger> merger = rewrite == null ? Optional.empty() : refs.merger(rewrite);
+        if (merger.isPresent()) {
+          send(rewrite.layer(), merger.get(), share, call);
+          return;
+        }
+      }
+    } catch (IOException e) {
+      throw DiskErrors.of("copy a layer", store.spools().scratch().path(), e);
+    }
+  }
+
+  private static void send(
+      Layer layer,
+      LayerMerger merger,
+      SegmentProtocol.LayerShare share,
+      Consumer<SegmentProtocol.LayerChunk> call)
+      throws IOException {
+    List<PartRef> parts =
+        merger.kinds().stream()
+            .map(
+                tombstones ->
+                    new PartRef(
+                        tombstones ? share.tombstonesPart() : share.rowsPart(),
+                        share.log().storage(),
+                        tombstones,
+                        layer.keys()))
+            .toList();
+    call.accept(new SegmentProtocol.LayerChunk(Optional.of(layer.storedAs(parts)), new byte[0]));
+    for (PartRef part : parts) {
+      Consumer<SegmentProtocol.Chunk> send =
+          chunk -> {
+            if (chunk.bytes().length > 0) {
+              call.accept(new SegmentProtocol.LayerChunk(Optional.empty(), chunk.bytes()));
+            }
+          };
+      merger.write(
+          part.tombstones(), part.id(), SegmentProtocol.sending(part.id(), send), () -> {});
+      call.accept(new SegmentProtocol.LayerChunk(Optional.empty(), new byte[0]));
+    }
+  }
+
+  /** What the taker asks for. */
+  static SegmentProtocol.LayerShare request(SegmentStore store, ChangeLog log, LayerMap.Gap gap) {
+    return new SegmentProtocol.LayerShare(
+        log,
+        gap,
+        store.newMergedPart(log.storage(), false),
+        store.newMergedPart(log.storage(), true));
+  }
+
+  /** The taker's end: installs the layer that the chunks bring, and returns its keys. */
+  static KeyRanges receive(
+      SegmentStore store, ChangeLog log, Supplier<SegmentProtocol.LayerChunk> chunks) {
+    SegmentProtocol.LayerChunk first = chunks.get();
+    if (first == null) {
+      return KeyRanges.NONE;
+    }
+    Layer layer = first.layer().orElseThrow();
+    try {
+      for (PartRef part : layer.parts()) {
+        store.add(
+            part.id(),
+            out -> {
+              for (var chunk = chunks.get();
+                  chunk != null && chunk.bytes().length > 0;
+                  chunk = chunks.get()) {
+                out.write(chunk.bytes());
+              }
+            });
+      }
+    } catch (RuntimeException e) {
+      store.layers().deleteUnused(layer);
+      throw e;
+    }
+    store.compactor().installCopy(log, layer);
+    return layer.keys();
+  }
+}
