@@ -62,6 +62,7 @@ final class ProbeDispatcher {
   private final Supplier<LookupSource> side;
   private final Supplier<HaloJoin> halo;
   private final JoinIndexes joinIndexes;
+  private final GiantLookup giants;
   private final RemoteTasks remoteTasks;
   private final TaskContext context;
   private final PairList scratch = new PairList();
@@ -85,6 +86,7 @@ final class ProbeDispatcher {
     this.side = side;
     this.halo = halo;
     this.joinIndexes = joinIndexes;
+    giants = new GiantLookup(edge, joinIndexes);
     this.remoteTasks = remoteTasks;
     this.context = context;
     secondaryRows = new SecondaryRows(context);
@@ -374,6 +376,9 @@ final class ProbeDispatcher {
   }
 
   private Iterator<CandidatePairs> withRemoteProbes(ShapeSearch local) {
+    if (context.takesFastPath(true)) {
+      giants.assist(local);
+    }
     return new RemoteProber(edge, local, remoteTasks).pairs();
   }
 

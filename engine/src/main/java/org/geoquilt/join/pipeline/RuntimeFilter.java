@@ -265,7 +265,10 @@ final class RuntimeFilter implements BlockFilter {
         boxes = new ArrayList<>();
         for (int row : rows()) {
           if (index.form(row) == SpatialForm.GIANT) {
-            boxes.add(index.shape(row).boxes());
+            // Its other fragments are those of other splits, which have their own filters.
+            boxes.add(
+                (index instanceof FilteredSegmentIndex stored ? stored.shapeInSegment(row) : index.shape(row))
+                    .boxes());
           } else {
             ordinary.add(index.reach(row));
           }

@@ -111,6 +111,11 @@ public final class FilteredSegmentIndex implements GeometryIndex {
     return scan.table.shape(segment, row, reach(row));
   }
 
+  /** Like {@link #shape}, but a giant has only the fragments that this segment holds. */
+  public PreparedShape shapeInSegment(int row) {
+    return scan.table.derived(segment).shape(row, reach(row));
+  }
+
   @Override
   public PreparedShape shapeAround(int row, Box box) {
     return scan.table.shapeAround(segment, row, box);

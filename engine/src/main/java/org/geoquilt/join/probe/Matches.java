@@ -10,7 +10,7 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 /** Pairs that satisfy an edge's predicate: {@code probes[i]} with the side's {@code rows[i]}. */
 public record Matches(SideIndex side, int[] probes, int[] rows) {
   /** Takes the pairs out of a list, which starts again with none. */
-  static Matches drain(PairList pairs, SideIndex side) {
+  public static Matches drain(PairList pairs, SideIndex side) {
     int size = pairs.size;
     pairs.size = 0;
     return new Matches(side, Arrays.copyOf(pairs.probes, size), Arrays.copyOf(pairs.rows, size));

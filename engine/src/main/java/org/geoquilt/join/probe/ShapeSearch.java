@@ -1,5 +1,8 @@
 package org.geoquilt.join.probe;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,6 +44,10 @@ public final class ShapeSearch {
   /** The probes that need no matches, or no more. */
   private final BitSet settled = new BitSet();
 
+  /** The probes whose matches among the side's shapes need no search, and those matches. */
+  private final BitSet lookedUp = new BitSet();
+
+  private final List<Matches> known = new ArrayList<>();
   private final Set<Witnessed> tested = new HashSet<>();
 
   public ShapeSearch(
@@ -56,6 +63,16 @@ public final class ShapeSearch {
   public ShapeSearch without(IntPredicate unwanted) {
     IntStream.range(0, probes.size()).filter(unwanted).forEach(settled::set);
     return this;
+  }
+
+  /** Has a giant search only the side's points. Its other matches go to {@link #addKnown}. */
+  public void skipShapesFor(int probe) {
+    lookedUp.set(probe);
+  }
+
+  /** Adds pairs that satisfy the predicate to those that will be found. */
+  public void addKnown(Matches matches) {
+    known.add(matches);
   }
 
   public boolean hasProbes() {
@@ -90,7 +107,7 @@ public final class ShapeSearch {
                         ? amongPoints(side)
                         : amongShapes(side)));
     return Iterators.transform(
-        found, source.firstMatchSuffices() ? this::settle : new PieceWitnesses()::keepFirst);
+        Iterators.concat(Iterators.transform(known.iterator(), ShapeSearch::keepResolved), found), source.firstMatchSuffices() ? this::settle : new PieceWitnesses()::keepFirst);
   }
 
   /** No page is fetched for a probe that has the one match that it needs. */
@@ -110,7 +127,12 @@ public final class ShapeSearch {
 
   private Iterator<Matches> amongShapes(SideIndex side) {
     GeometryIndex geometries = side.geometries();
-    int[] near = geometries.search(probes::mayTouch);
+    int[] near =
+        geometries.search(
+            box -> probes.mayTouch(box, probe -> !lookedUp.get(probe) && !settled.get(probe)));
+    if (near.length == 0) {
+      return Collections.emptyIterator();
+    }
     if (scope == Scope.ORDINARY_PAIRS) {
       near =
           Arrays.stream(near).filter(row -> geometries.form(row) == SpatialForm.ORDINARY).toArray();
@@ -144,6 +166,7 @@ public final class ShapeSearch {
     private void meet(int probe) {
       GeometryIndex geometries = side.geometries();
       if (settled.get(probe)
+|| lookedUp.get(probe)
           || !isInScope(probe)
           || !geometries.mayReach(row, probes.reach(probe))
           || !probes.mayReach(probe, box)
