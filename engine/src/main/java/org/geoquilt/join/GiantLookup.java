@@ -36,7 +36,9 @@ final class GiantLookup {
   private final JoinEdge edge;
   private final JoinIndexes indexes;
 
-  /** A giant probes from each segment that has it. Its entry is empty if some block is not built. */
+  /**
+   * A giant probes from each segment that has it. Its entry is empty if some block is not built.
+   */
   private final Map<Giant, Optional<List<SideRows>>> known = new HashMap<>();
 
   private record Giant(StoredTable table, long home, long rowId) {}

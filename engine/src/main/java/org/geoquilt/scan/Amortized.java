@@ -12,7 +12,7 @@ import org.geoquilt.storage.Segment;
  * built again, so values that do not fit the cache together cost little. For one thread, although
  * all threads pay into one account.
  */
-final class Amortized<V> {
+public final class Amortized<V> {
   private static final int MOST_DOUBLINGS = 8;
 
   private final TaskContext context;
@@ -29,7 +29,7 @@ final class Amortized<V> {
     int builds;
   }
 
-  Amortized(TaskContext context, Segment segment, Object key, Class<V> type) {
+  public Amortized(TaskContext context, Segment segment, Object key, Class<V> type) {
     this.context = context;
     this.segment = segment;
     this.key = key;
@@ -37,12 +37,15 @@ final class Amortized<V> {
   }
 
   /** Null until it has been paid for. */
-  V get() {
+  public V get() {
     return value;
   }
 
-  /** Counts work that the missing value would have saved, and builds it if that pays its price. */
-  void pay(int work, int price, Supplier<V> build, ToLongFunction<V> bytes) {
+  /**
+   * Counts work that the missing value would have saved, and builds it if that pays its price. A
+   * build that returns null is tried again at twice the price.
+   */
+  public void pay(int work, int price, Supplier<V> build, ToLongFunction<V> bytes) {
     DerivedDataCache cache = context.memory().cache();
     account =
         account != null ? account : cache.value(segment, new AccountKey(key), Account::new, _ -> 0);
@@ -50,7 +53,8 @@ final class Amortized<V> {
     if (context.takesFastPath(account.paid >= price << Math.min(account.builds, MOST_DOUBLINGS))) {
       account.paid = 0;
       account.builds++;
-      value = cache.value(segment, key, build, bytes);
+      V built = build.get();
+      value = built == null ? null : cache.value(segment, key, () -> built, bytes);
     }
   }
 }

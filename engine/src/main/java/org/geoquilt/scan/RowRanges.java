@@ -45,6 +45,12 @@ public final class RowRanges {
     return kept;
   }
 
+  public RowRanges copy() {
+    RowRanges copy = new RowRanges();
+    copy.bounds.addAll(bounds.subList(position, bounds.size()));
+    return copy;
+  }
+
   public int rows() {
     int rows = 0;
     for (int i = position; i < bounds.size(); i += 2) {

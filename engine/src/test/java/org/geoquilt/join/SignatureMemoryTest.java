@@ -7,7 +7,6 @@ import static org.geoquilt.join.RandomTable.GEOMETRY;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
@@ -72,13 +71,15 @@ class SignatureMemoryTest {
     return table;
   }
 
-  private static Plan joinsWithAntiJoinLast(RandomTable points, RandomTable inner, RandomTable anti) {
+  private static Plan joinsWithAntiJoinLast(
+      RandomTable points, RandomTable inner, RandomTable anti) {
     Plan joined = meeting(JoinKind.ANTI, meeting(JoinKind.INNER, points.scan(), inner), anti);
     AggregateCall count = new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT);
     Plan plan =
         Optimizer.plan(
             new Aggregate(joined, List.of(WIDTH), List.of(count)),
-            new Snapshot(1, List.of(points.record(), inner.record(), anti.record()), Layout.UNPLACED));
+            new Snapshot(
+                1, List.of(points.record(), inner.record(), anti.record()), Layout.UNPLACED));
     List<JoinEdge> edges = new ArrayList<>();
     for (; !(plan instanceof PreAggregate); plan = plan.inputs().getFirst()) {
       if (plan instanceof SpatialJoin join) {

@@ -1,10 +1,10 @@
 package org.geoquilt.join;
 
-import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.pipeline.StoredTableOperators;

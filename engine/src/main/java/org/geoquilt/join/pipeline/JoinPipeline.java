@@ -1,5 +1,6 @@
 package org.geoquilt.join.pipeline;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -130,10 +132,15 @@ final class JoinPipeline implements BatchSource {
   /** The watcher is shown the rows that the filters leave. */
   private Iterator<Batch> batches(
       Scan scan, SegmentScan split, List<BlockFilter> filters, UnaryOperator<RowRanges> watcher) {
-    RowRanges wanted = watcher.apply(split.atHome(task.context.ranges(), filters));
+    Supplier<RowRanges> wanted =
+        Suppliers.memoize(() -> split.atHome(task.context.ranges(), filters));
     return source instanceof PreAggregate preAggregate
-        ? reader.classes(split, preAggregate, wanted, filters)
-        : reader.rows(split, scan.columns().indexOf(split.segment.tiledColumn()), wanted, filters);
+        ? reader.classes(split, preAggregate, wanted, filters, watcher)
+        : reader.rows(
+            split,
+            scan.columns().indexOf(split.segment.tiledColumn()),
+            watcher.apply(wanted.get()),
+            filters);
   }
 
   /** One for each join that drops rows and can tell beforehand which. */

@@ -267,7 +267,9 @@ final class RuntimeFilter implements BlockFilter {
           if (index.form(row) == SpatialForm.GIANT) {
             // Its other fragments are those of other splits, which have their own filters.
             boxes.add(
-                (index instanceof FilteredSegmentIndex stored ? stored.shapeInSegment(row) : index.shape(row))
+                (index instanceof FilteredSegmentIndex stored
+                        ? stored.shapeInSegment(row)
+                        : index.shape(row))
                     .boxes());
           } else {
             ordinary.add(index.reach(row));

@@ -8,17 +8,22 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.preaggregate.IndexedEdge;
 import org.geoquilt.join.preaggregate.PreAggregation;
+import org.geoquilt.join.preaggregate.RollupReader;
 import org.geoquilt.join.preaggregate.ShapeCodes;
 import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.scan.BlockCursor;
 import org.geoquilt.scan.BlockFilter;
@@ -37,6 +42,7 @@ final class SplitReader implements AutoCloseable {
   private final TaskContext context;
   private final IdentityHashMap<SideIndex, ShapeCodes> codes = new IdentityHashMap<>(4);
   private MemoryReservation memory;
+  private RollupReader rollups;
 
   SplitReader(List<SpatialJoinOperator> joins, TaskContext context) {
     this.joins = joins;
@@ -68,22 +74,52 @@ final class SplitReader implements AutoCloseable {
     return Iterators.transform(passing, some -> split.batch(some, context.ranges()));
   }
 
-  /** The same, pre-aggregated. */
+  /**
+   * The same, pre-aggregated.
+   *
+   * @param rows not asked for if a rollup has the answer
+   * @param watcher is shown the rows that will be read
+   */
   Iterator<Batch> classes(
-      SegmentScan split, PreAggregate plan, RowRanges rows, List<BlockFilter> filters) {
-    if (rows.isEmpty()) {
+      SegmentScan split,
+      PreAggregate plan,
+      Supplier<RowRanges> rows,
+      List<BlockFilter> filters,
+      UnaryOperator<RowRanges> watcher) {
+    boolean hasBroadcast = false;
+    for (SpatialJoinOperator join : joins) {
+      hasBroadcast |= join.plan.side() instanceof JoinSide.BroadcastSide;
+    }
+    // A window misses most splits, and then nothing need be prepared for them.
+    if ((hasBroadcast ? rows.get() : split.atHome(context.ranges(), List.of())).isEmpty()) {
+      RowRanges _ = watcher.apply(new RowRanges());
       return Collections.emptyIterator();
     }
+    List<RowFilter> windows = new ArrayList<>();
+    PreAggregation.Joins known = describeJoins(split, plan, windows);
+    rollups = rollups == null ? new RollupReader(plan, context) : rollups;
+    Optional<List<Batch>> rolledUp = rollups.read(split, known, rows);
+    RowRanges unread = watcher.apply(rolledUp.isPresent() ? new RowRanges() : rows.get());
+    if (unread.isEmpty()) {
+      return rolledUp.orElse(List.of()).iterator();
+    }
     List<RowFilter> exact = rowFilters(split, filters);
+    exact.addAll(windows);
+    memory = memory == null ? context.memory().reserve("a pre-aggregation") : memory;
+    return new PreAggregation(
+        plan, split, new BlockCursor(split, unread, exact), known, memory, context);
+  }
+
+  /** Also adds a filter to the windows for each join that is one. */
+  private PreAggregation.Joins describeJoins(
+      SegmentScan split, PreAggregate plan, List<RowFilter> windows) {
     List<IndexedEdge> edges = new ArrayList<>();
     boolean classifies = isOrderedByPoints(split, plan.geometry());
-    boolean hasWindows = false;
     KeyRanges inDoubt = KeyRanges.NONE;
     for (SpatialJoinOperator join : joins) {
       WindowFilter window = window(join, split, plan.geometry());
       if (window != null) {
-        exact.add(window);
-        hasWindows = true;
+        windows.add(window);
       } else if (classifies && join.plan.probesWith(plan.geometry())) {
         List<IndexedSplit> indexes = join.pointIndexes(split.geometry(new int[0]));
         classifies = indexes != null;
@@ -93,10 +129,7 @@ final class SplitReader implements AutoCloseable {
         }
       }
     }
-    memory = memory == null ? context.memory().reserve("a pre-aggregation") : memory;
-    var known = new PreAggregation.Joins(classifies ? edges : null, hasWindows, inDoubt);
-    return new PreAggregation(
-        plan, split, new BlockCursor(split, rows, exact), known, memory, context);
+    return new PreAggregation.Joins(classifies ? edges : null, !windows.isEmpty(), inDoubt);
   }
 
   private static boolean isOrderedByPoints(SegmentScan split, int geometry) {

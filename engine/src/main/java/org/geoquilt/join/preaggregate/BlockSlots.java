@@ -1,5 +1,6 @@
 package org.geoquilt.join.preaggregate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.join.index.JoinIndex;
@@ -14,7 +15,7 @@ import org.geoquilt.scan.BlockRows;
 final class BlockSlots {
   static final int MOST_SLOTS = 1 << 14;
 
-  private final List<JoinIndex.Lookup> indexes;
+  private final List<JoinIndex.Lookup> indexes = new ArrayList<>();
   private final JoinIndexBlock[] blocks;
 
   /** For each index, what its digit is multiplied by. */
@@ -29,8 +30,8 @@ final class BlockSlots {
   private int varying;
   private int lastVarying;
 
-  BlockSlots(List<JoinIndex.Lookup> indexes, int mostRows) {
-    this.indexes = indexes;
+  BlockSlots(List<IndexedEdge> edges, int mostRows) {
+    edges.forEach(edge -> indexes.addAll(edge.indexes()));
     blocks = new JoinIndexBlock[indexes.size()];
     strides = new int[blocks.length];
     slots = new int[mostRows];

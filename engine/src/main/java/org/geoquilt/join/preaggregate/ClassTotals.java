@@ -145,6 +145,12 @@ final class ClassTotals {
     }
   }
 
+  /** Replaces the plain totals with these: the counts by class, and then each of the sums. */
+  void setPlain(long[][] totals) {
+    counts = totals[0];
+    System.arraycopy(totals, 1, sums, 0, sums.length);
+  }
+
   /** Adds each row to its class, for the plain calls. */
   void addPlain(BlockRows rows, int[] classes, long[] scratch) {
     long[] counted = counts;

@@ -95,9 +95,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     values = new long[Math.min(BlockRows.SIZE, scan.segment.rows())];
     used = new int[values.length + 1];
     rowOfUsed = new int[values.length];
-    slots =
-        new BlockSlots(
-            edges.stream().flatMap(edge -> edge.indexes().stream()).toList(), values.length);
+    slots = new BlockSlots(edges, values.length);
     blocksInDoubt = scan.groupsAtHome(joins.inDoubt(), BlockRows.SIZE);
     startClasses();
     allPlain = plan.keys().isEmpty() && totals.areAllPlain();

@@ -1,18 +1,14 @@
 package org.geoquilt.join.preaggregate;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.storage.PackedColumn;
-import org.geoquilt.storage.Segment;
+import org.geoquilt.scan.SegmentScan;
 
 /**
  * Dictionary encoding of one segment of a join's side, for one task. Two rows with the same code
@@ -30,8 +26,6 @@ public final class ShapeCodes {
    */
   private static final int MOST_SHARED_CODES = 1 << 12;
 
-  private static final int[] WHOLE_CHUNK = RowNumbers.range(0, CHUNK_ROWS);
-
   /** Reading a chunk costs about as much as joining so many more classes. */
   private static final int USES_A_CHUNK = 4;
 
@@ -41,12 +35,14 @@ public final class ShapeCodes {
   private final FilteredSegmentIndex side;
   private final TaskContext context;
 
-  /** The columns that the outputs read, whose lanes are a code's digits; null if none is shared. */
-  private final List<PackedColumn> columns;
+  /** Whether the rows have no subjoin, and the join keeps every pair that the index has of them. */
+  private final boolean standsAlone;
+
+  /** The columns that the outputs read, whose tuples are the codes; null if no code is shared. */
+  private final PackedTuples columns;
 
   private final char[][] chunks;
-  private long[] lanes;
-  private long[] nulls;
+  private int[] tuples;
   private final BitSet touched = new BitSet();
 
   /** The uses so far, less what the touched chunks would cost. */
@@ -60,40 +56,35 @@ public final class ShapeCodes {
     boolean hasOwnPairs =
         side.scan.isAllOfItsPart
             || (!side.scan.segment.onlyPoints() && side.scan.speaksForItsCoverage());
-    boolean standsAlone = indexed.edges().isEmpty() && hasOwnPairs;
+    standsAlone = indexed.edges().isEmpty() && hasOwnPairs;
     anyMatchDecides =
         standsAlone && !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
     BitSet read = new BitSet();
     indexed.outputs().forEach(output -> read.or(output.inputs()));
     List<Integer> wanted = anyMatchDecides ? List.of() : read.stream().boxed().toList();
     boolean shares = standsAlone && indexed.outputs().stream().allMatch(Determinism::canMove);
-    columns = shares ? narrowColumns(indexed.scan(), wanted, side.scan.segment) : null;
+    columns =
+        shares
+            ? PackedTuples.of(indexed.scan(), wanted, side.scan.segment, MOST_SHARED_CODES)
+            : null;
     chunks = new char[Math.ceilDiv(side.scan.segment.rows(), CHUNK_ROWS)][];
   }
 
-  /** Returns null unless these columns of the scan are packed, and have few combinations. */
-  private static List<PackedColumn> narrowColumns(
-      Scan scan, List<Integer> wanted, Segment segment) {
-    List<PackedColumn> narrow = new ArrayList<>();
-    long combinations = 1;
-    for (int column : wanted) {
-      int stored = scan.columns().get(column);
-      PackedColumn packed = stored == Scan.ROW_ID ? null : segment.packed(stored);
-      if (packed == null || packed.values() == null || packed.values().bits() > Short.SIZE) {
-        return null;
-      }
-      combinations *= radix(packed);
-      if (combinations > MOST_SHARED_CODES) {
-        return null;
-      }
-      narrow.add(packed);
-    }
-    return narrow;
+  SegmentScan scan() {
+    return side.scan;
   }
 
-  /** A digit is 0 for NULL. */
-  private static int radix(PackedColumn column) {
-    return (int) (column.values().greatest() - column.values().least()) + 2;
+  /** Whether {@link #stableCodeOf} depends only on the edge, the segment and its deleted rows. */
+  boolean areStable() {
+    return standsAlone && !side.scan.hasVolatileFilter();
+  }
+
+  /** Like {@link #of}, but it always gives a row the same code. */
+  int stableCodeOf(int row) {
+    if (columns != null && chunks[row / CHUNK_ROWS] == null) {
+      chunks[row / CHUNK_ROWS] = read(row - row % CHUNK_ROWS);
+    }
+    return of(row);
   }
 
   /** Returns {@link #DEAD}, or any other number. */
@@ -106,7 +97,7 @@ public final class ShapeCodes {
   private int ofUnread(int row) {
     if (!side.live.contains(row)) {
       return DEAD;
-    } else if (columns != null && columns.isEmpty()) {
+    } else if (columns != null && columns.bound == 1) {
       return 1;
     } else if (columns == null) {
       return ~row;
@@ -124,22 +115,13 @@ public final class ShapeCodes {
   }
 
   private char[] read(int first) {
-    lanes = lanes == null ? new long[CHUNK_ROWS] : lanes;
-    nulls = nulls == null ? new long[CHUNK_ROWS] : nulls;
+    tuples = tuples == null ? new int[Math.min(side.scan.segment.rows(), CHUNK_ROWS)] : tuples;
     char[] codes = new char[Math.min(side.scan.segment.rows() - first, CHUNK_ROWS)];
-    for (PackedColumn column : columns) {
-      column.values().read(first, WHOLE_CHUNK, codes.length, 0, codes.length, lanes);
-      column.nulls().read(first, WHOLE_CHUNK, codes.length, 0, codes.length, nulls);
-      int radix = radix(column);
-      long beforeLeast = column.values().least() - 1;
-      for (int i = 0; i < codes.length; i++) {
-        codes[i] = (char) (codes[i] * radix + ((lanes[i] - beforeLeast) & (nulls[i] - 1)));
-      }
-    }
+    columns.read(first, first + codes.length, tuples);
     for (int from = 0; from < codes.length; from += Long.SIZE) {
       long live = side.live.word((first + from) / Long.SIZE);
       for (int i = from; i < Math.min(codes.length, from + Long.SIZE); i++) {
-        codes[i] = (char) ((codes[i] + 1) & -(live >>> i & 1));
+        codes[i] = (char) ((tuples[i] + 1) & -(live >>> i & 1));
       }
     }
     return codes;

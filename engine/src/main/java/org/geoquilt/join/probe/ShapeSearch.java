@@ -1,13 +1,13 @@
 package org.geoquilt.join.probe;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -107,7 +107,8 @@ public final class ShapeSearch {
                         ? amongPoints(side)
                         : amongShapes(side)));
     return Iterators.transform(
-        Iterators.concat(Iterators.transform(known.iterator(), ShapeSearch::keepResolved), found), source.firstMatchSuffices() ? this::settle : new PieceWitnesses()::keepFirst);
+        Iterators.concat(Iterators.transform(known.iterator(), ShapeSearch::keepResolved), found),
+        source.firstMatchSuffices() ? this::settle : new PieceWitnesses()::keepFirst);
   }
 
   /** No page is fetched for a probe that has the one match that it needs. */
@@ -166,7 +167,7 @@ public final class ShapeSearch {
     private void meet(int probe) {
       GeometryIndex geometries = side.geometries();
       if (settled.get(probe)
-|| lookedUp.get(probe)
+          || lookedUp.get(probe)
           || !isInScope(probe)
           || !geometries.mayReach(row, probes.reach(probe))
           || !probes.mayReach(probe, box)

@@ -1,0 +1,20 @@
+package org.geoquilt.join.preaggregate;
+
+import java.util.List;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.scan.SegmentScan;
+
+/**
+ * One task's access to the rows of a {@link Rollup}.
+ *
+ * @param dimensions the columns that the scan's filter reads
+ * @param keys the pre-aggregation's keys
+ * @param summedColumns the table's columns that have plain sums
+ */
+record RollupInput(
+    PreAggregate plan,
+    SegmentScan scan,
+    List<IndexedEdge> edges,
+    PackedTuples dimensions,
+    PackedTuples keys,
+    List<Integer> summedColumns) {}

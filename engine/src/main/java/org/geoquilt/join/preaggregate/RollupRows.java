@@ -1,0 +1,71 @@
+package org.geoquilt.join.preaggregate;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.storage.Segment;
+
+/**
+ * Reads what a {@link Rollup} needs of consecutive rows, whether or not they pass the scan's filter
+ * or are deleted. For one thread.
+ */
+final class RollupRows {
+  private static final int UNKNOWN = -1;
+
+  // These have a place for each row that was last read.
+  final int[] classes;
+  final int[] tuples;
+  final long[][] terms;
+
+  private final RollupInput input;
+  private final RollupClasses known;
+  private final BlockSlots slots;
+
+  RollupRows(RollupInput input, RollupClasses known, int mostRows) {
+    this.input = input;
+    this.known = known;
+    classes = new int[mostRows];
+    tuples = new int[mostRows];
+    terms = new long[input.summedColumns().size()][mostRows];
+    slots = new BlockSlots(input.edges(), mostRows);
+  }
+
+  /** Reads the rows [from, to) of one block. Returns false if some join index cannot have it. */
+  boolean read(int from, int to) {
+    if (!slots.open(from / BlockRows.SIZE, BlockRows.SIZE)) {
+      return false;
+    }
+    Segment segment = input.scan().segment;
+    input.keys().read(from, to, tuples);
+    classify(from, to - from, segment.foreignRows());
+    input.dimensions().read(from, to, tuples);
+    for (int sum = 0; sum < terms.length; sum++) {
+      segment.packed(input.summedColumns().get(sum)).values().copy(from, to, terms[sum], 0);
+    }
+    return true;
+  }
+
+  /** Meanwhile {@link #tuples} has the rows' keys. */
+  private void classify(int from, int count, BitSet foreign) {
+    int firstOffset = from % BlockRows.SIZE;
+    int[] slotOfRow = slots.of(RowNumbers.range(firstOffset, firstOffset + count), count);
+    int[] signatures = new int[slots.bound()];
+    Arrays.fill(signatures, UNKNOWN);
+    int lastSlot = UNKNOWN;
+    for (int i = 0; i < count; i++) {
+      int slot = foreign.get(from + i) ? UNKNOWN : slotOfRow[i];
+      if (slot == UNKNOWN) {
+        classes[i] = RollupClasses.DROPPED;
+      } else if (slot == lastSlot && tuples[i] == tuples[i - 1]) {
+        classes[i] = classes[i - 1];
+      } else {
+        if (signatures[slot] == UNKNOWN) {
+          signatures[slot] = known.signatureOf(input.edges(), slots, firstOffset + i);
+        }
+        classes[i] = known.classOf(signatures[slot], tuples[i], from + i);
+      }
+      lastSlot = slot;
+    }
+  }
+}
