@@ -6,9 +6,11 @@ import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.LayerService;
+import org.geoquilt.cluster.replication.RimFetch;
 import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.warmup.IndexPrebuilder;
 import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.worker.RimCache;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.metadata.Member;
@@ -47,6 +49,8 @@ public final class Worker {
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
     node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));
+    RimFetch neighbours = new RimFetch(store, node.routes());
+    node.repeat("copy rims", RimCache.REFRESH_PAUSE, () -> tasks.rims().refresh(neighbours::copy));
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
     IndexPrebuilder prebuilder =
         new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
@@ -78,6 +82,8 @@ public final class Worker {
   private static void measure(Metrics metrics, SegmentStore store, TaskService tasks) {
     metrics.counter("task_cpu_seconds_total", "The work that tasks have done.", tasks::cpuSeconds);
     metrics.gauge("tasks_per_core", "Running or waiting.", tasks::queue);
+    metrics.gauge(
+        "rim_bytes", "The size of its copies of shapes beyond its border.", tasks.rims()::bytes);
     metrics.gauge("segment_bytes", "The size of the worker's segments.", store::bytes);
     metrics.counter(
         "unreadable_segments_total",

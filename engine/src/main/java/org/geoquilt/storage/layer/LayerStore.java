@@ -112,6 +112,14 @@ public final class LayerStore {
     return generation() == before ? held : snapshot(log).held();
   }
 
+  /**
+   * The changes of a storage after a version that are known here, in order. Some may be left out.
+   */
+  public List<Change> changesAfter(long storage, long version) {
+    TableLayers table = tables.get(storage);
+    return table == null ? List.of() : table.changes.between(version, Long.MAX_VALUE);
+  }
+
   /** What the synced layers lack of a table at these keys. */
   public List<LayerMap.Gap> gaps(ChangeLog log, KeyRanges keys) {
     return learn(log) ? map(log, false).gaps(keys) : List.of();

@@ -143,7 +143,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   }
 
   @Override
-  public final BatchSource delegate(KeyRanges ranges, Plan plan) {
+  public BatchSource delegate(KeyRanges ranges, Plan plan) {
     String worker = lastDivision.get(ranges);
     return worker != null
         ? delegate(ranges, plan, worker)

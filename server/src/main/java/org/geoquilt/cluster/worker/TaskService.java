@@ -51,6 +51,7 @@ public final class TaskService {
 
   private final Dispatcher dispatcher;
   private final SegmentStore store;
+  private final RimCache rims;
   private final MemoryBudget memory;
   private final TaskScheduler scheduler;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
@@ -68,6 +69,7 @@ public final class TaskService {
       MemoryBudget memory,
       int cores) {
     this.store = store;
+    this.rims = new RimCache(store.layers(), directory);
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores, memory);
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
@@ -78,6 +80,10 @@ public final class TaskService {
     return scheduler
         .load()
         .with(slowStart.remainingNanos(System.nanoTime()), dispatcher.peers().unreached());
+  }
+
+  public RimCache rims() {
+    return rims;
   }
 
   /** Of all tasks since the worker started. */
@@ -175,6 +181,9 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
+            environment.store.equals(store)
+                ? rims
+                : new RimCache(environment.store.layers(), dispatcher.directory()),
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =

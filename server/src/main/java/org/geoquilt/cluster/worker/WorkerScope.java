@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -17,8 +18,11 @@ import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -53,9 +57,11 @@ final class WorkerScope extends QueryScope {
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
+  private final RimCache rims;
   private final boolean keepsSpools;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
+  private final Map<Long, TableSegments> viewsWithRims = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
   private final List<byte[]> unsent = new ArrayList<>();
   private long unsentBytes;
@@ -68,6 +74,7 @@ final class WorkerScope extends QueryScope {
       Consumer<TaskReply> caller,
       TaskScheduler.TaskHandle handle,
       SegmentRefs refs,
+      RimCache rims,
       boolean keepsSpools,
       MemoryBudget memory) {
     super(
@@ -82,6 +89,7 @@ final class WorkerScope extends QueryScope {
     this.caller = caller;
     this.handle = handle;
     this.refs = refs;
+    this.rims = rims;
     this.keepsSpools = keepsSpools;
   }
 
@@ -117,6 +125,30 @@ final class WorkerScope extends QueryScope {
       throw new MissingException(missing);
     }
     return view;
+  }
+
+  /** The view of a table that also has the worker's copies of its neighbours' rows. */
+  TableSegments withRims(long id) {
+    return viewsWithRims.computeIfAbsent(id, _ -> rims.extend(decodedTable(id).log(), table(id)));
+  }
+
+  /** A question about shapes beyond the border is answered here, at the keys that have copies. */
+  @Override
+  public BatchSource delegate(KeyRanges ranges, Plan plan) {
+    Set<Long> ids = RimScope.asksNearby(plan) ? ReferencedTables.of(plan) : Set.of();
+    if (ids.isEmpty()
+        || ids.stream().anyMatch(id -> decodedTable(id).geometry().isMostlyPoints())) {
+      return super.delegate(ranges, plan);
+    }
+    KeyRanges elsewhere = KeyRanges.NONE;
+    for (long id : ids) {
+      KeyRanges missed = ranges.minus(withRims(id).held());
+      rims.noteMiss(decodedTable(id).log(), missed);
+      elsewhere = elsewhere.union(missed);
+    }
+    KeyRanges here = ranges.minus(elsewhere);
+    BatchSource asked = elsewhere.isEmpty() ? () -> null : super.delegate(elsewhere, plan);
+    return here.isEmpty() ? asked : new RimScope(this, here).open(plan).followedBy(asked);
   }
 
   @Override

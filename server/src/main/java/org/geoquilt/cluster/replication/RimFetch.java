@@ -1,0 +1,65 @@
+package org.geoquilt.cluster.replication;
+
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.PeerRoutes;
+import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Layer;
+import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.storage.store.SegmentStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies a {@link Rim} from a peer into memory, by the call that a repair uses. */
+public record RimFetch(SegmentStore store, PeerRoutes peers) {
+  private static final Logger LOG = LoggerFactory.getLogger(RimFetch.class);
+
+  /** Returns nothing if the peer fails, lacks all the keys, or has more bytes there. */
+  public Optional<Rim> copy(String peer, ChangeLog log, KeyRanges keys, long mostBytes) {
+    var request =
+        LayerTransfer.request(store, log, new LayerMap.Gap(keys, log.floor(), log.version()));
+    try (var call = peers.open(peer, SegmentProtocol.EXPORT_LAYER, request)) {
+      return Optional.ofNullable(call.next())
+          .flatMap(SegmentProtocol.LayerChunk::layer)
+          .filter(layer -> layer.from() == log.floor() && layer.through() == log.version())
+          .flatMap(layer -> receive(layer, call::next, mostBytes));
+    } catch (RpcException | SqlException e) {
+      LOG.info("could not copy a rim of table {} from {}: {}", log.storage(), peer, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** An empty chunk ends each of the layer's parts. */
+  private static Optional<Rim> receive(
+      Layer layer, Supplier<SegmentProtocol.LayerChunk> chunks, long mostBytes) {
+    List<SegmentFile> rows = new ArrayList<>();
+    List<SegmentFile> tombstones = new ArrayList<>();
+    long size = 0;
+    for (PartRef part : layer.parts()) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      SegmentProtocol.LayerChunk chunk;
+      do {
+        chunk = chunks.get();
+        if (chunk == null || size + chunk.bytes().length > mostBytes) {
+          return Optional.empty();
+        }
+        size += chunk.bytes().length;
+        bytes.writeBytes(chunk.bytes());
+      } while (chunk.bytes().length > 0);
+      (part.tombstones() ? tombstones : rows)
+          .add(new SegmentFile(MemorySegment.ofArray(bytes.toByteArray()), "a rim"));
+    }
+    return Optional.of(
+        new Rim(layer.keys(), layer.through(), layer.through(), rows, tombstones, size));
+  }
+}

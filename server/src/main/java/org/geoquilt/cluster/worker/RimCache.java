@@ -1,0 +1,209 @@
+package org.geoquilt.cluster.worker;
+
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.TableSegments.Split;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerStore;
+import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.tiling.ReplicaSet;
+
+/**
+ * Ghost cells, on demand: a worker's copies of the shapes just beyond its border. Keys that its
+ * tasks have asked a neighbour about twice are copied in the background, so no query waits for a
+ * copy. See journal/rims.md. Thread-safe.
+ */
+public final class RimCache {
+  /** How often {@link #refresh} is to be called. */
+  public static final Duration REFRESH_PAUSE = Duration.ofMillis(500);
+
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MOST_BYTES_OF_A_COPY = 4 << 20;
+
+  /** Few ranges also take in the keys between those that were asked for, which come next. */
+  private static final int RANGES_OF_A_COPY = 64;
+
+  private static final int REMEMBERED_RANGES = 1024;
+
+  /** After a copy has failed, or was too large, its keys are left alone for up to this long. */
+  private static final Duration REST = Duration.ofSeconds(30);
+
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(10);
+
+  /** Where copies come from. */
+  public interface Source {
+    Optional<Rim> copy(String peer, ChangeLog log, KeyRanges keys, long mostBytes);
+  }
+
+  /** Logs that agree in these differ only by changes and pending parts. */
+  private record History(long storage, int timeline, long floor) {
+    History(ChangeLog log) {
+      this(log.storage(), log.timeline(), log.floor());
+    }
+  }
+
+  private final LayerStore layers;
+  private final ClusterDirectory directory;
+  private final Map<History, TableRims> tables = new ConcurrentHashMap<>();
+
+  RimCache(LayerStore layers, ClusterDirectory directory) {
+    this.layers = layers;
+    this.directory = directory;
+  }
+
+  /** Adds to the worker's own view of a log the copies that are true of it. */
+  TableSegments extend(ChangeLog log, TableSegments own) {
+    TableRims table = tables.get(new History(log));
+    if (table == null) {
+      return own;
+    }
+    KeyRanges held = own.held();
+    // A shape of a rim may also be in any other segment, so all are of one group.
+    List<Split> rows = new ArrayList<>();
+    own.rows().forEach(old -> rows.add(new Split(old.segment(), old.ranges(), 0, old.hidden())));
+    List<Split> tombstones = new ArrayList<>(own.tombstones());
+    table.usedAt = System.nanoTime();
+    for (Rim rim : table.current()) {
+      KeyRanges keys = rim.keysOf(log).minus(held);
+      if (!keys.isEmpty()) {
+        addSplits(rim.rows(), keys, rows);
+        addSplits(rim.tombstones(), keys, tombstones);
+        held = held.union(keys);
+      }
+    }
+    return new TableSegments(held, rows, tombstones);
+  }
+
+  private static void addSplits(List<SegmentFile> segments, KeyRanges keys, List<Split> splits) {
+    segments.stream()
+        .filter(segment -> segment.rows() > 0)
+        .forEach(segment -> splits.add(new Split(segment, keys, 0, new BitSet(0))));
+  }
+
+  /** Notes that a task had to ask another worker about a table at these keys. */
+  void noteMiss(ChangeLog log, KeyRanges keys) {
+    if (log.version() > log.floor() && !keys.isEmpty()) {
+      tables
+          .computeIfAbsent(new History(log), _ -> new TableRims(log.withPending(List.of())))
+          .noteMiss(log.withPending(List.of()), keys);
+    }
+  }
+
+  /** Copies the keys that are wanted, and forgets the tables that are not. For one thread. */
+  public void refresh(Source source) {
+    tables.forEach(
+        (history, table) -> {
+          if (System.nanoTime() - table.usedAt > IDLE_LIMIT.toNanos()) {
+            tables.remove(history);
+            table.remove(KeyRanges.ALL);
+          } else {
+            refresh(table, source);
+          }
+        });
+  }
+
+  private void refresh(TableRims table, Source source) {
+    KeyRanges kept =
+        table.current().stream().map(Rim::keys).reduce(KeyRanges.NONE, KeyRanges::union);
+    KeyRanges wanted = table.takeWanted().minus(kept);
+    if (wanted.isEmpty()) {
+      return;
+    }
+    for (ReplicaSet set : directory.layout().replicaSets()) {
+      if (set.keys().intersects(wanted)) {
+        // One copy replaces the earlier one of that neighbour, so that a table has few.
+        KeyRanges keys = wanted.union(kept).intersection(set.keys()).coarsen(RANGES_OF_A_COPY);
+        copy(source, set, table.log, keys.intersection(set.keys()))
+            .ifPresentOrElse(table::add, () -> table.rest(wanted.intersection(set.keys())));
+      }
+    }
+  }
+
+  private Optional<Rim> copy(Source source, ReplicaSet set, ChangeLog log, KeyRanges keys) {
+    List<String> live = set.replicas().stream().filter(directory.liveWorkers()::contains).toList();
+    long room = Math.min(MOST_BYTES_OF_A_COPY, MOST_BYTES - bytes());
+    return live.isEmpty() || room <= 0
+        ? Optional.empty()
+        : source.copy(live.get(ThreadLocalRandom.current().nextInt(live.size())), log, keys, room);
+  }
+
+  /** The size of all copies. */
+  public long bytes() {
+    return tables.values().stream()
+        .flatMap(table -> table.current().stream())
+        .mapToLong(Rim::bytes)
+        .sum();
+  }
+
+  /** One table's copies, whose keys are disjoint, and the keys that its tasks have missed. */
+  private final class TableRims {
+    private final List<Rim> rims = new ArrayList<>();
+    private KeyRanges missedOnce = KeyRanges.NONE;
+    private KeyRanges wanted = KeyRanges.NONE;
+    private KeyRanges resting = KeyRanges.NONE;
+    private long restingSince;
+
+    /** The newest that a task has missed keys of. */
+    volatile ChangeLog log;
+
+    volatile long usedAt = System.nanoTime();
+
+    TableRims(ChangeLog log) {
+      this.log = log;
+    }
+
+    /** The copies, checked against every change that the worker has heard of. */
+    synchronized List<Rim> current() {
+      rims.replaceAll(rim -> rim.after(layers.changesAfter(log.storage(), rim.checked())));
+      return List.copyOf(rims);
+    }
+
+    synchronized void noteMiss(ChangeLog at, KeyRanges keys) {
+      log = at.version() >= log.version() ? at : log;
+      // The worker has forgotten or missed a change that these would have to be checked against.
+      current().stream()
+          .filter(rim -> rim.checked() < at.version())
+          .forEach(rim -> remove(rim.keys()));
+      wanted = wanted.union(missedOnce.intersection(keys)).coarsen(REMEMBERED_RANGES);
+      missedOnce = missedOnce.union(keys).coarsen(REMEMBERED_RANGES);
+    }
+
+    synchronized KeyRanges takeWanted() {
+      resting = System.nanoTime() - restingSince > REST.toNanos() ? KeyRanges.NONE : resting;
+      KeyRanges taken = wanted.minus(resting);
+      wanted = KeyRanges.NONE;
+      return taken;
+    }
+
+    synchronized void rest(KeyRanges keys) {
+      restingSince = resting.isEmpty() ? System.nanoTime() : restingSince;
+      resting = resting.union(keys);
+    }
+
+    synchronized void add(Rim rim) {
+      remove(rim.keys());
+      rims.add(rim);
+    }
+
+    synchronized void remove(KeyRanges keys) {
+      rims.replaceAll(rim -> rim.without(keys));
+      for (Rim rim : rims) {
+        if (rim.keys().isEmpty()) {
+          Iterables.concat(rim.rows(), rim.tombstones()).forEach(SegmentFile::markClosed);
+        }
+      }
+      rims.removeIf(rim -> rim.keys().isEmpty());
+    }
+  }
+}
