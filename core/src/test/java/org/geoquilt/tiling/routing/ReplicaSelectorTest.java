@@ -2,12 +2,15 @@ package org.geoquilt.tiling.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.DoubleStream;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
@@ -79,91 +82,79 @@ class ReplicaSelectorTest {
     }
   }
 
+  /** Five regions with three mirrors each, whatever placement does. */
+  private static final Layout MIRRORED = mirrored();
+
+  private static Layout mirrored() {
+    List<Tile> tiles = new ArrayList<>();
+    List<Cell> cells = List.of(Cell.ROOT);
+    for (int level = 0; level < 5; level++) {
+      cells = cells.stream().flatMap(cell -> cell.children().stream()).toList();
+    }
+    for (Cell cell : cells) {
+      int first = 3 * (tiles.size() * 5 / cells.size());
+      tiles.add(new Tile(cell, 1e5, List.of("w" + first, "w" + (first + 1), "w" + (first + 2))));
+    }
+    return new Layout(tiles);
+  }
+
+  private static Division divideAll(Function<String, ReplicaLoad> loads) {
+    return ReplicaSelector.divide(
+        MIRRORED, KeyRanges.ALL, MIRRORED.workers(), Map.of(), new Terms(loads, 0));
+  }
+
   @Test
-  void aQueryOverEverythingReadsThePreferredReplicas() {
+  void testLoneQueryIsSpreadEvenlyOverEveryWorker() {
     Division division = ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of());
-    assertThat(LAYOUT.tiles())
-        .allMatch(tile -> division.shares().get(tile.replicas().getFirst()).contains(tile.cell()));
+    assertThat(division.shares()).hasSize(16);
+    assertThat(busiest(division)).isLessThan(1.1 * LAYOUT.weight() / 16);
   }
 
   @Test
-  void aDeadWorkersTilesAreShared() {
-    for (String dead : HELD.keySet()) {
-      Set<String> alive = new HashSet<>(HELD.keySet());
-      alive.remove(dead);
-      Division division = ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, alive, Map.of());
-      assertThat(busiest(division)).isLessThan(1.1 * LAYOUT.weight() / alive.size());
-    }
+  void testContendedRegionGoesWholeToTheMirrorWithTheShortestBacklog() {
+    Set<String> least = Set.of("w0", "w4", "w8", "w9", "w13");
+    Division division =
+        divideAll(worker -> new ReplicaLoad(least.contains(worker) ? 2 : 5, 1, true));
+    assertThat(division.shares().keySet()).isEqualTo(least);
+    assertThat(division.sizes().values()).allMatch(size -> Math.abs(size - 3) < 0.02);
   }
 
   @Test
-  void aHeavyWindowIsSharedAndALightOneIsNot() {
-    KeyRanges heavy =
-        KeyRanges.of(
-            LAYOUT.tiles().stream()
-                .filter(tile -> tile.replicas().getFirst().equals("w3"))
-                .map(Tile::cell)
-                .toList());
-    assertThat(busiest(ReplicaSelector.divide(LAYOUT, heavy, HELD.keySet(), Map.of())))
-        .isLessThan(LAYOUT.weight() / 16 / 3);
-    int tasks = 0;
-    for (int step = 0; step < 100; step++) {
-      KeyRanges light = cellsAround(step * 0.09, 8, 0.1);
-      tasks += ReplicaSelector.divide(LAYOUT, light, HELD.keySet(), Map.of()).shares().size();
-    }
-    assertThat(tasks).isLessThan(105);
-  }
-
-  /** The same tiles with 20 million points a worker, where borders cost little. */
-  private static final Layout LARGE = LAYOUT.reweighed(Clouds.skewed().times(32));
-
-  @Test
-  void amongSmallSharesOnlyALongBacklogMovesPatches() {
-    for (double backlog : new double[] {3, 20}) {
-      Terms terms = new Terms(worker -> worker.equals("w3") ? backlog : 0, 0);
-      Division division =
-          ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of(), terms);
-      KeyRanges kept = division.shares().getOrDefault("w3", KeyRanges.NONE);
-      assertThat(ReplicaSelector.sharesIn(LAYOUT, kept) > 0.9).isEqualTo(backlog == 3);
-    }
-  }
-
-  private static Division behind(double backlog) {
-    Terms terms = new Terms(worker -> worker.equals("w3") ? 10 + backlog : 10, 0);
-    return ReplicaSelector.divide(LARGE, KeyRanges.ALL, HELD.keySet(), Map.of(), terms);
+  void testColdMirrorGetsWorkOnlyWhenTheOthersAreFarBehind() {
+    BiFunction<Double, Boolean, Set<String>> readers =
+        (backlog, contended) ->
+            divideAll(
+                    worker ->
+                        worker.equals("w0")
+                            ? new ReplicaLoad(0, 4, false)
+                            : new ReplicaLoad(backlog, 1, contended))
+                .shares()
+                .keySet();
+    assertThat(readers.apply(0.0, false)).hasSize(14).doesNotContain("w0");
+    assertThat(readers.apply(6.0, true)).doesNotContain("w0");
+    assertThat(readers.apply(12.0, true)).contains("w0");
   }
 
   @Test
-  void aWorkerGivesAwayMoreTheFurtherBehindItIs() {
-    double[] kept =
-        DoubleStream.of(0, 3, 6, 20)
-            .mapToObj(backlog -> behind(backlog).shares().getOrDefault("w3", KeyRanges.NONE))
-            .mapToDouble(share -> ReplicaSelector.sharesIn(LARGE, share))
-            .toArray();
-    assertThat(kept[0]).isBetween(0.9, 1.1);
-    assertThat(kept[1]).isBetween(0.65, 0.9);
-    assertThat(kept[2]).isBetween(0.35, 0.65);
-    assertThat(kept[3]).isZero();
-    assertThat(busiest(behind(20))).isLessThan(1.2 * LARGE.weight() / 16);
+  void testLightWindowGoesToOneWorker() {
+    KeyRanges window = KeyRanges.of(MIRRORED.tiles().get(7).cell().children().subList(0, 3));
+    assertThat(ReplicaSelector.divide(MIRRORED, window, MIRRORED.workers(), Map.of()).shares())
+        .hasSize(1);
   }
 
   /** Each query is bound by the backlogs that those before it left, as at a gateway. */
   @Test
-  void workersOfUnequalSpeedAllKeepUpWithNineTenthsOfTheirCapacity() {
-    Map<String, Double> speeds = new HashMap<>();
-    HELD.keySet().forEach(worker -> speeds.put(worker, speeds.size() % 2 == 0 ? 0.74 : 1.48));
+  void testMirrorsOfUnequalSpeedKeepUpWithNineTenthsOfTheirCapacity() {
     Map<String, Double> backlogs = new HashMap<>();
-    Terms terms = new Terms(worker -> backlogs.getOrDefault(worker, 0.0), 0);
+    MIRRORED.workers().forEach(worker -> backlogs.put(worker, 0.0));
     for (int query = 0; query < 500; query++) {
-      Map<String, KeyRanges> shares =
-          ReplicaSelector.divide(LARGE, KeyRanges.ALL, HELD.keySet(), Map.of(), terms).shares();
-      assertThat(shares)
-          .allSatisfy((worker, keys) -> assertThat(HELD.get(worker).contains(keys)).isTrue());
-      shares.forEach(
-          (worker, keys) ->
-              backlogs.merge(worker, ReplicaSelector.sharesIn(LARGE, keys), Double::sum));
-      backlogs.replaceAll((worker, backlog) -> Math.max(0, backlog - speeds.get(worker)));
+      divideAll(worker -> new ReplicaLoad(backlogs.get(worker), 1, true))
+          .sizes()
+          .forEach((worker, size) -> backlogs.merge(worker, size, Double::sum));
+      backlogs.replaceAll(
+          (worker, backlog) ->
+              Math.max(0, backlog - 0.555 * (1 + Integer.parseInt(worker.substring(1)) % 3)));
     }
-    assertThat(backlogs.values()).allMatch(backlog -> backlog < 10);
+    assertThat(backlogs.values()).allMatch(backlog -> backlog < 6);
   }
 }

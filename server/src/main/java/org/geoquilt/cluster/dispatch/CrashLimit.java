@@ -99,11 +99,11 @@ final class CrashLimit {
   private boolean endangersTile(KeyRanges ranges) {
     Layout layout = scope.await(scope.dispatcher().directory()::refreshLayout);
     Set<String> usable = scope.dispatcher().peers().health().usable();
-    return layout.touching(ranges).stream()
+    return layout.replicaSets(ranges).stream()
         .anyMatch(
-            tile ->
-                tile.replicas().size() > 1
-                    && tile.replicas().stream().filter(usable::contains).count() <= 1);
+            set ->
+                set.replicas().size() > 1
+                    && set.replicas().stream().filter(usable::contains).count() <= 1);
   }
 
   /** Not 58000, which a task's caller would try on its own other replicas. */

@@ -13,6 +13,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 
 /**
@@ -288,25 +289,33 @@ final class Dispatch implements BatchSource {
 
   private void hedge(Division division) {
     hasHedged = true;
-    division.shares().forEach(this::launch);
+    launch(division);
     meter.addRetries(division.shares().size());
   }
 
   /** Starts the division's shares, and returns the keys that are in none. */
   private KeyRanges launch(KeyRanges ranges, Division division) {
-    division.shares().forEach(this::launch);
+    launch(division);
     return KeyRouting.rest(ranges, division);
   }
 
-  private TaskAttempt launch(String worker, KeyRanges ranges) {
+  private void launch(Division division) {
+    division.shares().forEach((worker, keys) -> launch(worker, keys, division.sizes().get(worker)));
+  }
+
+  private void launch(String worker, KeyRanges ranges) {
+    launch(worker, ranges, ReplicaSelector.sharesIn(scope.layout(), ranges));
+  }
+
+  private void launch(String worker, KeyRanges ranges, double size) {
     TaskAttempt attempt =
         new TaskAttempt(scope, meter, backpressure, template.streams(), worker, ranges, news::add);
     attempt.start(
-        crashLimit.methodFor(ranges), scope.task(template, ranges, crashLimit.hasSeenLoss(ranges)));
+        crashLimit.methodFor(ranges),
+        scope.task(template, ranges, size, crashLimit.hasSeenLoss(ranges)));
     running.add(attempt);
     meter.addTask();
     scope.throwIfCancelled();
-    return attempt;
   }
 
   /** Stops the running tasks. The scope must already be cancelled, or they would be retried. */

@@ -60,14 +60,14 @@ final class KeyRouting {
 
   /** Among the usable workers. */
   Division divide(KeyRanges ranges) {
-    Terms terms = steady ? Terms.USUAL : new Terms(peers.backlogs(), compactWeight);
+    Terms terms = steady ? Terms.USUAL : new Terms(peers.loads(choosesFreely()), compactWeight);
     return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
   }
 
   /** Among as few of some workers as can read the keys. */
   Division divideAmong(Set<String> workers, KeyRanges ranges) {
     return ReplicaSelector.divide(
-        layout, ranges, workers, failed, new Terms(peers.backlogs(), Double.POSITIVE_INFINITY));
+        layout, ranges, workers, failed, new Terms(peers.loads(false), Double.POSITIVE_INFINITY));
   }
 
   /** The keys that are in no share of their division. */
@@ -84,15 +84,11 @@ final class KeyRouting {
 
   /** The same, by another layout than the one that it follows. */
   Division divideAmongAll(KeyRanges ranges, Layout other) {
-    Set<String> replicas =
-        other.touching(ranges).stream()
-            .flatMap(tile -> tile.replicas().stream())
-            .collect(Collectors.toSet());
-    return ReplicaSelector.divide(other, ranges, replicas, failed);
+    return ReplicaSelector.divide(other, ranges, other.workers(), failed);
   }
 
   Set<String> everyReplica() {
-    return ReplicaSelector.workersOf(layout);
+    return layout.workers();
   }
 
   /** The error for a tile that no replica could answer for. */

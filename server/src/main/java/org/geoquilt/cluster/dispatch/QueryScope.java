@@ -33,7 +33,6 @@ import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
 import org.slf4j.Logger;
@@ -228,7 +227,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   /** Not the usable ones, of which a gateway may know few at its first query. */
   @Override
   public final int workers() {
-    return ReplicaSelector.workersOf(layout()).size();
+    return layout().workers().size();
   }
 
   @Override
@@ -274,7 +273,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
   }
 
-  final Task task(TaskTemplate template, KeyRanges ranges, boolean acknowledge) {
+  /** The size is that of the ranges, in even shares of all keys. */
+  final Task task(TaskTemplate template, KeyRanges ranges, double size, boolean acknowledge) {
     long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
@@ -287,7 +287,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         template.tables(),
         template.plan(),
         ranges,
-        LEAST_SHARES + (origin.depth > 0 ? 0 : ReplicaSelector.sharesIn(layout(), ranges)),
+        LEAST_SHARES + (origin.depth > 0 ? 0 : size),
         acknowledge,
         origin.depth > 0 ? Set.of() : dispatcher.peers().unreached());
   }

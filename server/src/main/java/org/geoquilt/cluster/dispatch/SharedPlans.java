@@ -27,7 +27,6 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
-import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /**
  * A tree broadcast, pulled: how a {@link SharedPlan} gets from its gateway to the workers. In the
@@ -137,7 +136,7 @@ public final class SharedPlans {
     List<String> ancestors =
         key.broadcastBytes == 0
             ? List.of()
-            : ancestors(node, ReplicaSelector.workersOf(scope.layout())).stream()
+            : ancestors(node, scope.layout().workers()).stream()
                 .filter(each -> peers.health().usable().contains(each))
                 .toList();
     FutureTask<Copy> fetching = new FutureTask<>(() -> copy(key, ancestors));

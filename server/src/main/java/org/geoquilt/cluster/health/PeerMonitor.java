@@ -7,12 +7,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.tiling.routing.ReplicaLoad;
 
 /**
  * Passive health checks, with probes on demand: how the workers have lately treated this node. The
@@ -68,13 +69,20 @@ public final class PeerMonitor {
     peer(worker).addOutstanding(-shares);
   }
 
-  /** How long a task would wait at each worker, in even shares of all keys on a usual core. */
-  public ToDoubleFunction<String> backlogs() {
+  /**
+   * Says how each worker stands, for one choice among replicas. A worker that has not answered yet
+   * counts as cold, so a node keeps to the peers that it knows, unless it explores the others.
+   */
+  public Function<String, ReplicaLoad> loads(boolean explore) {
     ClusterHealth health = health();
     long now = System.nanoTime();
     return worker -> {
-      PeerState peer = peers.get(worker);
-      return ((peer == null ? 0 : peer.backlog(now)) + 1) * handicap(worker, health, now) - 1;
+      PeerState peer = peer(worker);
+      double handicap = handicap(worker, health, now) * SlowStart.handicap(peer.coldNanos(now));
+      if (explore && !peer.isKnown()) {
+        watch(worker);
+      }
+      return new ReplicaLoad(peer.backlog(now), handicap, peer.isContended(now));
     };
   }
 
