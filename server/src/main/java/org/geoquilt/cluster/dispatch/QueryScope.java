@@ -275,11 +275,10 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   /** The size is that of the ranges, in even shares of all keys. */
   final Task task(TaskTemplate template, KeyRanges ranges, double size, boolean acknowledge) {
-    long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
         origin.principal,
-        age,
+        queryAgeNanos(),
         template.queryCpuNanos(),
         template.narrow(),
         origin.depth,
@@ -305,6 +304,11 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (RETRIES_LOGGED.tryAcquire()) {
       LOG.info("query {} does without {}: {}", origin.query, worker, reason);
     }
+  }
+
+  /** How long the query has been running. */
+  public final long queryAgeNanos() {
+    return System.nanoTime() - origin.started;
   }
 
   public final Principal principal() {

@@ -21,6 +21,9 @@ final class TaskAttempt implements AutoCloseable {
   /** How far an attempt whose rows are handed on at once may be ahead of their reader. */
   static final int STREAM_AHEAD_BYTES = 512 << 10;
 
+  /** The bytes of a smaller call take no time worth counting. */
+  private static final int SMALL_CALL_BYTES = 64 << 10;
+
   final String worker;
   final KeyRanges ranges;
   final AttemptBuffer rows;
@@ -241,6 +244,9 @@ final class TaskAttempt implements AutoCloseable {
   private TaskReply.Outcome end(TaskReply.Ending ending) {
     workerIsDegraded = ending.load().degraded();
     scope.dispatcher().peers().heardFrom(worker, ending.load());
+    if (arrivals.get() <= 2 && call.bytesSent() + call.bytesReceived() < SMALL_CALL_BYTES) {
+      scope.dispatcher().peers().noteTransit(worker, durationNanos() - ending.residenceNanos());
+    }
     // Reads the end of the stream, which would otherwise have to be cancelled.
     call.next();
     return ending.outcome();

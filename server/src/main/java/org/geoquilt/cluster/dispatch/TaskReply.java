@@ -14,8 +14,16 @@ import org.geoquilt.geometry.KeyRanges;
  * @param ending in the last message; null in the others
  */
 public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progress, Ending ending) {
-  /** How the attempt ended, and how its worker is faring. */
-  public record Ending(Outcome outcome, WorkerLoad load) {}
+  /**
+   * How the attempt ended, and how its worker is faring.
+   *
+   * @param residenceNanos how long the worker had the task, or {@code Long.MAX_VALUE} if unknown
+   */
+  public record Ending(Outcome outcome, WorkerLoad load, long residenceNanos) {
+    public Ending(Outcome outcome, WorkerLoad load) {
+      this(outcome, load, Long.MAX_VALUE);
+    }
+  }
 
   /** Whether the rows count. */
   public sealed interface Outcome {}

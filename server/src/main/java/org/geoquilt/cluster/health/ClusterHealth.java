@@ -15,7 +15,8 @@ import java.util.stream.DoubleStream;
  * @param usable those that are alive and not suspect
  * @param lagging for the usable ones that are far slower or colder than the median, how many times
  *     slower their cores are
- * @param isolated the usable ones that cannot reach several other usable ones
+ * @param isolated the usable ones that cannot reach several other usable ones, or that a gateway
+ *     cannot reach
  */
 public record ClusterHealth(Set<String> usable, Map<String, Double> lagging, Set<String> isolated) {
   /** A worker gets round one dead link by itself, and the far end of that link reports it too. */
@@ -60,6 +61,12 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> lagging, Set
     double[] sorted = values.toArray();
     Arrays.sort(sorted);
     return sorted[(sorted.length - 1) / 2];
+  }
+
+  ClusterHealth isolating(Set<String> more) {
+    Set<String> all = new HashSet<>(isolated);
+    all.addAll(more);
+    return new ClusterHealth(usable, lagging, all);
   }
 
   public boolean isHealthy(String worker) {

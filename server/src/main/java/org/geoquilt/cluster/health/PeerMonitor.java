@@ -34,6 +34,11 @@ public final class PeerMonitor {
   /** The handicap of a worker that is to be chosen only if there is no other. */
   private static final double SHUNNED = 1000;
 
+  /**
+   * A worker with this handicap may get no tasks, so only probes can show that it has recovered.
+   */
+  private static final double DOUBTFUL_TRANSIT = 1.5;
+
   /** A busy worker is asked this often, or so that all workers' probes are this far apart. */
   private static final long BUSY_QUIET_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -78,23 +83,25 @@ public final class PeerMonitor {
     long now = System.nanoTime();
     return worker -> {
       PeerState peer = peer(worker);
-      double handicap = handicap(worker, health, now) * SlowStart.handicap(peer.coldNanos(now));
-      if (explore && !peer.isKnown()) {
+      double transit = peer.transitHandicap();
+      if (explore && (!peer.isKnown() || transit > DOUBTFUL_TRANSIT)) {
         watch(worker);
       }
-      return new ReplicaLoad(peer.backlog(now), handicap, peer.isContended(now));
+      double pace =
+          health.isolated().contains(worker) ? SHUNNED : health.lagging().getOrDefault(worker, 1.0);
+      return new ReplicaLoad(
+          peer.backlog(now),
+          pace * transit * SlowStart.handicap(peer.coldNanos(now)),
+          peer.isContended(now));
     };
   }
 
-  private double handicap(String worker, ClusterHealth health, long now) {
-    Long denounced = lastDenounced.get(worker);
-    boolean shunned =
-        health.isolated().contains(worker)
-            || (denounced != null && now - denounced < HEARSAY_NANOS);
-    return shunned ? SHUNNED : health.lagging().getOrDefault(worker, 1.0);
+  /** Hears how much longer a small task took than its worker had it. */
+  public void noteTransit(String worker, long nanos) {
+    peer(worker).noteTransit(nanos);
   }
 
-  /** Hears of workers that another node cannot reach. They stay usable, but are chosen last. */
+  /** Hears of workers that another node cannot reach. They count as isolated for a while. */
   public void heardOf(Set<String> unreached) {
     unreached.forEach(worker -> lastDenounced.put(worker, System.nanoTime()));
   }
@@ -177,8 +184,11 @@ public final class PeerMonitor {
     suspects.forEach(this::watch);
     health.lagging().keySet().forEach(this::watch);
     health.isolated().forEach(this::watch);
+    lastDenounced.values().removeIf(then -> now - then > HEARSAY_NANOS);
     return new CachedHealth(
-        health, Set.copyOf(Sets.filter(suspects, worker -> peer(worker).isUnreached())), now);
+        health.isolating(lastDenounced.keySet()),
+        Set.copyOf(Sets.filter(suspects, worker -> peer(worker).isUnreached())),
+        now);
   }
 
   private PeerState peer(String worker) {

@@ -30,6 +30,15 @@ final class PeerState {
   /** An ended task still counts this much and fades, so that idle mirrors take turns. */
   private static final double AFTERGLOW = 0.05;
 
+  /** A delay on the way of this much doubles a worker's handicap. */
+  private static final double NOTABLE_TRANSIT_NANOS = (double) Duration.ofMillis(20).toNanos();
+
+  /** With this bound and weight, one hiccup does not double the handicap, and three in a row do. */
+  private static final long MOST_TRANSIT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int TRANSITS_IN_MEAN = 8;
+
+  private double transitNanos;
   private long lastContact;
   private long quietNanos = LEAST_QUIET_NANOS;
   private boolean beingAsked;
@@ -67,6 +76,7 @@ final class PeerState {
 
   synchronized boolean answered(WorkerLoad latest, long now, long mostQuietNanos) {
     answerNanos = now - askedAt;
+    noteTransit(answerNanos);
     quietNanos = Math.min(2 * quietNanos, mostQuietNanos);
     return note(latest, now);
   }
@@ -114,6 +124,16 @@ final class PeerState {
         + (isRecent(now) && othersBacklog > 1e-6
             ? othersBacklog * Math.exp((lastContact - now) / FADING_NANOS)
             : 0);
+  }
+
+  /** Counts the part of a call's time that the worker did not see: the network, and its pauses. */
+  synchronized void noteTransit(long nanos) {
+    transitNanos += (Math.clamp(nanos, 0, MOST_TRANSIT_NANOS) - transitNanos) / TRANSITS_IN_MEAN;
+  }
+
+  /** How many times slower it counts for being far away, or for stopping again and again. */
+  synchronized double transitHandicap() {
+    return 1 + transitNanos / NOTABLE_TRANSIT_NANOS;
   }
 
   /** Whether it has answered since it last failed. */

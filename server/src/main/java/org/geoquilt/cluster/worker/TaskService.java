@@ -265,7 +265,8 @@ public final class TaskService {
       List<byte[]> batches,
       TaskReply.Outcome outcome) {
     releaseMemory(task.query());
-    TaskReply.Ending ending = new TaskReply.Ending(outcome, load());
+    TaskReply.Ending ending =
+        new TaskReply.Ending(outcome, load(), scope.queryAgeNanos() - task.queryAgeNanos());
     call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
   }
 

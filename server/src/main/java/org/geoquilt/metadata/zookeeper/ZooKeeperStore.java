@@ -302,7 +302,10 @@ public final class ZooKeeperStore implements MetadataStore {
   /** This keeps the session. The client offers no other way to leave a server. */
   private void disconnect() {
     try {
-      handle().getTestable().closeSocket();
+      ZooKeeper current = handle();
+      current.getTestable().closeSocket();
+      // Without TLS, its thread sleeps on until it has something to send.
+      current.exists("/", false, (_, _, _, _) -> {}, null);
     } catch (IOException | SqlException _) {
       // The socket or the store is closed already.
     }

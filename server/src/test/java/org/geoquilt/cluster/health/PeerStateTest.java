@@ -2,6 +2,7 @@ package org.geoquilt.cluster.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,17 @@ class PeerStateTest {
     assertThat(peer.backlog(SECOND)).isBetween(3.0, 3.5);
     peer.addOutstanding(-3);
     assertThat(peer.backlog(10 * SECOND)).isZero();
+  }
+
+  @Test
+  void testRepeatedDelaysDoubleTheHandicapAndOneHiccupDoesNot() {
+    PeerState peer = new PeerState(0);
+    peer.noteTransit(5 * SECOND);
+    assertThat(peer.transitHandicap()).isLessThan(2);
+    IntStream.range(0, 3).forEach(_ -> peer.noteTransit(60 * MILLISECOND));
+    assertThat(peer.transitHandicap()).isGreaterThan(2);
+    IntStream.range(0, 20).forEach(_ -> peer.noteTransit(MILLISECOND / 2));
+    assertThat(peer.transitHandicap()).isLessThan(1.2);
   }
 
   @Test
