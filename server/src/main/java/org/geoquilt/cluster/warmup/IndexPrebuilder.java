@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.health.SlowStart;
 import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndexPrebuild;
@@ -18,7 +19,6 @@ import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
-import org.geoquilt.tiling.Tile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,7 @@ public final class IndexPrebuilder {
   /** Segments arrive before their commit, so it is read again after 1, 2, 4... glances. */
   private static final int LAST_LOOK = 64;
 
-  /** A stand-in is needed most when all are busy, so even then this gets a tenth of a core. */
+  /** An index is needed most when all are busy, so even then this gets a tenth of a core. */
   private static final int RESTS_WHILE_BUSY = 9;
 
   private static final Duration GLANCE = Duration.ofSeconds(1);
@@ -58,8 +58,8 @@ public final class IndexPrebuilder {
   }
 
   /**
-   * Builds what queries have used of the sources; and the likely joins, though only where this
-   * worker is the preferred replica, since a load may be waiting. Never fails.
+   * Builds what queries have used of the sources, and the likely joins at all keys that the layout
+   * gives this worker. Never fails.
    */
   public void afterMerging(long storage, List<Segment> sources, Segment merged, Runnable pause) {
     try (SegmentRefs refs = store.newRefs()) {
@@ -73,7 +73,7 @@ public final class IndexPrebuilder {
       for (Segment heir : merged.strata()) {
         JoinIndexPrebuild.inherit(heir, largest.strata(), others, cache, pause);
       }
-      if (store.bytes() >= JitWarmUp.LEAST_STORED_BYTES
+      if (store.bytes() >= SlowStart.LEAST_STORED_BYTES
           && merged.rows() >= LEAST_ROWS
           && store.layers().partsOf(storage).stream()
               .flatMap(part -> refs.files(part.id()).stream())
@@ -87,7 +87,7 @@ public final class IndexPrebuilder {
             joins,
             (probes, shapes) ->
                 merged.strata().contains(probes) || merged.strata().contains(shapes),
-            preferred(snapshot),
+            snapshot.layout().rangesByWorker().getOrDefault(worker, KeyRanges.NONE),
             pause);
       }
     } catch (RuntimeException e) {
@@ -126,27 +126,17 @@ public final class IndexPrebuilder {
     try (SegmentRefs refs = store.newRefs()) {
       checkpoint.run();
       Snapshot snapshot = latest.get();
-      for (KeyRanges homes : List.of(preferred(snapshot), KeyRanges.ALL)) {
-        build(
-            LikelyJoins.of(snapshot.tables(), table -> segments(refs, table)),
-            (_, _) -> true,
-            homes,
-            checkpoint);
-      }
+      build(
+          LikelyJoins.of(snapshot.tables(), table -> segments(refs, table)),
+          (_, _) -> true,
+          KeyRanges.ALL,
+          checkpoint);
     } catch (CancellationException _) {
       return false;
     } catch (RuntimeException e) {
       LOG.info("left some indexes to the queries: {}", e.toString());
     }
     return true;
-  }
-
-  private KeyRanges preferred(Snapshot snapshot) {
-    return KeyRanges.of(
-        snapshot.layout().tiles().stream()
-            .filter(tile -> tile.replicas().indexOf(worker) == 0)
-            .map(Tile::cell)
-            .toList());
   }
 
   private void build(

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.health.SlowStart;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.plan.Plan;
@@ -33,9 +34,6 @@ public final class JitWarmUp implements AutoCloseable {
    * does. See journal/warm-up.md.
    */
   public static final String SKIP_PROPERTY = "geoquilt.skipRehearsal";
-
-  /** With less than this, even slow code answers quickly. */
-  static final long LEAST_STORED_BYTES = 8 << 20;
 
   private static final long LEAST_HEAP_BYTES = 384 << 20;
 
@@ -68,7 +66,7 @@ public final class JitWarmUp implements AutoCloseable {
   public void schedule(SegmentStore real, Path directory, IndexPrebuilder prebuilder) {
     if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
         && !Boolean.getBoolean(SKIP_PROPERTY)) {
-      real.onceItHolds(LEAST_STORED_BYTES, () -> begin(directory, prebuilder));
+      real.onceItHolds(SlowStart.LEAST_STORED_BYTES, () -> begin(directory, prebuilder));
     }
   }
 
