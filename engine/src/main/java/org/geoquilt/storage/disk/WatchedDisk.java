@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -178,6 +179,17 @@ public final class WatchedDisk {
         untimed(doing(file::close));
       }
     };
+  }
+
+  /** Returns once the names in the directory would survive a loss of power. */
+  public void syncDirectory(Path directory) throws IOException {
+    untimed(
+        doing(
+            () -> {
+              try (DiskFile names = new LocalFile(directory, StandardOpenOption.READ)) {
+                names.sync();
+              }
+            }));
   }
 
   private interface Transfer {
