@@ -21,6 +21,11 @@ final class DmlGrammar {
 
   /** Validation changes a syntax tree, so only the tokens are kept, and parsed for each plan. */
   static Statement.Query query(Tokens tokens) {
+    List<Token> rest = tokens.rest();
+    if (LiteralRows.of(rest).isPresent()) {
+      rest.forEach(_ -> tokens.next());
+      return new Statement.Query(rest);
+    }
     return new Statement.Query(
         tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::query));
   }

@@ -2,6 +2,9 @@ package org.geoquilt.sql.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
@@ -16,6 +19,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
+import org.geoquilt.sql.parser.LiteralRows;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.RelationTranslator;
@@ -72,6 +76,29 @@ record DmlPlanner(QueryPlanner queries) {
     return QueryPlanner.keep(new PlannedQuery(rows, selected), positions);
   }
 
+  /**
+   * An INSERT's query, which makes its plan once it is told how to convert each column's values.
+   */
+  private record InsertedRows(
+      int width, Function<BiFunction<Integer, Expr, Expr>, Plan> converted) {}
+
+  private InsertedRows insertedRows(Statement.Query query) {
+    Optional<LiteralRows> literals = LiteralRows.of(query.tokens());
+    if (literals.isPresent()) {
+      return new InsertedRows(
+          literals.get().width(),
+          conversion -> RelationTranslator.converted(literals.get().rows(), conversion));
+    }
+    RelationalAlgebra algebra = queries.algebra(query);
+    // A query of no columns has a hidden one, which fills nothing.
+    int width =
+        (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
+    return new InsertedRows(
+        width,
+        conversion ->
+            new RelationTranslator(queries.bindings()).converted(algebra.root(), conversion));
+  }
+
   PlannedQuery insert(Statement.Insert insert) {
     Table table = table(insert.table());
     List<String> names =
@@ -83,17 +110,14 @@ record DmlPlanner(QueryPlanner queries) {
     table.columns().stream()
         .filter(column -> defaults.inAnyRow(column.name()))
         .forEach(column -> defaultOf(table, column));
-    RelationalAlgebra algebra = queries.algebra(defaults.query());
-    // A query of no columns has a hidden one, which fills nothing.
-    int width =
-        (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
+    InsertedRows inserted = insertedRows(defaults.query());
+    int width = inserted.width();
     List<Column> targets = targets(table, insert.columns(), width);
     rights().require(Privilege.INSERT, table, targets.stream().map(Column::name).toList());
     Plan rows =
-        new RelationTranslator(queries.bindings())
-            .converted(
-                algebra.root(),
-                (i, value) -> i < width ? Expressions.assign(value, targets.get(i)) : value);
+        inserted
+            .converted()
+            .apply((i, value) -> i < width ? Expressions.assign(value, targets.get(i)) : value);
     List<Expr> given = PlanBuilder.columns(rows);
     List<Expr> values = new ArrayList<>();
     for (Column column : table.columns()) {

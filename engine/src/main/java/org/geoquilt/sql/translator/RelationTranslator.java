@@ -84,6 +84,13 @@ public record RelationTranslator(
     return rows;
   }
 
+  /** The same for VALUES whose rows need no translation. */
+  public static Plan converted(List<List<Expr>> rows, BiFunction<Integer, Expr, Expr> conversion) {
+    return new ValuesTranslator(
+            rows.stream().map(row -> new Project(Values.ONE_EMPTY_ROW, row)).toList())
+        .converted(conversion);
+  }
+
   /** Whether a column of a {@link #result} has the collation "C", if its type has any. */
   public boolean isCollated(RelNode node, int column) {
     return collation.isName(node, column);
