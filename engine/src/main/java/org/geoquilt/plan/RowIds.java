@@ -6,22 +6,33 @@ import java.util.Objects;
 
 /** How the tasks of a {@link TableWrite} find ids for new rows without asking anybody. */
 public sealed interface RowIds {
-  /** The length of the range of one worker, or of one task. */
-  long EACH = 1L << 30;
+  /** The greatest length of the range of one worker, or of one task. */
+  long MAX_RANGE = 1L << 30;
+
+  /** The least such length. */
+  long MIN_RANGE = 1L << 22;
+
+  /**
+   * Returns a length that should do for so many rows on each worker. Row ids are never used again,
+   * so a statement takes {@link #MAX_RANGE} only if it needs that, or has run out once.
+   */
+  static long rangeFor(double expectedRows) {
+    return Math.clamp((long) (4 * expectedRows), MIN_RANGE, MAX_RANGE);
+  }
 
   /**
    * Each of these workers has a range of its own, in their order, from which its tasks take blocks.
    */
-  record Allotted(List<String> workers, long first) implements RowIds {}
+  record Allotted(List<String> workers, long first, long range) implements RowIds {}
 
   /**
    * For rows that are sorted by ranges: the task for each range counts up from where the ids of the
    * one before it end. There is room for so many tasks.
    */
-  record Consecutive(long first, int tasks) implements RowIds {
+  record Consecutive(long first, int tasks, long range) implements RowIds {
     /** The ids of one task, by its position. */
     public Consecutive of(int task) {
-      return new Consecutive(first + Objects.checkIndex(task, tasks) * EACH, 1);
+      return new Consecutive(first + Objects.checkIndex(task, tasks) * range, 1, range);
     }
   }
 

@@ -3,6 +3,7 @@ package org.geoquilt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.plan.RowIds;
 import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.write.RowIdSpace;
 import org.junit.jupiter.api.Tag;
@@ -38,6 +39,28 @@ class AgedIdsTest {
         assertThat(client.run("SELECT array_agg(n) = array_agg(n ORDER BY n) FROM t"))
             .containsExactly("t");
       }
+    }
+  }
+
+  @Test
+  void testWriteOnWorkersTakesRowIdsByItsSize() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.run("CREATE TABLE t AS SELECT 1 AS n; SET geoquilt.small_write_rows = 0");
+      cluster.catalog().newIds(TEN_YEARS_OF_COMMITS);
+      long before = RowIdSpace.first(cluster.catalog().newId());
+      client.run("INSERT INTO t SELECT 2 FROM t");
+      assertThat(RowIdSpace.first(cluster.catalog().newId()) - before)
+          .isLessThan(16 * RowIds.MIN_RANGE);
+
+      // The optimizer cannot foresee so many rows, so the first attempt runs out of ids.
+      long rows = RowIds.MIN_RANGE + 10;
+      client.run(
+          "INSERT INTO t SELECT 3 FROM t, generate_series(n, %d) WHERE n = 1".formatted(rows));
+      assertThat(RowIdSpace.first(cluster.catalog().newId()) - before)
+          .isGreaterThan(RowIds.MAX_RANGE);
+      assertThat(client.run("SELECT count(*) FROM t WHERE n = 3"))
+          .containsExactly(Long.toString(rows));
     }
   }
 

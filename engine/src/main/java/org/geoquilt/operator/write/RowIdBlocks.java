@@ -3,20 +3,21 @@ package org.geoquilt.operator.write;
 import java.util.function.LongSupplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.plan.RowIds;
 
 /** Hi-lo allocation: one task's row ids, in blocks from a range that it may share with others. */
 final class RowIdBlocks {
-  private static final long BLOCK = 1 << 19;
+  private static final long BLOCK = 1 << 16;
 
   private final long rangeStart;
+  private final long rangeLength;
   private final LongSupplier blocks;
   private long first;
   private long next;
   private long end;
 
   /** {@code blocks} counts up from 0 for all the tasks that share the range. */
-  RowIdBlocks(long rangeStart, LongSupplier blocks) {
+  RowIdBlocks(long rangeStart, long rangeLength, LongSupplier blocks) {
+    this.rangeLength = rangeLength;
     this.rangeStart = rangeStart;
     this.blocks = blocks;
   }
@@ -34,10 +35,10 @@ final class RowIdBlocks {
 
   private void takeBlock() {
     long offset = BLOCK * blocks.getAsLong();
-    if (offset >= RowIds.EACH) {
+    if (offset + BLOCK > rangeLength) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "one statement can add about " + RowIds.EACH + " rows on each worker",
+          "one statement can add about " + rangeLength + " rows on each worker",
           "Write them in several statements.",
           null);
     }

@@ -160,9 +160,10 @@ public final class TableWriter extends ConcatenatedSource {
       blocks =
           switch (additions.ids()) {
             case RowIds.Allotted allotment ->
-                new RowIdBlocks(ownRange(allotment), () -> spools.nextBlock(plan.id()));
+                new RowIdBlocks(
+                    ownRange(allotment), allotment.range(), () -> spools.nextBlock(plan.id()));
             case RowIds.Consecutive own ->
-                new RowIdBlocks(own.first(), new AtomicLong()::getAndIncrement);
+                new RowIdBlocks(own.first(), own.range(), new AtomicLong()::getAndIncrement);
             case RowIds.Shifted _ -> null;
           };
     }
@@ -173,7 +174,7 @@ public final class TableWriter extends ConcatenatedSource {
         throw new SqlException(
             SqlState.UNAVAILABLE, context.node() + " joined after the write began");
       }
-      return allotment.first() + place * RowIds.EACH;
+      return allotment.first() + place * allotment.range();
     }
 
     void add(Batch given) {

@@ -19,8 +19,11 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.FewRows;
@@ -68,6 +71,9 @@ final class WriteExecution {
   private final Plan distributed;
 
   private Optional<String> shunned = Optional.empty();
+
+  /** How many row ids each worker is given. */
+  private long idRange;
 
   WriteExecution(StatementContext context, Load load, RowChanges changes, Runnable checkpoint) {
     this(context, load, changes, Optional.empty(), checkpoint);
@@ -118,12 +124,16 @@ final class WriteExecution {
       return throughGateway((_, _) -> {});
     }
     OptionalLong rows = isSorted() ? OptionalLong.empty() : ifFew();
+    if (rows.isEmpty()) {
+      double expected = new CardinalityEstimator(request.snapshot()).rows(request.plan());
+      idRange = RowIds.rangeFor(expected / Math.max(1, load.workers().size()));
+    }
     for (int attempt = 0; attempt < ATTEMPTS && rows.isEmpty(); attempt++) {
       Optional<Route> route = route();
       if (route.isEmpty()) {
         break;
       }
-      rows = attempt(route.get());
+      rows = attemptWithinRange(route.get());
     }
     return rows.orElseGet(() -> throughGateway((_, _) -> {}));
   }
@@ -187,8 +197,8 @@ final class WriteExecution {
               : Optional.of(
                   new Route(
                       distributed,
-                      workers.size() * RowIds.EACH,
-                      first -> new RowIds.Allotted(workers, first)));
+                      workers.size() * idRange,
+                      first -> new RowIds.Allotted(workers, first, idRange)));
       case UPDATE -> numbering.fillsColumns() ? bySorting() : byShifting().or(this::bySorting);
       case COPY ->
           numbering.fillsColumns()
@@ -212,8 +222,22 @@ final class WriteExecution {
   private Optional<Route> byRanges(Plan sorted) {
     int tasks = 2 * load.workers().size();
     return Optional.of(
-            new Route(sorted, tasks * RowIds.EACH, first -> new RowIds.Consecutive(first, tasks)))
+            new Route(
+                sorted, tasks * idRange, first -> new RowIds.Consecutive(first, tasks, idRange)))
         .filter(_ -> WritePlacement.endsInRanges(sorted));
+  }
+
+  /** A worker that runs out of row ids fails with 54000. The next attempt then gets the most. */
+  private OptionalLong attemptWithinRange(Route route) {
+    try {
+      return attempt(route);
+    } catch (SqlException failure) {
+      if (failure.state() != SqlState.PROGRAM_LIMIT_EXCEEDED || idRange == RowIds.MAX_RANGE) {
+        throw failure;
+      }
+      idRange = RowIds.MAX_RANGE;
+      return OptionalLong.empty();
+    }
   }
 
   private OptionalLong attempt(Route route) {
