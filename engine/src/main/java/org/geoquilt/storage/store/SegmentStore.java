@@ -52,6 +52,7 @@ public final class SegmentStore implements AutoCloseable {
   private final long incarnation = new SecureRandom().nextLong();
   private final SegmentSet segmentSet = new SegmentSet();
   private final Spools spools;
+  private final LoggedSegments logged;
   private final Salvage salvage;
   final TableViews views = new TableViews(this);
   private final SegmentLayerFiles layerFiles;
@@ -71,6 +72,9 @@ public final class SegmentStore implements AutoCloseable {
     spools = new Spools(directory.scratch());
     salvage = new Salvage(directory, this);
     directory.recover().forEach(segmentSet::add);
+    logged =
+        new LoggedSegments(
+            directory.scratch(), directory.cluster(), segmentSet::add, this::publish);
     manifests = new ManifestFiles(directory.scratch(), directory.cluster());
     layerFiles = new SegmentLayerFiles(this, directory, manifests);
     layers = new LayerStore(layerFiles, manifests.readAll(), System::nanoTime);
@@ -166,9 +170,8 @@ public final class SegmentStore implements AutoCloseable {
 
   private void setAside(List<StoredSegment> strays) {
     for (StoredSegment stray : strays) {
-      if (stray.isInMemory()) {
-        stray.markUnwanted();
-      } else {
+      // One from the log is never released, so its log file stays for good too.
+      if (!stray.isInMemory()) {
         directory.setAsideStray(
             stray.path(), "the catalog went back, and gave its part's id out again");
       }
@@ -292,6 +295,16 @@ public final class SegmentStore implements AutoCloseable {
    */
   public void addLogged(byte[] segment, Runnable released) {
     publish(new StoredSegment(segment, released));
+  }
+
+  /**
+   * Stores the small segment files of some parts durably, with one sync. They stay in the log and
+   * in memory until synced layers have their rows, or they are discarded.
+   */
+  public void append(Map<Long, byte[]> byPart) {
+    if (!logged.tryAppend(List.copyOf(byPart.values()))) {
+      byPart.forEach((part, bytes) -> add(part, out -> out.write(bytes)));
+    }
   }
 
   void addInMemory(Content content) {
@@ -456,6 +469,7 @@ public final class SegmentStore implements AutoCloseable {
   @Override
   public void close() {
     layerFiles.closed = true;
+    logged.close();
     spools.close();
     List<StoredSegment> all;
     synchronized (this) {

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.IncomingCall;
@@ -174,9 +175,9 @@ public final class SegmentService implements AutoCloseable {
   }
 
   private EmptyMessage storeAll(List<SegmentProtocol.Chunk> files) {
-    for (SegmentProtocol.Chunk file : files) {
-      store.add(file.part(), out -> out.write(file.bytes()));
-    }
+    store.append(
+        files.stream()
+            .collect(Collectors.toMap(SegmentProtocol.Chunk::part, SegmentProtocol.Chunk::bytes)));
     return new EmptyMessage();
   }
 
