@@ -3,7 +3,10 @@ package org.geoquilt.cluster.write;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.storage.disk.Volume;
 
-/** The disk and the heap that one gateway's loads share for sorting. Thread-safe. */
+/**
+ * What one gateway's loads share: the disk and the heap for sorting, and their probes for keys.
+ * Thread-safe.
+ */
 final class SortSpace {
   /** Sorting a buffer takes about half as much again, and queries need the rest. */
   private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -18,6 +21,7 @@ final class SortSpace {
 
   private final Volume directory;
   private final AtomicInteger loads = new AtomicInteger();
+  private final SharedKeyProbes keyProbes = new SharedKeyProbes();
   private long cachedBytes;
 
   SortSpace(Volume directory) {
@@ -26,6 +30,10 @@ final class SortSpace {
 
   Volume directory() {
     return directory;
+  }
+
+  SharedKeyProbes keyProbes() {
+    return keyProbes;
   }
 
   void enter() {

@@ -2,9 +2,11 @@ package org.geoquilt.cluster.write;
 
 import com.google.common.collect.Lists;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -45,6 +47,10 @@ final class UniqueKeyCheck implements AutoCloseable {
   private final SortSpace room;
   private final Map<Long, Progress> progress = new HashMap<>();
   private final Map<Long, KeyFilter> filters = new HashMap<>();
+
+  /** Only the first check of a table shares its probe. For later ones, the filter can do better. */
+  private final Set<Long> probedTables = new HashSet<>();
+
   private long filterBytes;
   private boolean keepingKeys;
 
@@ -157,9 +163,31 @@ final class UniqueKeyCheck implements AutoCloseable {
     if (unknown.log().isEmpty()) {
       return false;
     }
+    if (probedTables.add(table.id())
+        && table.pending().isEmpty()
+        && UniqueKey.of(table).stream()
+            .allMatch(key -> isRuledOutBySharedProbe(table.id(), key, queries))) {
+      return false;
+    }
     Snapshot snapshot = unknown.pending().isEmpty() ? writes.base() : sealed.get();
     return filter.mayOccurIn(
         unknown, UniqueKey.of(table), key -> new KeySearch(queries, snapshot, table, key));
+  }
+
+  private boolean isRuledOutBySharedProbe(long id, UniqueKey key, LoadQueries queries) {
+    return filter(id).statementKeys(key, List.of()) instanceof Wanted.Listed(Batch values)
+        && values.size() <= SharedKeyProbes.MAX_VALUES
+        && room.keyProbes()
+            .areAbsent(
+                id,
+                key,
+                values,
+                writes.base(),
+                (all, snapshot) -> {
+                  Table stored = snapshot.table(id).orElseThrow();
+                  return new KeySearch(queries, snapshot, stored, key)
+                      .findsAny(new Wanted.Listed(all), stored);
+                });
   }
 
   private void searchExactly(long id, Unchecked unchecked, LoadQueries queries, Snapshot snapshot) {
