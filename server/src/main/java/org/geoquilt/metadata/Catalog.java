@@ -370,10 +370,7 @@ public final class Catalog implements AutoCloseable {
                       change -> {
                         CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
                         return sendAndEnd(
-                            commit,
-                            lease,
-                            change,
-                            LoadRecords.storeEpoch(commit.version(), requests));
+                            commit, lease, change, loads.storeEpoch(commit.version(), requests));
                       });
             })
         .version();
@@ -388,9 +385,9 @@ public final class Catalog implements AutoCloseable {
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     if (load.label() != null) {
-      loads.checkRoomForLabel();
+      loads.lookUp(List.of(load.label())).checkCanRecord(load.label());
     }
-    List<StoreOperation> alongside = new ArrayList<>(LoadRecords.store(load));
+    List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
     if (change.restores()) {
       alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
     }
@@ -426,9 +423,8 @@ public final class Catalog implements AutoCloseable {
 
   /** Fails with 23G01 if the label, which may be null, has committed; as fresh as {@link #load}. */
   public void checkNotCommitted(String label) {
-    Optional<LoadRecord> earlier = load(label);
-    if (earlier.isPresent()) {
-      throw earlier.get().alreadyCommitted();
+    if (label != null) {
+      loads.lookUp(List.of(label)).checkNotCommitted(label);
     }
   }
 

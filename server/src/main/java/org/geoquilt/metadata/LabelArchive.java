@@ -94,7 +94,7 @@ final class LabelArchive {
     }
   }
 
-  static long bytes(Optional<MetadataStore.Entry> size) {
+  private static long bytes(Optional<MetadataStore.Entry> size) {
     return size.map(
             entry ->
                 EntryFormat.decode(SIZE, entry.data(), CatalogProto.Scalar.parser()).getValue())
@@ -164,6 +164,10 @@ final class LabelArchive {
   }
 
   /** Returns the record with its version, or nothing if its restore has not committed. */
+  Optional<CatalogProto.Load> committed(CatalogProto.Load load) {
+    return committed(load, new HashMap<>());
+  }
+
   private Optional<CatalogProto.Load> committed(
       CatalogProto.Load load, Map<Long, Optional<Long>> restores) {
     return load.getVersion() > 0

@@ -56,9 +56,10 @@ public record LoadRecord(
   public SqlException alreadyCommitted() {
     return new SqlException(
         SqlState.LOAD_ALREADY_COMMITTED,
-        "load \"%s\" is already committed: version %d%s%s"
+        "load \"%s\" is already committed%s: version %d%s%s"
             .formatted(
                 label,
+                ProducerLabel.parse(label).isPresent() ? ", as are all before it" : "",
                 version,
                 rows == UNKNOWN_ROWS ? "" : ", " + rows + " rows",
                 user == null ? "" : ", by " + user),

@@ -6,55 +6,60 @@ import static java.util.stream.Collectors.toCollection;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.metadata.proto.CatalogProto;
-import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
  * The records of loads. A commit stores one record by version, which for an epoch lists all its
- * loads, and one for each label. When a load is no longer recent, {@link LoadTrimmer} drops its
- * record or, if it has a label, moves it to the {@link LabelArchive}. Labels move only in that
- * direction, so a reader who looks among the recent loads first misses none.
+ * loads, and one for each label that is not a {@link ProducerLabel}. When a load is no longer
+ * recent, {@link LoadTrimmer} drops its record or, if it has a label, moves it to the {@link
+ * LabelArchive}. Labels move only in that direction, so a reader who looks among the recent loads
+ * first misses none.
  */
 public final class LoadRecords {
   private final CatalogEntries entries;
   private final Leases leases;
   private final LabelArchive archive;
   private final LoadTrimmer trimmer;
+  private final ProducerRecords producers;
 
   /** Those that the last listing found, by version. They never change. */
   private volatile Map<Long, List<LoadRecord>> known = Map.of();
-
-  /** Whether the last search for a label found the archive within its quota. */
-  private volatile boolean hadRoom;
 
   LoadRecords(CatalogEntries entries, Leases leases) {
     this.leases = leases;
     this.entries = entries;
     archive = new LabelArchive(entries);
     trimmer = new LoadTrimmer(entries, archive);
+    producers = new ProducerRecords(entries, archive, trimmer);
+  }
+
+  public ProducerRecords producers() {
+    return producers;
   }
 
   /** Steps that store the record, and that are refused if its label is taken. */
-  static List<StoreOperation> store(LoadRecord load) {
+  List<StoreOperation> store(LoadRecord load) {
     return store(message(load));
   }
 
-  private static List<StoreOperation> store(CatalogProto.Load commit) {
+  private List<StoreOperation> store(CatalogProto.Load commit) {
     List<StoreOperation> steps = new ArrayList<>();
     steps.add(
         new StoreOperation.Create(
             versionPath(commit.getVersion()), CatalogEntries.encode(commit), false));
     for (CatalogProto.Load load : loadsOf(commit)) {
-      if (load.hasLabel()) {
+      if (ProducerLabel.parse(load.getLabel()).isPresent()) {
+        steps.add(producers.advance(load));
+      } else if (load.hasLabel()) {
         steps.add(
             new StoreOperation.Create(
                 labelPath(load.getLabel()), CatalogEntries.encode(load), false));
@@ -64,7 +69,7 @@ public final class LoadRecords {
   }
 
   /** The same for all the loads of an epoch, which are given by their tickets. */
-  static List<StoreOperation> storeEpoch(long version, Map<Long, LoadRequest> requests) {
+  List<StoreOperation> storeEpoch(long version, Map<Long, LoadRequest> requests) {
     CatalogProto.Load.Builder epoch = CatalogProto.Load.newBuilder().setVersion(version);
     requests.forEach(
         (ticket, request) ->
@@ -92,32 +97,11 @@ public final class LoadRecords {
   }
 
   Optional<LoadRecord> labelled(String label) {
-    return label == null
-        ? Optional.empty()
-        : Optional.ofNullable(labelled(List.of(label)).get(label));
+    return label == null ? Optional.empty() : lookUp(List.of(label)).committed(label);
   }
 
-  /** Returns the loads that have committed any of these labels, mostly with one round trip. */
-  public Map<String, LoadRecord> labelled(List<String> labels) {
-    Map<String, LoadRecord> found = new HashMap<>();
-    if (labels.isEmpty()) {
-      return found;
-    }
-    List<String> paths = new ArrayList<>(Lists.transform(labels, LoadRecords::labelPath));
-    paths.add(LabelArchive.SIZE);
-    List<Optional<MetadataStore.Entry>> stored = entries.store().readAll(paths);
-    hadRoom = LabelArchive.bytes(stored.getLast()) <= LabelArchive.QUOTA_BYTES;
-    for (int at = 0; at < labels.size(); at++) {
-      String label = labels.get(at);
-      stored
-          .get(at)
-          .map(
-              entry ->
-                  EntryFormat.decode(labelPath(label), entry.data(), CatalogProto.Load.parser()))
-          .or(() -> archive.find(label, stored.getLast()))
-          .ifPresent(load -> found.put(label, committed(load)));
-    }
-    return found;
+  public LabelLookup lookUp(List<String> labels) {
+    return new LabelLookup(entries, archive, producers, labels);
   }
 
   /** Returns the loads of these versions, as far as their records are still kept. */
@@ -145,7 +129,7 @@ public final class LoadRecords {
         .build();
   }
 
-  private static LoadRecord committed(CatalogProto.Load load) {
+  static LoadRecord committed(CatalogProto.Load load) {
     return new LoadRecord(
         load.getId(),
         load.hasLabel() ? load.getLabel() : null,
@@ -209,23 +193,20 @@ public final class LoadRecords {
     archive.invalidateCache();
   }
 
-  /** Fails with 53400 if the labels had used up their quota when one was last looked up. */
-  public void checkRoomForLabel() {
-    if (!hadRoom) {
-      archive.checkRoom(LabelArchive.QUOTA_BYTES);
-    }
-  }
-
   /**
    * Adds labels from a backup, which count from the commit of the restore that has this id. Their
    * own ids and versions are ignored. A backup that was made at the quota is somewhat over it.
    */
   public void restore(long restore, List<LoadRecord> labelled) {
     archive.checkRoom(2 * LabelArchive.QUOTA_BYTES);
-    archive.addRestored(
+    Map<Boolean, List<CatalogProto.Load>> ofProducers =
         labelled.stream()
             .map(load -> message(load).toBuilder().setId(restore).clearVersion().build())
-            .toList());
+            .collect(
+                Collectors.partitioningBy(
+                    load -> ProducerLabel.parse(load.getLabel()).isPresent()));
+    archive.addRestored(ofProducers.get(false));
+    producers.addRestored(ofProducers.get(true));
   }
 
   /** Forgets the labels that were committed before this version, so that they can be used again. */

@@ -97,8 +97,11 @@ final class LoadTrimmer {
     delete(versions.stream().filter(version -> !unfinished.contains(version)).toList());
   }
 
+  /** A producer's labels need not be kept. */
   private static List<CatalogProto.Load> labelled(CatalogProto.Load commit) {
-    return LoadRecords.loadsOf(commit).stream().filter(CatalogProto.Load::hasLabel).toList();
+    return LoadRecords.loadsOf(commit).stream()
+        .filter(load -> load.hasLabel() && ProducerLabel.parse(load.getLabel()).isEmpty())
+        .toList();
   }
 
   /** Returns the loads of these commits whose labels still have entries of their own. */

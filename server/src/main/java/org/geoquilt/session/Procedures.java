@@ -76,6 +76,10 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
         long version = (Long) TextFormat.parse(Type.BIGINT, arguments.getFirst());
         services.catalog().loadRecords().forgetLabelsBefore(version);
       }
+      case "system.forget_producer/1" -> {
+        transaction.requireAlone("system.forget_producer", inBlock);
+        services.catalog().loadRecords().producers().forget(arguments.getFirst());
+      }
       case "system.restore_labels/fives" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
@@ -92,7 +96,7 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
                   + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...),"
-                  + " advance(table, serial) and forget_labels(version).",
+                  + " advance(table, serial), forget_labels(version) and forget_producer(name).",
               null);
     }
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
@@ -110,6 +111,72 @@ class LoadRecordsTest {
     assertThat(writer.load("own")).contains(own);
     assertRefused("kept", SqlState.LOAD_ALREADY_COMMITTED);
     assertThat(load("lost").label()).isEqualTo("lost");
+  }
+
+  @Test
+  void testProducerLeavesOneEntry() {
+    for (int number = 1; number <= 50; number++) {
+      load("producer:feed:" + number);
+      load(null);
+      records.keepLast(1);
+    }
+    assertThat(ensemble.connect().list(CatalogEntries.LABELS)).isEmpty();
+    assertThat(ensemble.connect().list(CatalogEntries.LOADS)).hasSize(1);
+    assertRefused("producer:feed:7", SqlState.LOAD_ALREADY_COMMITTED);
+    assertThatThrownBy(() -> records.producers().numbersAt(3))
+        .hasMessageContaining("no longer known");
+  }
+
+  @Test
+  void testRestoredProducerCountsFromCommitOfRestore() {
+    try (Lease failed = writer.openLoad(null)) {
+      records.restore(failed.id(), saved(List.of("producer:kept:90", "producer:lost:5")));
+    }
+    try (Lease restore = writer.openLoad(null)) {
+      records.restore(restore.id(), saved(List.of("producer:kept:8", "producer:kept:9")));
+      records.restore(restore.id(), saved(List.of("producer:kept:7")));
+      assertThat(writer.load("producer:kept:9")).isEmpty();
+      long version = commitRestore(restore);
+      assertThat(records.producers().numbersAt(version - 1)).isEmpty();
+      assertThat(records.producers().numbersAt(version)).isEqualTo(Map.of("kept", 9L));
+    }
+    assertRefused("producer:kept:9", SqlState.LOAD_ALREADY_COMMITTED);
+    load("producer:kept:10");
+    load("producer:lost:1");
+  }
+
+  @Test
+  void testLabelsOfEpochsAreArchivedAndForgotten() {
+    for (long epoch = 0; epoch < 10; epoch++) {
+      Map<Long, LoadRequest> loads =
+          Map.of(
+              -3 * epoch - 1,
+              LoadRequest.of("a" + epoch),
+              -3 * epoch - 2,
+              LoadRequest.of("b" + epoch),
+              -3 * epoch - 3,
+              LoadRequest.UNLABELLED);
+      writer.commitEpoch(writer.openWrite(), loads, CatalogChange::new);
+      records.keepLast(4);
+    }
+    assertThat(ensemble.connect().list(CatalogEntries.LOADS)).hasSize(2);
+    assertThat(writer.loads()).filteredOn(load -> load.label() != null).hasSize(20);
+    assertRefused("b0", SqlState.LOAD_ALREADY_COMMITTED);
+    records.forgetLabelsBefore(Long.MAX_VALUE);
+    assertThat(writer.load("b0")).isEmpty();
+    assertThat(writer.load("a9")).isEmpty();
+  }
+
+  @Test
+  void testOutcomeIsUnknownOnceItsRecordIsTrimmed() {
+    CommitFence.Ticket ticket = writer.fence().newTicket();
+    writer.commitEpoch(
+        writer.openWrite(), Map.of(ticket.id(), LoadRequest.UNLABELLED), CatalogChange::new);
+    load(null);
+    assertThat(writer.fence().resolve(ticket)).isPresent();
+    records.keepLast(1);
+    assertThatThrownBy(() -> writer.fence().resolve(ticket))
+        .hasMessageContaining("may have succeeded");
   }
 
   @Test

@@ -10,10 +10,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,8 +32,8 @@ import org.geoquilt.bench.peak.RequestSource.Request;
 
 /**
  * Sends the feed, the corrections and the late loads exactly once, as a careful client does: each
- * has a label, and is sent again under it while its outcome is unknown. A write that is refused
- * stays refused, except for a late load, since the next one's ids follow its own.
+ * has a producer's numbered label, and is sent again under it while its outcome is unknown. A write
+ * that is refused stays refused, except for a late load, since the next one's ids follow its own.
  */
 final class WriteRequests {
   /** The label has committed, so an earlier attempt was stored. */
@@ -42,6 +45,13 @@ final class WriteRequests {
   /** The statements of one write. */
   private interface Statements {
     void sendTo(BenchClient client, boolean isRetry) throws SQLException;
+  }
+
+  /** A server that knows nothing of producers takes this for an ordinary label. */
+  private record Label(String producer, long number) {
+    String text() {
+      return producer + ":" + number;
+    }
   }
 
   private record Source(RequestClass kind, Function<Arrival, Request> requests)
@@ -61,8 +71,12 @@ final class WriteRequests {
   private final Feed feed;
   private final WriteLog log;
   private final Findings findings;
-  private final String labelPrefix = "peak-" + UUID.randomUUID().toString().substring(0, 8) + "-";
-  private final AtomicLong labels = new AtomicLong();
+  private final String labelPrefix =
+      "producer:peak-" + UUID.randomUUID().toString().substring(0, 8) + "-";
+  private final AtomicLong producers = new AtomicLong();
+
+  /** The next labels of the producers that have no write under way. */
+  private final Queue<Label> idle = new ConcurrentLinkedQueue<>();
 
   /** The ids of the acknowledged rows that may still be corrected, the newest last. */
   private final Deque<Long> recentRows = new ConcurrentLinkedDeque<>();
@@ -176,9 +190,10 @@ final class WriteRequests {
 
   /** One write, which is entered in the log only when it is sent. */
   private final class LabelledWrite implements Request {
-    private final String label = labelPrefix + labels.incrementAndGet();
+
     private final Supplier<Write> begin;
     private final Function<Write, Statements> statements;
+    private Label label;
     private Write write;
     private boolean ended;
 
@@ -189,12 +204,16 @@ final class WriteRequests {
 
     @Override
     public void send(GatewayLink link) throws SQLException {
+      label =
+          Objects.requireNonNullElseGet(
+              idle.poll(), () -> new Label(labelPrefix + producers.incrementAndGet(), 1));
       write = begin.get();
       try {
         attempt(link, false);
       } catch (SQLException e) {
         if (!GatewayLink.isOutcomeUnknown(e) && !(write instanceof Write.LateLoad)) {
           log.refused(write);
+          idle.add(label);
           ended = true;
         }
         throw e;
@@ -219,7 +238,7 @@ final class WriteRequests {
 
     private void attempt(GatewayLink link, boolean isRetry) throws SQLException {
       BenchClient client = link.client();
-      client.execute("SET geoquilt.load_label = '" + label + "'");
+      client.execute("SET geoquilt.load_label = '" + label.text() + "'");
       statements.apply(write).sendTo(client, isRetry);
       acknowledge(link);
     }
@@ -227,6 +246,7 @@ final class WriteRequests {
     private void acknowledge(GatewayLink link) {
       ended = true;
       log.acknowledged(write, link.gateway());
+      idle.add(new Label(label.producer(), label.number() + 1));
       if (write instanceof Write.FeedLoad(int number)) {
         for (int row = 0; row < Feed.CORRECTABLE_PER_LOAD; row++) {
           recentRows.add(feed.firstId(number) + row);

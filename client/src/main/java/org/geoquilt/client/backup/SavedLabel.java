@@ -25,11 +25,16 @@ public record SavedLabel(String label, String rows, String user, String digest, 
 
   /** Returns the labels of the loads that this version of the catalog shows. */
   static List<SavedLabel> readAll(Connection connection, long snapshot) throws SQLException {
-    String query =
+    // The producers come first, since their numbers at the snapshot are known only for a while.
+    String producers =
+        "SELECT 'producer:' || name || ':' || number::text, '', '', '', '{}' FROM system.producers";
+    String loads =
         "SELECT label, coalesce(rows::text, ''), coalesce(user_name, ''), coalesce(digest, ''), tables"
             + " FROM system.loads WHERE label <> '' AND version <= "
             + snapshot;
-    return TextResults.rows(connection, query).stream()
+    return Stream.concat(
+            TextResults.rows(connection, producers).stream(),
+            TextResults.rows(connection, loads).stream())
         .map(row -> new SavedLabel(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4)))
         .toList();
   }

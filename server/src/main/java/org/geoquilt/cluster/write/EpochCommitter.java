@@ -74,6 +74,7 @@ final class EpochCommitter {
     private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
     private List<SmallLoad> admitted = List.of();
     private long checkedVersion;
+    private int attempts;
     private long token;
     private Epoch epoch;
 
@@ -124,9 +125,9 @@ final class EpochCommitter {
     /** This runs within the compare-and-set, and so decides. The first check only saves work. */
     private void requireStillFit(Snapshot head) {
       long checkedToken = token;
+      boolean unchanged = attempts++ == 0 && head.version() == checkedVersion;
       token = catalog.fence().readToken();
-      if ((head.version() != checkedVersion || token != checkedToken)
-          && admit(admitted, head).size() < admitted.size()) {
+      if ((!unchanged || token != checkedToken) && admit(admitted, head).size() < admitted.size()) {
         overtaken = true;
         throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the epoch was overtaken");
       }

@@ -14,9 +14,11 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LabelLookup;
 import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.ProducerLabel;
 
 /**
  * Backward validation of small loads, without a query: it checks each against the commits since its
@@ -39,6 +41,8 @@ final class EpochValidator {
 
   private record LabelClaim(String label) implements Claim {}
 
+  private record ProducerClaim(String producer) implements Claim {}
+
   private record RowClaim(long table, long rowId) implements Claim {}
 
   private record KeyClaim(long table, long hash) implements Claim {}
@@ -60,10 +64,10 @@ final class EpochValidator {
 
   /** Decides which loads may follow the head together. The token was read after the head. */
   Decision decide(List<SmallLoad> loads, Snapshot head, long token) {
-    Map<String, LoadRecord> labelled =
+    LabelLookup labels =
         catalog
             .loadRecords()
-            .labelled(
+            .lookUp(
                 loads.stream()
                     .map(load -> load.request().label())
                     .filter(Objects::nonNull)
@@ -74,7 +78,7 @@ final class EpochValidator {
       Optional<CommitVerdict> objection =
           load.ticket().token() != token
               ? Optional.of(new CommitVerdict.Fenced(token))
-              : checkLabel(load.request(), labelled)
+              : checkLabel(load.request(), labels)
                   .or(
                       () ->
                           load.edits().stream()
@@ -93,19 +97,19 @@ final class EpochValidator {
     return decision;
   }
 
-  private Optional<CommitVerdict> checkLabel(
-      LoadRequest request, Map<String, LoadRecord> labelled) {
-    if (labelled.containsKey(request.label())) {
-      return Optional.of(
-          CommitVerdict.Refused.of(labelled.get(request.label()).alreadyCommitted()));
-    }
+  private static Optional<CommitVerdict> checkLabel(LoadRequest request, LabelLookup labels) {
     try {
       if (request.label() != null && request.recordsLabel()) {
-        catalog.loadRecords().checkRoomForLabel();
+        labels.checkCanRecord(request.label());
+      } else if (request.label() != null) {
+        labels.checkNotCommitted(request.label());
       }
       return Optional.empty();
-    } catch (SqlException full) {
-      return Optional.of(CommitVerdict.Refused.of(full));
+    } catch (SqlException refusal) {
+      if (refusal.state() == SqlState.UNAVAILABLE) {
+        throw refusal;
+      }
+      return Optional.of(CommitVerdict.Refused.of(refusal));
     }
   }
 
@@ -141,6 +145,8 @@ final class EpochValidator {
   private static List<Claim> claims(SmallLoad load, Snapshot head) {
     List<Claim> claims = new ArrayList<>();
     Optional.ofNullable(load.request().label()).map(LabelClaim::new).ifPresent(claims::add);
+    ProducerLabel.parse(load.request().label())
+        .ifPresent(label -> claims.add(new ProducerClaim(label.producer())));
     for (SmallLoad.Edit edit : load.edits()) {
       long table = edit.table().id();
       for (long rowId : SmallLoad.rowIds(edit.deleted())) {

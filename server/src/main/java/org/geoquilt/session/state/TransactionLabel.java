@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LabelLookup;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.sql.tree.TableName;
@@ -36,6 +37,9 @@ final class TransactionLabel {
   /** The last label that was found uncommitted, so that it is not looked up for each statement. */
   private String checked;
 
+  /** The lookup that found it so. */
+  private LabelLookup lookup;
+
   TransactionLabel(Catalog catalog, Settings settings) {
     this.catalog = catalog;
     this.settings = settings;
@@ -59,7 +63,10 @@ final class TransactionLabel {
     String label = name();
     Optional<String> failed = settings.failedLoadLabel();
     if (label != null && !label.equals(checked) && failed.orElse(label).equals(label)) {
-      catalog.checkNotCommitted(label);
+      LabelLookup found = catalog.loadRecords().lookUp(List.of(label));
+      found.checkNotCommitted(label);
+      lookup = found;
+      checked = label;
     }
     if (failed.isPresent()) {
       throw new SqlException(
@@ -74,7 +81,8 @@ final class TransactionLabel {
 
   void noteRowsOf(List<TableName> tables) {
     if (bound == null && name() != null) {
-      catalog.loadRecords().checkRoomForLabel();
+      checkCanWrite();
+      lookup.checkRoom(name());
     }
     bound = name();
     targets.addAll(tables);

@@ -47,6 +47,7 @@ import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.system.ConfigFunctions;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
+import org.geoquilt.session.system.ProducersView;
 import org.geoquilt.session.system.SchemaDump;
 import org.geoquilt.session.system.SequenceFunctions;
 import org.geoquilt.session.system.SessionFunctions;
@@ -348,6 +349,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
           new ArrayList<>(
               new SystemTables(services, transaction.access(), () -> rights.authority()).views());
       own.add(PgSettings.view(settings));
+      own.add(
+          new ProducersView(services.catalog().loadRecords().producers(), this::allTables).view());
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(

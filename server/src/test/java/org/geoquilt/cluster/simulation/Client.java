@@ -89,7 +89,7 @@ final class Client implements LoadPreparation {
         return true;
       } catch (SqlException e) {
         if (e.state() == SqlState.LOAD_ALREADY_COMMITTED) {
-          referee.alreadyCommitted(values.toString(), load);
+          referee.alreadyCommitted(labelOf(values), load);
           return true;
         }
         referee.failed(load, e);
@@ -101,8 +101,15 @@ final class Client implements LoadPreparation {
     return false;
   }
 
+  /** Half of a feed's loads are each the first of a producer. */
+  private String labelOf(Set<Long> values) {
+    return committers.isPresent() && values.size() % 2 == 0
+        ? "producer:" + values + ":1"
+        : values.toString();
+  }
+
   private void attempt(Snapshot snapshot, Set<Long> values) {
-    String label = values.toString();
+    String label = labelOf(values);
     int kind = world.random().nextInt(6);
     List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();

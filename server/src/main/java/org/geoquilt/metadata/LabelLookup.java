@@ -1,0 +1,105 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+
+/** What the catalog knew of some load labels at one moment. It mostly takes one round trip. */
+public final class LabelLookup {
+  private final CatalogEntries entries;
+  private final LabelArchive archive;
+  private final ProducerRecords producers;
+  private final Map<String, Optional<MetadataStore.Entry>> stored = new HashMap<>();
+
+  LabelLookup(
+      CatalogEntries entries,
+      LabelArchive archive,
+      ProducerRecords producers,
+      List<String> labels) {
+    this.entries = entries;
+    this.archive = archive;
+    this.producers = producers;
+    List<String> paths = new ArrayList<>();
+    for (String label : labels) {
+      paths.add(LoadRecords.labelPath(label));
+      ProducerLabel.parse(label)
+          .ifPresent(numbered -> paths.add(ProducerRecords.path(numbered.producer())));
+    }
+    if (!labels.isEmpty()) {
+      // It is read last, so that a label that is being archived is found in one place or the other.
+      paths.add(LabelArchive.SIZE);
+    }
+    Streams.forEachPair(paths.stream(), entries.store().readAll(paths).stream(), stored::put);
+  }
+
+  /**
+   * Returns the load that committed the label or, for a producer that has passed it, its last load.
+   */
+  public Optional<LoadRecord> committed(String label) {
+    Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
+    Optional<CatalogProto.Load> last = numbered.flatMap(this::lastLoad);
+    if (last.isPresent()) {
+      long number = numbered.get().number();
+      return last.filter(load -> number > 0 && number <= ProducerRecords.labelOf(load).number())
+          .map(LoadRecords::committed);
+    }
+    return load(LoadRecords.labelPath(label))
+        .or(() -> archive.find(label, stored.get(LabelArchive.SIZE)))
+        .map(LoadRecords::committed);
+  }
+
+  /** Fails unless a load may record this label. */
+  public void checkCanRecord(String label) {
+    checkNotCommitted(label);
+    checkRoom(label);
+    Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
+    if (numbered.isEmpty()) {
+      return;
+    }
+    if (numbered.get().number() > lastNumber(numbered.get()) + 1) {
+      // The read may have lagged behind the producer's last commit.
+      CatalogEntries.retryUntil(entries::catchUp);
+      String path = ProducerRecords.path(numbered.get().producer());
+      stored.put(path, entries.store().read(path));
+      checkNotCommitted(label);
+    }
+    numbered.get().checkFollows(lastNumber(numbered.get()));
+  }
+
+  /** Fails with 53400 if this label, which has not committed, would need room that is used up. */
+  public void checkRoom(String label) {
+    Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
+    if (numbered.isEmpty()) {
+      LabelArchive.checkRoom(stored.get(LabelArchive.SIZE), LabelArchive.QUOTA_BYTES);
+    } else if (numbered.get().number() == 1) {
+      producers.checkRoom();
+    }
+  }
+
+  /** Fails with 23G01 if the label has committed. */
+  public void checkNotCommitted(String label) {
+    Optional<LoadRecord> earlier = committed(label);
+    if (earlier.isPresent()) {
+      throw earlier.get().alreadyCommitted();
+    }
+  }
+
+  private long lastNumber(ProducerLabel label) {
+    return lastLoad(label).map(load -> ProducerRecords.labelOf(load).number()).orElse(0L);
+  }
+
+  private Optional<CatalogProto.Load> lastLoad(ProducerLabel label) {
+    return load(ProducerRecords.path(label.producer())).flatMap(archive::committed);
+  }
+
+  private Optional<CatalogProto.Load> load(String path) {
+    return stored
+        .get(path)
+        .map(entry -> EntryFormat.decode(path, entry.data(), CatalogProto.Load.parser()));
+  }
+}

@@ -1,0 +1,178 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.Lists;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * The last load of each producer; see {@link ProducerLabel}. Each producer has one entry, which
+ * every commit of its replaces. An entry from a backup has version 0, and counts from the commit of
+ * its restore, as in the {@link LabelArchive}.
+ */
+public final class ProducerRecords {
+  /** Their entries take about 5 MiB of each coordinator's heap. */
+  static final int MAX_PRODUCERS = 10_000;
+
+  /** It is created with the first producer. */
+  private static final String DIRECTORY = CatalogEntries.TOP + "/producers";
+
+  private final CatalogEntries entries;
+  private final LabelArchive archive;
+  private final LoadTrimmer trimmer;
+
+  ProducerRecords(CatalogEntries entries, LabelArchive archive, LoadTrimmer trimmer) {
+    this.entries = entries;
+    this.archive = archive;
+    this.trimmer = trimmer;
+  }
+
+  static String path(String producer) {
+    return CatalogEntries.escapedPath(DIRECTORY, producer);
+  }
+
+  static ProducerLabel labelOf(CatalogProto.Load load) {
+    return ProducerLabel.parse(load.getLabel()).orElseThrow();
+  }
+
+  /** Returns the step of a commit that makes this load its producer's last. */
+  StoreOperation advance(CatalogProto.Load load) {
+    ProducerLabel label = labelOf(load);
+    String path = path(label.producer());
+    byte[] data = CatalogEntries.encode(load);
+    if (label.number() > 1 || entries.store().read(path).isPresent()) {
+      return new StoreOperation.Replace(path, data, StoreOperation.ANY);
+    }
+    createDirectory();
+    return new StoreOperation.Create(path, data, false);
+  }
+
+  private void createDirectory() {
+    CatalogEntries.retryUntil(
+        () ->
+            entries.store().read(DIRECTORY).isPresent()
+                || entries.apply(
+                    List.of(new StoreOperation.Create(DIRECTORY, CatalogEntries.NO_DATA, false))));
+  }
+
+  private List<String> paths() {
+    return entries.store().read(DIRECTORY).isEmpty()
+        ? List.of()
+        : Lists.transform(
+            entries.store().list(DIRECTORY), name -> CatalogEntries.path(DIRECTORY, name));
+  }
+
+  /** Fails with 53400 if there is no room for another producer. */
+  void checkRoom() {
+    if (paths().size() >= MAX_PRODUCERS) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "there is no room for another producer: a cluster can have " + MAX_PRODUCERS,
+          "Nothing was changed. An administrator can make room with CALL system.forget_producer(name); system.producers shows the names.",
+          null);
+    }
+  }
+
+  /**
+   * Returns each producer's last number as of a version. The entries have only the latest, so the
+   * loads since that version are taken off again.
+   *
+   * @throws SqlException 40001 if the records of those loads are no longer kept
+   */
+  public SortedMap<String, Long> numbersAt(long version) {
+    List<CatalogProto.Load> latest =
+        entries.values(paths(), CatalogProto.Load.parser()).stream()
+            .flatMap(
+                load ->
+                    archive
+                        .committed(load)
+                        .filter(counted -> load.getVersion() > 0 || counted.getVersion() <= version)
+                        .stream())
+            .toList();
+    SortedMap<String, Long> numbers = new TreeMap<>();
+    latest.stream()
+        .map(ProducerRecords::labelOf)
+        .forEach(label -> numbers.put(label.producer(), label.number()));
+    if (latest.stream().anyMatch(load -> load.getVersion() > version)) {
+      loadsSince(version)
+          .forEach(
+              later ->
+                  numbers.computeIfPresent(
+                      later.producer(), (_, last) -> Math.min(last, later.number() - 1)));
+    }
+    numbers.values().removeIf(number -> number == 0);
+    return numbers;
+  }
+
+  private List<ProducerLabel> loadsSince(long version) {
+    List<CatalogProto.Load> commits =
+        LoadRecords.read(
+            entries,
+            entries.numbers(CatalogEntries.LOADS).stream().filter(each -> each > version).toList());
+    if (trimmer.trimmedThrough() > version) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the producers' numbers are no longer known for a snapshot as old as this one",
+          "Read system.producers at the start of the transaction.",
+          null);
+    }
+    return commits.stream()
+        .flatMap(commit -> LoadRecords.loadsOf(commit).stream())
+        .flatMap(load -> ProducerLabel.parse(load.getLabel()).stream())
+        .toList();
+  }
+
+  /**
+   * Stores the last of each producer's loads in a backup. A producer that is known stays as it is.
+   */
+  void addRestored(List<CatalogProto.Load> loads) {
+    Map<String, CatalogProto.Load> last = new TreeMap<>();
+    loads.forEach(
+        load ->
+            last.merge(
+                labelOf(load).producer(),
+                load,
+                BinaryOperator.maxBy(Comparator.comparingLong(each -> labelOf(each).number()))));
+    if (!last.isEmpty()) {
+      createDirectory();
+    }
+    last.forEach(
+        (producer, load) -> CatalogEntries.retryUntil(() -> tryRestore(path(producer), load)));
+  }
+
+  private boolean tryRestore(String path, CatalogProto.Load load) {
+    byte[] data = CatalogEntries.encode(load);
+    var stored = entries.read(path, CatalogProto.Load.parser());
+    if (stored.isEmpty()) {
+      return entries.apply(List.of(new StoreOperation.Create(path, data, false)));
+    }
+    CatalogProto.Load old = stored.get().value();
+    return archive.committed(old).isPresent()
+        || (old.getId() == load.getId() && labelOf(old).number() >= labelOf(load).number())
+        || entries.apply(List.of(new StoreOperation.Replace(path, data, stored.get().revision())));
+  }
+
+  /**
+   * Forgets a producer, whose next load must then have the number 1. Fails with 42704 if it is
+   * unknown.
+   */
+  public void forget(String producer) {
+    String path = path(producer);
+    CatalogEntries.retryUntil(entries::catchUp);
+    if (entries.store().read(path).isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "producer \"" + producer + "\" does not exist");
+    }
+    CatalogEntries.retryUntil(
+        () ->
+            entries.apply(List.of(new StoreOperation.Delete(path, StoreOperation.ANY)))
+                || entries.store().read(path).isEmpty());
+  }
+}

@@ -1,0 +1,18 @@
+package org.geoquilt.session.system;
+
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.ProducerRecords;
+
+/** The table {@code system.producers}: each producer's last number, as of the reader's snapshot. */
+public record ProducersView(ProducerRecords producers, Supplier<Snapshot> snapshot) {
+  public SystemView view() {
+    return new SystemView("system", "producers", "name text, number int8", this::rows);
+  }
+
+  private Stream<Object[]> rows() {
+    return producers.numbersAt(snapshot.get().version()).entrySet().stream()
+        .map(each -> SystemView.row(each.getKey(), each.getValue()));
+  }
+}
