@@ -2,7 +2,13 @@ package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -13,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -229,6 +236,31 @@ class GroupCommitTest {
           }
         });
     assertThat(admin.run("SELECT id FROM keyed")).containsExactlyInAnyOrderElementsOf(acknowledged);
+  }
+
+  @Test
+  @Tag("slow")
+  void testLoggedRowsSurviveRestartOfAllWorkers() throws SQLException, IOException {
+    String[] workers = {"worker-1", "worker-2", "worker-3"};
+    long tornLogs = 0;
+    for (int round = 1; round <= 3; round++) {
+      admin.run("INSERT INTO keyed VALUES (%1$d, 0, ST_Point(%1$d, 1))".formatted(round));
+      admin.run("UPDATE keyed SET writer = 1 WHERE id = " + round);
+      Stream.of(workers).parallel().forEach(CLUSTER::kill);
+      for (String worker : workers) {
+        try (DirectoryStream<Path> logs =
+            Files.newDirectoryStream(CLUSTER.directory(worker).resolve("segments"), "*.wal")) {
+          for (Path log : logs) {
+            Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 50), StandardOpenOption.APPEND);
+            tornLogs++;
+          }
+        }
+      }
+      CLUSTER.start(workers);
+      assertThat(admin.run("SELECT count(*), sum(writer) FROM keyed"))
+          .containsExactly(round + "|" + round);
+    }
+    assertThat(tornLogs).isPositive();
   }
 
   private static void awaitMore(Set<String> acknowledged) {
