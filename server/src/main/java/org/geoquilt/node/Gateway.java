@@ -10,7 +10,7 @@ import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.ChangeLogService;
-import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.warmup.GatewayWarmUp;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
 import org.geoquilt.metadata.Catalog;
@@ -24,7 +24,6 @@ import org.geoquilt.security.LoginThrottle;
 import org.geoquilt.session.activity.Backends;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.TemporaryTableSweeper;
-import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +41,7 @@ public final class Gateway {
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+    GatewayWarmUp.begin();
     node.connect();
     join(node, clients, console);
   }
@@ -49,6 +49,7 @@ public final class Gateway {
   /** The same, beside a coordinator whose ZooKeeper server is the first of the node's list. */
   public static void startBeside(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+    GatewayWarmUp.begin();
     NodeOptions options = node.options();
     // Until then the others may have another history, which this machine must not remember.
     Coordinator.awaitVote(node, options.catalog().split(",", 2)[0]);
@@ -71,14 +72,7 @@ public final class Gateway {
 
   private static void serve(
       Node node, long incarnation, InetSocketAddress clients, Optional<InetSocketAddress> console) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("warm-up")
-        .start(
-            () -> {
-              PlannerWarmUp.run();
-              JitWarmUp.planTasks();
-            });
+
     Catalog catalog = node.catalog();
     node.retryUntil(
         () -> {
@@ -110,6 +104,7 @@ public final class Gateway {
             catalog, driver, loads, control, metrics, backends, new LoginThrottle(), sweeper);
     Optional<Certificates.ServerTls> tls =
         node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
+    GatewayWarmUp.await();
     serveClients(node, clients, tls, services);
     console.ifPresent(address -> serveConsole(node, address, tls, services));
   }

@@ -22,6 +22,7 @@ import org.geoquilt.storage.store.SegmentStore;
 
 /** A node that stores segments and runs tasks on them. */
 public final class Worker {
+  private static final Duration GROWTH_PAUSE = Duration.ofSeconds(2);
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(15);
 
   private Worker() {}
@@ -51,6 +52,7 @@ public final class Worker {
     node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));
     RimFetch neighbours = new RimFetch(store, node.routes());
     node.repeat("copy rims", RimCache.REFRESH_PAUSE, () -> tasks.rims().refresh(neighbours::copy));
+    node.repeatRarely("watch for new rows", GROWTH_PAUSE, tasks::noteStoredBytes);
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
     IndexPrebuilder prebuilder =
         new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);

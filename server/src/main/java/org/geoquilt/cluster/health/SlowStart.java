@@ -23,7 +23,7 @@ public final class SlowStart {
   private long bytesAtStart;
   private long warmAt;
 
-  /** Hears, every second or so, how much the worker stores. */
+  /** Hears, every few seconds, how much the worker stores. */
   public synchronized void observe(long storedBytes, long now) {
     if (storedBytes >= LEAST_STORED_BYTES && storedBytes > NOTABLE_GROWTH * bytesAtStart) {
       bytesAtStart = storedBytes;

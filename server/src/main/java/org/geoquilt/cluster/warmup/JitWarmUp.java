@@ -10,10 +10,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.health.SlowStart;
 import org.geoquilt.cluster.worker.TaskService;
-import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -84,16 +82,6 @@ public final class JitWarmUp implements AutoCloseable {
       thread.interrupt();
       Uninterruptibles.joinUninterruptibly(thread, STOP_LIMIT);
     }
-  }
-
-  /** A gateway's part: loads the code that plans joins and sends them, which takes a second. */
-  public static void planTasks() {
-    Snapshot map = WarmUpTables.described();
-    for (Plan task : new WarmUpQueries(map, new SplittableRandom(1)).tasks()) {
-
-      RecordCodec.of(Plan.class).encode(task);
-    }
-    map.tables().forEach(RecordCodec.of(Table.class)::encode);
   }
 
   private void run(Path directory, IndexPrebuilder prebuilder) {

@@ -73,6 +73,11 @@ public final class TaskService {
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores, memory);
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
+    noteStoredBytes();
+  }
+
+  /** To be called every few seconds: begins a {@link SlowStart} if many rows have arrived. */
+  public void noteStoredBytes() {
     slowStart.observe(store.bytes(), System.nanoTime());
   }
 
@@ -117,7 +122,6 @@ public final class TaskService {
    * and says whether one has been wedged for seconds.
    */
   public boolean inspect() {
-    slowStart.observe(store.bytes(), System.nanoTime());
     return scheduler.inspect() >= WEDGED_INSPECTIONS;
   }
 

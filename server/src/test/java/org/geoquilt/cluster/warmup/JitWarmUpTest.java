@@ -38,6 +38,6 @@ class JitWarmUpTest {
 
   @Test
   void aGatewayCanPlanThem() {
-    assertThatCode(JitWarmUp::planTasks).doesNotThrowAnyException();
+    assertThatCode(GatewayWarmUp::run).doesNotThrowAnyException();
   }
 }
