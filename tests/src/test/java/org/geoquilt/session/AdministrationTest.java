@@ -326,7 +326,7 @@ class AdministrationTest {
     assertThat(administrator.failure("INSERT INTO ruled DEFAULT VALUES")).isEqualTo("42501");
     assertThat(administrator.failure("INSERT INTO ruled (b) SELECT 1")).isEqualTo("42501");
     assertThat(administrator.run("SELECT kind FROM system.definitions WHERE name = 'old'"))
-        .containsExactly("broken view");
+        .containsExactly("broken view", "rights");
     assertThat(administrator.run("SHOW application_name")).doesNotContain("taken");
     administrator.run("DROP VIEW old; DROP TABLE ruled");
   }

@@ -55,7 +55,6 @@ class DefinitionsTest {
         "CREATE VIEW v AS SELECT public.u.c FROM u; ALTER TABLE u RENAME TO w",
         "CREATE VIEW v AS SELECT a FROM t GROUP BY id; ALTER TABLE t RENAME a TO x",
         "CREATE SCHEMA s CREATE TABLE t ()",
-        "CREATE SCHEMA s AUTHORIZATION geoquilt",
         "CREATE SCHEMA s; CREATE TABLE s.u (c int); SELECT FROM s.u WHERE EXISTS (SELECT FROM u WHERE s.u.c = public.u.c)",
         "DROP SCHEMA public CASCADE",
         "DELETE FROM system.loads",

@@ -31,7 +31,7 @@ class UnsupportedSyntaxTest {
         "CREATE TABLE north PARTITION OF plots DEFAULT",
         "CREATE TABLE plots OF plot",
         "CREATE TABLE plots (id int) TABLESPACE fast",
-        "CREATE VIEW wet WITH (security_barrier) AS SELECT 1",
+        "CREATE VIEW wet WITH (check_option = local) AS SELECT 1",
         "CREATE VIEW wet AS SELECT 1 WITH CHECK OPTION",
         "REFRESH MATERIALIZED VIEW wet WITH NO DATA",
         "ALTER TABLE plots ADD EXCLUDE USING gist (geom WITH &&)",
