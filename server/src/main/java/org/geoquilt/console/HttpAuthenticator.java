@@ -72,6 +72,7 @@ final class HttpAuthenticator {
     } finally {
       waiting.leave(from);
     }
+    claim.audit(catalog, from, proved);
     throttle.settle(from, parts[0], proved);
     if (!proved) {
       throw claim.refusal();

@@ -41,6 +41,7 @@ public final class Catalog implements AutoCloseable {
   private final CommitFence fence;
   private final Members members;
   private final UserStore users;
+  private final AuditLog audit;
   private final CatalogMigration migration;
   private volatile UUID cluster;
   private final DefinitionQuota definitions = new DefinitionQuota();
@@ -56,6 +57,7 @@ public final class Catalog implements AutoCloseable {
     fence = new CommitFence(entries, versions, loads);
     members = new Members(entries);
     users = new UserStore(entries, versions);
+    audit = new AuditLog(entries);
     migration = new CatalogMigration(entries);
   }
 
@@ -235,6 +237,10 @@ public final class Catalog implements AutoCloseable {
     return users;
   }
 
+  public AuditLog audit() {
+    return audit;
+  }
+
   public SequenceCounters sequences() {
     return new SequenceCounters(entries);
   }
@@ -388,6 +394,7 @@ public final class Catalog implements AutoCloseable {
       loads.lookUp(List.of(load.label())).checkCanRecord(load.label());
     }
     List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
+    alongside.addAll(AuditLog.store(request.audit()));
     if (change.restores()) {
       alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
     }
@@ -490,6 +497,7 @@ public final class Catalog implements AutoCloseable {
     trimVersions(SPARE_VERSIONS);
     EarlyChunks.sweep(entries, versions.head().value().getVersion());
     loads.keepLast(REMEMBERED_LOADS);
+    audit.archive();
     long firstOpenId = leases.firstOpenId();
     sequences().forgetDropped(firstOpenId, latest(), this::retention);
   }

@@ -10,21 +10,32 @@ import java.util.List;
  *     to the load that follows it
  * @param digest any text that the client wants to be stored with the label, or null
  * @param tables the lasting ids of the tables whose rows it changes
+ * @param audit the records of {@code system.audit} that commit with it
  */
 public record LoadRequest(
-    String label, boolean recordsLabel, String user, String digest, List<Long> tables, long rows) {
+    String label,
+    boolean recordsLabel,
+    String user,
+    String digest,
+    List<Long> tables,
+    long rows,
+    List<AuditEvent> audit) {
   public static final LoadRequest UNLABELLED = of(null);
 
   /** Returns the request of a load that belongs to no user. The label may be null. */
   public static LoadRequest of(String label) {
-    return new LoadRequest(label, true, null, null, List.of(), 0);
+    return new LoadRequest(label, true, null, null, List.of(), 0, List.of());
   }
 
   public LoadRequest withTables(List<Long> ids) {
-    return new LoadRequest(label, recordsLabel, user, digest, ids, rows);
+    return new LoadRequest(label, recordsLabel, user, digest, ids, rows, audit);
   }
 
   public LoadRequest withRows(long count) {
-    return new LoadRequest(label, recordsLabel, user, digest, tables, count);
+    return new LoadRequest(label, recordsLabel, user, digest, tables, count, audit);
+  }
+
+  public LoadRequest withAudit(List<AuditEvent> events) {
+    return new LoadRequest(label, recordsLabel, user, digest, tables, rows, events);
   }
 }

@@ -104,9 +104,9 @@ final class ProtectionMessages {
   }
 
   /** A stored constant has the name of ours, after a prefix of one word. */
-  private static <E extends Enum<E>> E constant(Class<E> type, Enum<?> stored) {
+  static <E extends Enum<E>> E constant(Class<E> type, Enum<?> stored) {
     return Enums.getIfPresent(type, stored.name().substring(stored.name().indexOf('_') + 1))
         .toJavaUtil()
-        .orElseThrow(() -> EntryFormat.unknown("a grant or a policy"));
+        .orElseThrow(() -> EntryFormat.unknown("a grant, a policy or an audit record"));
   }
 }

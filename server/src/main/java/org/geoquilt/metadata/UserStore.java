@@ -3,6 +3,7 @@ package org.geoquilt.metadata;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -145,19 +146,26 @@ public final class UserStore {
    *
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
    */
-  public void update(UnaryOperator<Accounts> decide) {
-    CatalogEntries.retryUntil(() -> entries.catchUp() && tryUpdate(decide));
+  public void update(String author, String role, UnaryOperator<Accounts> decide) {
+    CatalogEntries.retryUntil(
+        () -> entries.catchUp() && tryUpdate(new AccountChanges(author, role), decide));
   }
 
-  private boolean tryUpdate(UnaryOperator<Accounts> decide) {
+  /** Makes a change that no user asked for, such as that of {@code reset-password}. */
+  public void update(UnaryOperator<Accounts> decide) {
+    update("", "", decide);
+  }
+
+  private boolean tryUpdate(AccountChanges audit, UnaryOperator<Accounts> decide) {
     Optional<CatalogEntries.Read<CatalogProto.Accounts>> old =
         entries.read(ACCOUNTS, CatalogProto.Accounts.parser());
-    Accounts next =
-        decide.apply(
-            old.map(read -> AccountMessages.accounts(read.value())).orElseGet(Accounts::none));
-    return switch (entries
-        .store()
-        .apply(operations(old.map(CatalogEntries.Read::revision), next))) {
+    Accounts before =
+        old.map(read -> AccountMessages.accounts(read.value())).orElseGet(Accounts::none);
+    Accounts next = decide.apply(before);
+    List<StoreOperation> steps =
+        new ArrayList<>(operations(old.map(CatalogEntries.Read::revision), next));
+    steps.addAll(AuditLog.store(audit.between(before, next)));
+    return switch (entries.store().apply(steps)) {
       case APPLIED -> true;
       case REFUSED -> false;
       case UNKNOWN ->

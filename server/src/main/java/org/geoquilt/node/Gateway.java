@@ -13,6 +13,7 @@ import org.geoquilt.cluster.replication.ChangeLogService;
 import org.geoquilt.cluster.warmup.GatewayWarmUp;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
+import org.geoquilt.metadata.AuditLog;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
@@ -80,6 +81,7 @@ public final class Gateway {
           return true;
         });
     node.repeat("follow the users", USERS_PAUSE, catalog.users()::refresh);
+    node.repeatRarely("store audit records", AuditLog.FLUSH_PAUSE, catalog.audit()::flush);
     QueryDriver driver =
         new QueryDriver(
             node.name(),

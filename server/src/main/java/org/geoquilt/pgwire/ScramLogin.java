@@ -40,6 +40,7 @@ final class ScramLogin {
     ScramExchange exchange = new ScramExchange(claim.user().verifier(), channel);
     writer.challenge(exchange.challenge(first.string(), first.sizedString()));
     Optional<String> proof = exchange.conclude(response(input).rest());
+    claim.audit(catalog, address, proof.isPresent());
     services.logins().settle(address, name, proof.isPresent());
     writer.proof(proof.orElseThrow(claim::refusal));
     return new AccessControl(catalog, claim.user());

@@ -131,7 +131,8 @@ class EarlierBackupTest extends RestoreFixture {
             + " select * , 'mine' as note from system . definitions where name = 'v'");
     restore();
     trip.run(backup.resolve("again"));
-    assertThat(sql.run("SELECT kind, name, note FROM v")).containsExactly("view|v|mine", "rights|v|mine");
+    assertThat(sql.run("SELECT kind, name, note FROM v"))
+        .containsExactly("view|v|mine", "rights|v|mine");
     assertThat(sql.failure("SELECT types FROM v")).isEqualTo("42703");
   }
 

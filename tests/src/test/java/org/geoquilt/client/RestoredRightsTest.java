@@ -1,21 +1,26 @@
 package org.geoquilt.client;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.geoquilt.node.TestCluster;
-import java.util.List;
-import java.sql.SQLException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.geoquilt.session.SqlClient;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Checks that a backup and a restore keep owners, groups, grants and policies. */
 class RestoredRightsTest {
   @Test
   void testRightsSurviveRestoreIntoNewCluster(@TempDir Path directory) throws Exception {
     List<String> saved;
-    try (TestCluster cluster = new TestCluster(3); SqlClient sql = new SqlClient(cluster.connect())) {
-      sql.run("CREATE ROLE ann; CREATE ROLE team; GRANT team TO ann; CREATE ROLE bob; CREATE ROLE cy NOINHERIT BYPASSRLS");
-      sql.run("""
+    try (TestCluster cluster = new TestCluster(3);
+        SqlClient sql = new SqlClient(cluster.connect())) {
+      sql.run(
+          "CREATE ROLE ann; CREATE ROLE team; GRANT team TO ann; CREATE ROLE bob; CREATE ROLE cy NOINHERIT BYPASSRLS");
+      sql.run(
+          """
           CREATE SCHEMA birds AUTHORIZATION bob; REVOKE USAGE ON SCHEMA public FROM PUBLIC;
           SET ROLE bob; SET search_path = birds; GRANT USAGE ON SCHEMA birds TO team;
           ALTER DEFAULT PRIVILEGES IN SCHEMA birds GRANT USAGE ON SEQUENCES TO team;
@@ -37,10 +42,12 @@ class RestoredRightsTest {
       saved = rights(sql);
       trip.backUp(directory.resolve("backup"));
     }
-    try (TestCluster cluster = new TestCluster(3); SqlClient sql = new SqlClient(cluster.connect())) {
+    try (TestCluster cluster = new TestCluster(3);
+        SqlClient sql = new SqlClient(cluster.connect())) {
       new RoundTrip(cluster, sql).restore(directory.resolve("backup"));
       assertThat(rights(sql)).isEqualTo(saved);
-      assertThat(sql.run("SELECT rolinherit, rolbypassrls FROM pg_roles WHERE rolname = 'cy'")).containsExactly("f|t");
+      assertThat(sql.run("SELECT rolinherit, rolbypassrls FROM pg_roles WHERE rolname = 'cy'"))
+          .containsExactly("f|t");
       sql.run("SET ROLE ann");
       assertThat(sql.run("SELECT id FROM birds.nests ORDER BY id")).containsExactly("1", "3");
       assertThat(sql.run("TABLE birds.total")).containsExactly("3");
@@ -50,6 +57,7 @@ class RestoredRightsTest {
   }
 
   private static List<String> rights(SqlClient sql) throws SQLException {
-    return sql.run("SELECT sql FROM system.definitions WHERE kind IN ('rights', 'schema rights', 'membership') ORDER BY 1");
+    return sql.run(
+        "SELECT sql FROM system.definitions WHERE kind IN ('rights', 'schema rights', 'membership') ORDER BY 1");
   }
 }

@@ -322,21 +322,32 @@ class ConsoleTest {
       assertThat(call(wrong, target, body).statusCode()).isEqualTo(401);
     }
     run("DROP USER IF EXISTS guest; CREATE USER guest PASSWORD 'g'");
-    assertThat(call(basic("guest", "g"), target, body).body()).asString(UTF_8).contains(target.equals("tables") ? "\"tables\":[]" : "42501"); }
+    assertThat(call(basic("guest", "g"), target, body).body())
+        .asString(UTF_8)
+        .contains(target.equals("tables") ? "\"tables\":[]" : "42501");
+  }
 
   @Test
   void testMapShowsNoHiddenRowOrExtent() throws IOException {
     run("CREATE USER ann PASSWORD 'a' IN ROLE reader");
-    run("""
+    run(
+        """
         CREATE TABLE nests (bird text, geom geometry(Point, 4326));
         INSERT INTO nests VALUES ('wren', ST_Point(1, 1, 4326)), ('osprey', ST_Point(43.21, 43.21, 4326));
         ALTER TABLE nests ENABLE ROW LEVEL SECURITY; CREATE POLICY common ON nests USING (bird = 'wren')
         """);
     String ann = basic("ann", "a");
     try {
-      assertThat(call(ann, "tables", null).body()).asString(UTF_8).contains("\"nests\",\"rows\":-1").doesNotContain("43.2");
-      assertThat(call(ann, "tile?id=1&table=nests&z=0&x=0&y=0", null).body()).asString(UTF_8).contains("wren").doesNotContain("osprey");
-      assertThat(json(new String(call(ann, "system?table=tiles", null).body(), UTF_8)).get("rows")).isEmpty();
+      assertThat(call(ann, "tables", null).body())
+          .asString(UTF_8)
+          .contains("\"nests\",\"rows\":-1")
+          .doesNotContain("43.2");
+      assertThat(call(ann, "tile?id=1&table=nests&z=0&x=0&y=0", null).body())
+          .asString(UTF_8)
+          .contains("wren")
+          .doesNotContain("osprey");
+      assertThat(json(new String(call(ann, "system?table=tiles", null).body(), UTF_8)).get("rows"))
+          .isEmpty();
     } finally {
       run("DROP TABLE nests");
     }

@@ -232,7 +232,9 @@ class SmallAnswersTest {
   void aCastOfAnArrayLeavesTheCatalogsReadable() throws SQLException {
     client.run("CREATE TABLE rounded AS SELECT ARRAY[1.25]::numeric(4, 1)[] AS a");
     assertThat(client.run("TABLE rounded")).containsExactly("{1.3}");
-    assertThat(client.run("SELECT sql FROM system.definitions WHERE (kind, name) = ('table', 'rounded')"))
+    assertThat(
+            client.run(
+                "SELECT sql FROM system.definitions WHERE (kind, name) = ('table', 'rounded')"))
         .containsExactly("CREATE TABLE \"rounded\" (\"a\" numeric[])");
     assertThat(client.failure("CREATE TABLE declared (a numeric(4, 1)[])")).isEqualTo("0A000");
   }

@@ -53,6 +53,7 @@ public final class StatementRights {
   private final Source source;
   private final Map<Need, CatalogObject> needs = new ConcurrentHashMap<>();
   private final Set<Long> auditedReads = new HashSet<>();
+  private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
   private boolean conceals;
   private boolean appliesPolicies;
@@ -168,9 +169,9 @@ public final class StatementRights {
     needs.putAll(Maps.filterKeys(other.needs, need -> need.privilege() != Privilege.SELECT));
   }
 
-  /** Returns the oids of the relations that it reads and whose reads are audited. */
-  public Set<Long> auditedReads() {
-    return Set.copyOf(auditedReads);
+  /** Returns the oids of the audited relations that it reads, but for those returned before. */
+  public List<Long> takeAuditedReads() {
+    return auditedReads.stream().filter(recordedReads::add).toList();
   }
 
   void noteConcealedData() {

@@ -9,6 +9,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.memory.Quota;
@@ -67,6 +68,11 @@ public final class AccessControl {
 
   public RoleGraph roles() {
     return catalog.users().roles();
+  }
+
+  /** Returns the audit record of something that this login does now. */
+  public AuditEvent event(AuditEvent.Kind kind, String action, String object, String detail) {
+    return AuditEvent.of(kind, name, role, action, object, detail);
   }
 
   /** Fails unless the user may SET ROLE to this one. */

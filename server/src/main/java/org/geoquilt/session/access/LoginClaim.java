@@ -1,7 +1,9 @@
 package org.geoquilt.session.access;
 
+import java.net.InetAddress;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.User;
 
@@ -32,5 +34,22 @@ public record LoginClaim(String name, User user, boolean current) {
                 + "\" cannot be checked: the catalog cannot be reached",
             "Try another gateway.",
             null);
+  }
+
+  /**
+   * Records the attempt. A name that is no user's is left out, since it may be a mistyped password.
+   */
+  public void audit(Catalog catalog, InetAddress from, boolean proved) {
+    String known = catalog.users().roles().exists(name) ? name : "";
+    catalog
+        .audit()
+        .note(
+            AuditEvent.of(
+                AuditEvent.Kind.LOGIN,
+                known,
+                known,
+                proved ? "LOGIN" : "FAILED LOGIN",
+                "",
+                from.getHostAddress()));
   }
 }

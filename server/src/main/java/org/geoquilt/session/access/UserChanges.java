@@ -233,6 +233,8 @@ public final class UserChanges {
   /** The author's right is checked on the very accounts that are replaced. */
   public void commit() {
     users.update(
+        access.name(),
+        access.role(),
         latest -> {
           access.check(
               new RoleGraph(latest),

@@ -78,6 +78,10 @@ public final class DdlStatements {
   }
 
   public StatementResult run(Statement.Definition statement) {
+    return new DefinitionAudit(context).record(statement, () -> define(statement));
+  }
+
+  private StatementResult define(Statement.Definition statement) {
     new DefinitionRights(context).check(statement);
     return switch (statement) {
       case Statement.ChangeRights change -> new RightsStatements(context, names).run(change);
@@ -108,7 +112,7 @@ public final class DdlStatements {
           new SchemaStatements(context, drops(), notices).run(change);
       case Statement.Temporary(Statement.Definition creation) -> {
         temporary = true;
-        yield run(creation);
+        yield define(creation);
       }
     };
   }
@@ -126,6 +130,10 @@ public final class DdlStatements {
   }
 
   public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
+    return new DefinitionAudit(context).record(step, () -> restoreStep(step, checkpoint));
+  }
+
+  private StatementResult restoreStep(Statement.Restoration step, Runnable checkpoint) {
     context.transaction().load("a restore").noteRestore();
 
     return switch (step) {

@@ -48,6 +48,7 @@ public final class Transaction implements AutoCloseable {
   private final SessionMemory memory;
   private final LoadQueries queries;
   private final TransactionLabel label;
+  private final TransactionAudit audit;
   private Instant started = Instant.now();
   private boolean hadStatement;
 
@@ -81,6 +82,7 @@ public final class Transaction implements AutoCloseable {
     this.memory = memory;
     this.services = services;
     this.settings = settings;
+    audit = new TransactionAudit(access);
     label = new TransactionLabel(services.catalog(), settings);
     snapshots =
         new TransactionSnapshots(
@@ -92,6 +94,10 @@ public final class Transaction implements AutoCloseable {
 
   public AccessControl access() {
     return access;
+  }
+
+  public TransactionAudit audit() {
+    return audit;
   }
 
   public TransactionRights rights() {
@@ -222,6 +228,7 @@ public final class Transaction implements AutoCloseable {
   public Load load(String command) {
     requireWritable(command);
     requireOneKind(userChanges);
+    audit.begin(command);
     Snapshot base = snapshots.current();
     if (load == null) {
       load = services.loader().begin(base, settings.loadLabel());
@@ -270,6 +277,8 @@ public final class Transaction implements AutoCloseable {
    */
   public void commitBy(String command, List<TableName> tables, Consumer<LoadRequest> commit) {
     label.noteRowsOf(tables);
+    audit.begin(command);
+    tables.forEach(audit::noteRowsOf);
     soleCommand = command;
     soleCommit = commit;
   }
@@ -294,7 +303,9 @@ public final class Transaction implements AutoCloseable {
    */
   public void noteRowsOf(Schema schema, String table) {
     if (!schema.isTemporary()) {
-      label.noteRowsOf(List.of(new TableName(schema.name(), table)));
+      TableName name = new TableName(schema.name(), table);
+      label.noteRowsOf(List.of(name));
+      audit.noteRowsOf(name);
     }
   }
 
@@ -395,6 +406,7 @@ public final class Transaction implements AutoCloseable {
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = label.savepoint();
+    Runnable ofAudit = audit.savepoint();
     Runnable ofCopied = copied.savepoint();
     return () -> {
       if (Objects.equals(load, loadThen)) {
@@ -406,6 +418,7 @@ public final class Transaction implements AutoCloseable {
       userChanges = usersThen;
       ofUsers.run();
       ofLabel.run();
+      ofAudit.run();
       ofCopied.run();
       // The next statement must not lag, since the load is back at an earlier snapshot.
       appendedTo.clear();
@@ -429,7 +442,8 @@ public final class Transaction implements AutoCloseable {
         services.catalog().checkNotCommitted(label.name());
         userChanges.commit();
       } else if (soleCommit != null) {
-        soleCommit.accept(label.request(access.name(), _ -> Optional.empty()));
+        soleCommit.accept(
+            label.request(access.name(), _ -> Optional.empty()).withAudit(audit.events()));
       } else if (load != null) {
         commitLoad();
       }
@@ -451,7 +465,7 @@ public final class Transaction implements AutoCloseable {
       load.guardDrops();
       copied.guard(load);
     }
-    LoadRequest request = label.request(access.name(), this::oidOf);
+    LoadRequest request = label.request(access.name(), this::oidOf).withAudit(audit.events());
     String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
       LoadRecord stored = load.commit(request, queries);

@@ -111,7 +111,8 @@ final class TransactionLabel {
         name() == null
             ? List.of()
             : targets.stream().flatMap(target -> oids.apply(target).stream()).distinct().toList();
-    return new LoadRequest(name(), changesRows(), user, settings.loadDigest(), changed, 0);
+    return new LoadRequest(
+        name(), changesRows(), user, settings.loadDigest(), changed, 0, List.of());
   }
 
   /**

@@ -24,6 +24,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.optimizer.distribution.ResultShard;
@@ -44,6 +45,7 @@ import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.system.AuditView;
 import org.geoquilt.session.system.ConfigFunctions;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
@@ -73,7 +75,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   /** The system tables that show an administrator more than others. */
   private static final Set<String> PRIVILEGED =
-      Set.of("system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
+      Set.of("system.audit", "system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
 
   private final GatewayServices services;
   private final Settings settings;
@@ -223,6 +225,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return services.catalog().sequences().positions(List.of(sequence)).getFirst();
   }
 
+  /** Returns what the client sent, which never holds a password. */
+  public String text() {
+    return text;
+  }
+
   public SessionMemory memory() {
     return memory;
   }
@@ -351,6 +358,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       own.add(PgSettings.view(settings));
       own.add(
           new ProducersView(services.catalog().loadRecords().producers(), this::allTables).view());
+      own.add(new AuditView(services.catalog().audit(), transaction.access()).view());
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(
@@ -414,6 +422,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (rights.appliesPolicies() && settings.refusesRowSecurity()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "query would be affected by row-level security policy");
+    }
+    for (long oid : rights.takeAuditedReads()) {
+      String name = names().fullName(snapshot().namespace().relation(oid).orElseThrow()).toString();
+      services
+          .catalog()
+          .audit()
+          .note(transaction.access().event(AuditEvent.Kind.READ, "SELECT", name, ""));
     }
     Plan plan =
         config.wereCalled() ? new ConfigHoisting(this::run, !declaring).apply(given) : given;

@@ -29,8 +29,8 @@ import org.geoquilt.sql.tree.TableName;
  * @param exists tells which roles a restore will find. A role may have been dropped since the
  *     snapshot was taken
  */
-record RightsDump(Namespace namespace, Predicate<String> exists) {
-  List<String> of(Schema schema) {
+public record RightsDump(Namespace namespace, Predicate<String> exists) {
+  public List<String> of(Schema schema) {
     String name = "SCHEMA " + Quoting.name(schema.name());
     List<String> statements = new ArrayList<>();
     if (!schema.equals(Schema.PUBLIC)) {
@@ -53,7 +53,7 @@ record RightsDump(Namespace namespace, Predicate<String> exists) {
     return statements;
   }
 
-  List<String> of(Relation relation) {
+  public List<String> of(Relation relation) {
     String name = new TableName(namespace.schemaOf(relation).name(), relation.name()).sql();
     List<String> statements = new ArrayList<>();
     if (!(relation instanceof Sequence sequence && sequence.ownedBy().isPresent())) {

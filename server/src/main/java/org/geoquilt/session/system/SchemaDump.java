@@ -210,7 +210,9 @@ public record SchemaDump(
   private static void add(Table table, Namespace namespace, Set<Long> met, List<Table> ordered) {
     if (met.add(table.oid())) {
       // A table needs nothing first, since its policies are restored after all relations.
-      table.dependencies().stream().filter(_ -> table.view().isPresent()).sorted()
+      table.dependencies().stream()
+          .filter(_ -> table.view().isPresent())
+          .sorted()
           .flatMap(oid -> namespace.table(oid).stream())
           .forEach(used -> add(used, namespace, met, ordered));
       ordered.add(table);

@@ -1,0 +1,222 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * The records of {@code system.audit}. A change stores its records as a <em>batch</em> in the very
+ * transaction of the metadata store that commits it. Logins and reads commit nothing, so a gateway
+ * gathers them and stores a batch every few seconds. The controller moves batches into numbered
+ * <em>pages</em> of one kind each, and drops the oldest pages. Thread-safe.
+ */
+public final class AuditLog {
+  /** A gateway that crashes loses the records of logins and reads from so long before. */
+  public static final Duration FLUSH_PAUSE = Duration.ofSeconds(3);
+
+  private static final String BATCH = "audit-batch-";
+  private static final String PAGE = "audit-page-";
+  private static final int PAGE_BYTES = 64 << 10;
+  private static final int PAGES_OF_A_KIND = 16;
+
+  /** A batch must fit into a commit, so the records beyond this size are abridged. */
+  private static final int BATCH_BYTES = 128 << 10;
+
+  private static final int BATCHES_A_MOVE = 500;
+  private static final int MAX_UNSAVED = 10_000;
+
+  private final CatalogEntries entries;
+  private final Map<Object, AuditEvent> unsaved = new LinkedHashMap<>();
+
+  AuditLog(CatalogEntries entries) {
+    this.entries = entries;
+  }
+
+  /** Returns the step that stores the records, or no step if there are none. */
+  static List<StoreOperation> store(List<AuditEvent> events) {
+    List<AuditEvent> whole = new ArrayList<>();
+    Map<Object, AuditEvent> abridged = new LinkedHashMap<>();
+    long bytes = 0;
+    for (AuditEvent event : AuditEvent.fold(events)) {
+      bytes += event.message().getSerializedSize();
+      if (bytes <= BATCH_BYTES) {
+        whole.add(event);
+      } else {
+        abridged.merge(
+            List.of(event.kind(), event.user(), event.role(), event.action()),
+            event.abridged(),
+            AuditEvent::plus);
+      }
+    }
+    whole.addAll(abridged.values());
+    return whole.isEmpty()
+        ? List.of()
+        : List.of(new StoreOperation.Create(path(BATCH + UUID.randomUUID()), encode(whole), false));
+  }
+
+  /** Keeps the record of a login or a read until the next {@link #flush}. */
+  public synchronized void note(AuditEvent event) {
+    AuditEvent kept = unsaved.size() < MAX_UNSAVED ? event : event.abridged();
+    unsaved.merge(kept.foldingKey(), kept, AuditEvent::plus);
+  }
+
+  /**
+   * Stores what has been noted. If that may have failed, the records are kept for the next call.
+   */
+  public void flush() {
+    List<AuditEvent> events = takeUnsaved();
+    boolean saved = false;
+    try {
+      saved = events.isEmpty() || entries.apply(store(events));
+    } finally {
+      if (!saved) {
+        events.forEach(this::note);
+      }
+    }
+  }
+
+  private synchronized List<AuditEvent> takeUnsaved() {
+    List<AuditEvent> events = List.copyOf(unsaved.values());
+    unsaved.clear();
+    return events;
+  }
+
+  /** Returns the records, oldest first, with those of every change that ended before this call. */
+  public List<AuditEvent> all() {
+    flush();
+    CatalogEntries.retryUntil(entries::catchUp);
+    return CatalogEntries.retry(this::tryToRead);
+  }
+
+  /**
+   * Batches are read after pages. If one has gone by then, it may or may not have been in those.
+   */
+  private Optional<List<AuditEvent>> tryToRead() {
+    List<String> names = entries.store().list(CatalogEntries.NOTES);
+    List<AuditEvent> events = new ArrayList<>();
+    for (String name : Iterables.concat(startingWith(PAGE, names), startingWith(BATCH, names))) {
+      Optional<CatalogProto.AuditPage> page =
+          entries.value(path(name), CatalogProto.AuditPage.parser());
+      if (page.isEmpty()) {
+        return Optional.empty();
+      }
+      events.addAll(eventsOf(page.get()));
+    }
+    events.sort(Comparator.comparing(AuditEvent::first));
+    return Optional.of(AuditEvent.fold(events));
+  }
+
+  /**
+   * Moves the batches into pages. What another writer gets in the way of waits for the next call.
+   */
+  void archive() {
+    List<String> moving = new ArrayList<>();
+    List<AuditEvent> events = new ArrayList<>();
+    long bytes = 0;
+    for (String name : startingWith(BATCH, entries.store().list(CatalogEntries.NOTES))) {
+      CatalogProto.AuditPage batch =
+          entries
+              .value(path(name), CatalogProto.AuditPage.parser())
+              .orElse(CatalogProto.AuditPage.getDefaultInstance());
+      moving.add(name);
+      events.addAll(eventsOf(batch));
+      bytes += batch.getSerializedSize();
+      if (bytes > PAGE_BYTES || moving.size() == BATCHES_A_MOVE) {
+        move(moving, events);
+        moving.clear();
+        events.clear();
+        bytes = 0;
+      }
+    }
+    if (!moving.isEmpty()) {
+      move(moving, events);
+    }
+  }
+
+  private void move(List<String> batches, List<AuditEvent> events) {
+    List<String> names = entries.store().list(CatalogEntries.NOTES);
+    List<StoreOperation> steps = new ArrayList<>();
+    batches.forEach(name -> steps.add(new StoreOperation.Delete(path(name), StoreOperation.ANY)));
+    events.stream()
+        .sorted(Comparator.comparing(AuditEvent::first))
+        .collect(Collectors.groupingBy(AuditEvent::kind))
+        .forEach((kind, ofKind) -> steps.addAll(append(PAGE + kind + "-", ofKind, names)));
+    entries.apply(steps);
+  }
+
+  /** Returns the steps that add records to the last page of a kind, and begin more as it fills. */
+  private List<StoreOperation> append(String prefix, List<AuditEvent> added, List<String> names) {
+    List<Long> numbers =
+        startingWith(prefix, names).stream()
+            .map(name -> Long.valueOf(name.substring(prefix.length())))
+            .sorted()
+            .toList();
+    long last = numbers.isEmpty() ? 0 : numbers.getLast();
+    var open = entries.read(path(prefix + last), CatalogProto.AuditPage.parser());
+    List<List<AuditEvent>> pages =
+        paginate(
+            AuditEvent.fold(
+                Stream.concat(
+                        open.stream().flatMap(page -> eventsOf(page.value()).stream()),
+                        added.stream())
+                    .toList()));
+    List<StoreOperation> steps = new ArrayList<>();
+    for (int at = 0; at < pages.size(); at++) {
+      String path = path(prefix + (last + at));
+      steps.add(
+          at == 0 && open.isPresent()
+              ? new StoreOperation.Replace(path, encode(pages.get(at)), open.get().revision())
+              : new StoreOperation.Create(path, encode(pages.get(at)), false));
+    }
+    numbers.stream()
+        .filter(number -> number < last + pages.size() - PAGES_OF_A_KIND)
+        .forEach(
+            number ->
+                steps.add(new StoreOperation.Delete(path(prefix + number), StoreOperation.ANY)));
+    return steps;
+  }
+
+  private static List<List<AuditEvent>> paginate(List<AuditEvent> events) {
+    List<List<AuditEvent>> pages = new ArrayList<>();
+    long bytes = PAGE_BYTES;
+    for (AuditEvent event : events) {
+      if (bytes >= PAGE_BYTES) {
+        pages.add(new ArrayList<>());
+        bytes = 0;
+      }
+      pages.getLast().add(event);
+      bytes += event.message().getSerializedSize();
+    }
+    return pages;
+  }
+
+  private static List<String> startingWith(String prefix, List<String> names) {
+    return names.stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  private static String path(String name) {
+    return CatalogEntries.path(CatalogEntries.NOTES, name);
+  }
+
+  private static List<AuditEvent> eventsOf(CatalogProto.AuditPage page) {
+    return page.getEventsList().stream().map(AuditEvent::of).toList();
+  }
+
+  private static byte[] encode(List<AuditEvent> events) {
+    return CatalogEntries.encode(
+        CatalogProto.AuditPage.newBuilder()
+            .addAllEvents(Lists.transform(events, AuditEvent::message))
+            .build());
+  }
+}
