@@ -14,6 +14,7 @@ import re
 from .accounts import account_violations
 from .labels import label_violations
 from .ledger import ledger_violations
+from .policies import policy_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
 from .savepoints import savepoint_violations
@@ -34,6 +35,7 @@ MORE_ERRORS = {
     "transfer": [IN_DOUBT, CONFLICT],
     "registration": [IN_DOUBT],
     "draw": [IN_DOUBT],
+    "policy": [IN_DOUBT, CONFLICT],
     "refresh": [IN_DOUBT, CONFLICT],
     "save": [IN_DOUBT, CONFLICT],
     "probe": [IN_DOUBT, *DENIALS],
@@ -65,7 +67,7 @@ class Verdict:
         self._check_restarts()
         self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
         self.violations += [*label_violations(self.events), *sickness_violations(self.events, timed)]
-        for violations in (saving_violations, account_violations, savepoint_violations, sequence_violations):
+        for violations in (saving_violations, account_violations, savepoint_violations, sequence_violations, policy_violations):
             self.violations += violations(self.events)
 
     def _violated(self, promise, **evidence):
@@ -197,6 +199,7 @@ class Verdict:
     def _check_restarts(self):
         kinds = ("query", "ledger", "load", "share", "entry", "claim", "increment", "tally", "refresh")
         kinds += ("save", "saved", "reading", "transfer", "accounts", "registration", "permits", "draw", "tickets")
+        kinds += ("policy", "sight", "records")
         failed = [event for kind in kinds for event in self.events[kind] if event["error"] and not _own_doing(event)]
         for roll, event in itertools.product(self.events["rolled"], failed):
             if roll["begin"] < event["begin"] and event["end"] < roll["end"] and not _was_away(roll, event):

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import atlas, fieldwork, streams
 from .accounts import Tellers
 from .console import Console
+from .policies import Gamekeeper
 from .queries import EXCHANGED, FORCED, QUERIES
 from .rights import Warden
 from .savepoints import Registrar
@@ -46,7 +47,7 @@ class Workload:
             roles += [self._tracker, self._scanner]
         if clients.questions:
             roles += [self._late_writer, self._field_saver] + [self._fieldworker] * fieldwork.ANALYSTS
-        roles += [self._tellers, self._registrar, self._drawers]
+        roles += [self._tellers, self._registrar, self._drawers, self._gamekeeper]
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
     def __enter__(self):
@@ -168,6 +169,9 @@ class Workload:
 
     def _drawers(self, draw):
         self._repeat_once_upgraded(draw, Drawers(self.clients, draw).draw_at_once)
+
+    def _gamekeeper(self, draw):
+        self._repeat_once_upgraded(draw, Gamekeeper(self.clients, draw).change_and_look)
 
     def _repeat_once_upgraded(self, draw, step):
         self._await_upgrade()
