@@ -1,0 +1,63 @@
+# Rights, hidden places and the audit
+
+## The problem
+
+Three roles covered all tables. Every reader saw every nest, an analyst had no space of her own, and every loader could drop any table.
+PostgreSQL's model was the obvious one to take. The work was in where to check, and in what a spatial engine gives away that PostgreSQL does not.
+
+## Where rights are kept
+
+| decision | chosen | what lost, and why |
+|---|---|---|
+| grants and policies | a `Protection` in the object's identity, by column id | As rules of a table they would have merged for free, but schemas and sequences have no rules, and `LIKE INCLUDING ALL` would have copied them |
+| a `GRANT` beside loads | `TableEdit` merges it | Counting it as a change of definition would fail every load in progress |
+| memberships | with the users, outside the versions | In the versions, an old snapshot would keep a role alive. Grants have that problem, so `CurrentRights` takes them from the latest version whenever a statement's snapshot may be older |
+| naming roles | by name | Ids would need a migration of the users. The price is that a `GRANT` can race a `DROP ROLE` and leave a name behind, so `CREATE ROLE` refuses a name that an object still has |
+| what a loader creates | belongs to the role `loader` | With the user as owner, `DROP USER` of any loader would have begun to fail, and a drop cannot reassign tables in the same commit |
+
+## Where they are checked
+
+A statement is still tokens, so `TableAccess` checks each mention of a table as it is translated, and `StatementRights` lists what was needed. That list is checked again when the roles
+change and at the commit. The columns come from Calcite's algebra (`ColumnUses`). I first meant to take them from the pruned plan, but an `UPDATE` carries all old columns without reading them.
+A mention that the analysis does not know counts as reading every column, so a gap refuses too much and never too little.
+
+`WITH CHECK` is a query on each batch of new rows at the gateway. A constraint that workers test would be faster for large writes, but cannot hold a subquery, and `COPY` has no plan to add a filter to.
+One way for all was worth more than that speed, which was not measured.
+
+## The barrier
+
+PostgreSQL keeps every condition that may fail above the barrier. Here nearly every spatial condition may fail, and a table under a fence can no longer be searched where it lies.
+But a scan already tests its terms in order, and before any join. So a barrier over one filtered table dissolves into the first terms of that scan. A spatial term of a policy
+is wrapped in `coalesce`, since the optimiser would otherwise make a join of it, which runs after the reader's terms. Any other barrier stays as a `Fence` that no join crosses.
+
+## What leaked anyway
+
+`HiddenRowsTest` runs each statement on two schemas that differ only in hidden rows, and compares the answers and the errors. I expected it to find expressions evaluated on hidden rows. It found none.
+It found this, in 8 of its 12 ways to hide rows:
+
+    SELECT count(*) FROM nests n JOIN mine m ON ST_Intersects(n.geom, m.geom) WHERE 1 / (m.id - m.id) = 0 AND n.geom && <window>
+
+The analyst's own rows raise the error, but only if a hidden row is near. There were two causes.
+
+1. The gateway pruned the window by the table's extent and footprint, and sent no task. `Concealment` now plans as if such a table had rows everywhere. It drops the column statistics too, since a join's order can be told in the same way. That mended half of the failures.
+2. A worker evaluates a side's filter only where the probing segment has rows. Deferring that until a probe has passed its own filter would undo the runtime filters, which go from the shapes to the points.
+   Swallowing the error would be a wrong answer. So `EagerErrors` evaluates such a side once in full beforehand. Sides whose expressions cannot fail cost nothing.
+
+Two more were found by reading. Rows come in Hilbert order, so a blurred row between two exact ones is located by its neighbours, and even by which of two errors comes first. Hence the sort under a view that hides places.
+And `system.tiles`, the count of workers in `system.queries` and result shards all depend on where rows lie.
+
+## What a policy costs
+
+MIXTABLE
+
+## The audit
+
+| option | verdict |
+|---|---|
+| a stored table | Each small load would write a second part, and changes of users cannot commit with tables |
+| fields in the load's record | Those records are trimmed within minutes under a feed, and labelled ones are kept for good |
+| **one more entry in the commit's own transaction**, which the controller folds into pages | Chosen. It is atomic, and adds no write |
+
+At 200 loads a second no bounded log could keep single records, so writes, reads and logins are counted by the hour. Each kind has its own room, so a flood of logins cannot displace a `GRANT`.
+A user who may create objects can still displace old records of definitions and rights. Records of definitions come from comparing the catalog before and after a statement, and those of users
+from comparing the accounts, which is why none can hold a password.
