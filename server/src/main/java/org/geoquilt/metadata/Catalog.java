@@ -375,8 +375,14 @@ public final class Catalog implements AutoCloseable {
                   .flatMap(
                       change -> {
                         CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
-                        return sendAndEnd(
-                            commit, lease, change, loads.storeEpoch(commit.version(), requests));
+                        List<StoreOperation> alongside =
+                            new ArrayList<>(loads.storeEpoch(commit.version(), requests));
+                        alongside.addAll(
+                            AuditLog.store(
+                                requests.values().stream()
+                                    .flatMap(each -> each.audit().stream())
+                                    .toList()));
+                        return sendAndEnd(commit, lease, change, alongside);
                       });
             })
         .version();

@@ -131,7 +131,8 @@ final class Client implements LoadPreparation {
         writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
         writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       }
-      LoadRequest request = new LoadRequest(label, true, null, Long.toString(load), List.of(), 0);
+      LoadRequest request =
+          new LoadRequest(label, true, null, Long.toString(load), List.of(), 0, List.of());
       referee.acknowledged(
           label,
           load,
