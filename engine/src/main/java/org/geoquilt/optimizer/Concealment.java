@@ -15,16 +15,17 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 
 /**
- * Hides from the optimiser where the rows of {@linkplain Scan#CONCEALED concealed} tables lie, and
- * which values they have. A reader can tell plans apart: a condition that always fails shows
- * whether any task ran. If a window were pruned by a table's extent, that would locate its hidden
- * rows.
+ * Hides from the optimiser where the rows of {@linkplain Scan#CONCEALED concealed} tables lie. A
+ * reader can tell plans apart: a condition that always fails shows whether any task ran. If a
+ * window were pruned by a table's extent, that would locate its hidden rows.
  */
 final class Concealment {
   private static final Box LON_LAT = new Box(-180, -90, 180, 90);
 
   /** It reaches past any map in metres. */
   private static final Box PROJECTED = new Box(-0x1p26, -0x1p26, 0x1p26, 0x1p26);
+
+  private static final int ROWS_A_CATEGORY = 100;
 
   private Concealment() {}
 
@@ -38,7 +39,7 @@ final class Concealment {
               table
                   .withCommitted(anywhere(table.committed()))
                   .withPending(table.pending().stream().map(Concealment::anywhere).toList())
-                  .withStatistics(TableStatistics.NONE));
+                  .withStatistics(ofCategories(table)));
     }
     return blind;
   }
@@ -52,6 +53,22 @@ final class Concealment {
   private static CommittedRows anywhere(CommittedRows rows) {
     return new CommittedRows(
         rows.log().anywhere(), rows.count(), rows.everAdded(), widened(rows.geometry()));
+  }
+
+  /**
+   * Keeps the statistics of the columns whose values many rows share. Others may be coordinates.
+   */
+  private static TableStatistics ofCategories(Table table) {
+    TableStatistics all = table.statistics();
+    return new TableStatistics(
+        all.rows(),
+        all.columns().stream()
+            .filter(
+                column ->
+                    all.distribution(column.column(), table.rows())
+                        .filter(values -> values.distinct() * ROWS_A_CATEGORY <= all.rows())
+                        .isPresent())
+            .toList());
   }
 
   private static Part anywhere(Part part) {

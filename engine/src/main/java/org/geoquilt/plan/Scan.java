@@ -1,6 +1,7 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
@@ -16,6 +17,32 @@ public record Scan(long table, String name, List<Integer> columns, List<Type> ty
 
   /** The name of a scan whose reader must learn nothing of the table but the rows that pass. */
   public static final String CONCEALED = "\0concealed";
+
+  private static final Expr FALSE = new Expr.Constant(0L, Type.BOOLEAN);
+
+  /** Returns a term that means the same as the condition, and that no rewrite takes apart. */
+  public static Expr sealed(Expr condition) {
+    return new Expr.Call("coalesce", List.of(condition, FALSE), Type.BOOLEAN);
+  }
+
+  /** Returns the condition of a {@link #sealed} term. */
+  public static Optional<Expr> unsealed(Expr term) {
+    return term instanceof Expr.Call(String function, List<Expr> arguments, _)
+            && function.equals("coalesce")
+            && arguments.size() == 2
+            && arguments.getLast().equals(FALSE)
+        ? Optional.of(arguments.getFirst())
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the first term of the filter, if that is the sealed condition of a policy or a view.
+   */
+  public Optional<Expr> guard() {
+    return name.equals(CONCEALED)
+        ? filter.conjuncts().stream().findFirst().filter(term -> unsealed(term).isPresent())
+        : Optional.empty();
+  }
 
   @Override
   public List<Plan> inputs() {

@@ -56,6 +56,7 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
     List<Expr> arguments = call.arguments();
     return switch (call.function()) {
       case "not" -> translate(arguments.getFirst(), !truth);
+      case "coalesce" -> Scan.unsealed(call).filter(_ -> truth).map(this::translate).orElse(null);
       case "and" -> connective(truth, arguments, truth);
       case "or" -> connective(!truth, arguments, truth);
       case "is_null" -> isNull(arguments.getFirst(), truth);

@@ -23,4 +23,8 @@ record ScanFilter(Scan scan, List<Term> terms, List<KeyCondition> keys, StoredRo
     terms.forEach(term -> KeyCondition.of(scan, term.condition()).ifPresent(keys::add));
     return new ScanFilter(scan, terms, keys, new StoredRows());
   }
+
+  ScanFilter withoutFirstTerm() {
+    return new ScanFilter(scan, terms.subList(1, terms.size()), keys, storedRows);
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
@@ -44,7 +45,7 @@ public sealed class SegmentScan permits SecondaryScan {
   final TaskContext context;
   private final ScanFilter terms;
 
-  /** The rows that {@link StoredTable#deleted} leaves out. */
+  /** The rows that {@link StoredTable#deleted} leaves out, and any {@link HiddenRows}. */
   public final DeletedRows deleted;
 
   private SegmentFilter filter;
@@ -53,12 +54,14 @@ public sealed class SegmentScan permits SecondaryScan {
 
   private SegmentScan(ScanFilter terms, StoredTable table, Split split, TaskContext context) {
     this.scan = terms.scan();
-    this.terms = terms;
     this.table = table;
     this.context = context;
     segment = split.segment();
     ranges = split.ranges();
-    deleted = new DeletedRows(table.deleted(split));
+    BitSet dead = table.deleted(split);
+    Optional<BitSet> unseen = HiddenRows.plusDeleted(dead, scan, segment, context);
+    this.terms = unseen.isPresent() ? terms.withoutFirstTerm() : terms;
+    deleted = new DeletedRows(unseen.orElse(dead));
     isAllOfItsPart = table.isAlone(split);
   }
 

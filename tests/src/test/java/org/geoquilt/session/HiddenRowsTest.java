@@ -301,6 +301,28 @@ class HiddenRowsTest {
     }
   }
 
+  /** After some scans the workers keep the hidden rows of a large segment as a bitmap. */
+  @Test
+  void testPolicyOnLargeSegmentsAgreesWithCondition() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE flock AS SELECT i AS id, i % 200 AS kind, ST_Point(38 + i % 300 / 40.0, 38 + i / 300 / 80.0, 4326) AS geom FROM generate_series(1, 90000) i;
+        GRANT SELECT ON flock TO ann; ALTER TABLE flock ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON flock
+        """);
+    String join =
+        "SELECT o.id, count(*), sum(f.id), max(kind) FROM flock f JOIN few o ON ST_Intersects(f.geom, o.geom) WHERE %s GROUP BY 1 ORDER BY 1";
+    for (String condition : List.of("kind <> 199", "kind < 150", "kind < 9")) {
+      administrator.run("ALTER POLICY p ON flock USING (" + condition + ")");
+      for (int time = 1; time <= 24; time++) {
+        if (time % 12 == 11) {
+          administrator.run("DELETE FROM flock WHERE id % 1000 = " + (time + condition.length()));
+        }
+        assertThat(answer("public", join.formatted("true")))
+            .isEqualTo(administrator.run(join.formatted(condition)).toString());
+      }
+    }
+  }
+
   @Test
   void testCopyObeysPolicy() throws SQLException {
     administrator.run(

@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import org.geoquilt.catalog.statistics.ValueDistribution;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Scan;
 
 /**
  * Selectivity estimation: the share of rows that pass a condition. A column that is compared with
@@ -62,6 +63,7 @@ record Selectivity(IntFunction<Optional<ValueDistribution>> columns) {
       case "is_not_null" -> column(arguments.getFirst()).map(values -> 1 - values.nulls());
       case "=" -> among(arguments).or(() -> among(arguments.reversed()));
       case "in" -> among(arguments);
+      case "coalesce" -> Scan.unsealed(term).map(this::of);
       case "<>" -> among(arguments).or(() -> among(arguments.reversed())).map(equal -> 1 - equal);
       case "not" ->
           isKnown(arguments.getFirst())

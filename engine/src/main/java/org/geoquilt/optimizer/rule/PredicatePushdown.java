@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -124,18 +123,19 @@ public final class PredicatePushdown {
 
   /**
    * A spatial condition with a constant shape would leave the scan's filter to become a join, which
-   * runs after the remaining terms. Inside a {@code coalesce} it means the same, and stays.
+   * runs after the remaining terms. So it is sealed. The terms that cannot fail are sealed
+   * together, as the scan's {@link Scan#guard}.
    */
   private static Plan withTermsKeptInScan(Plan plan) {
     if (!(plan instanceof Scan scan)) {
       return plan.mapInputs(PredicatePushdown::withTermsKeptInScan);
     }
     List<Expr> terms = new ArrayList<>(scan.filter().conjuncts());
-    terms.replaceAll(
-        term ->
-            SpatialCondition.of(term).isEmpty()
-                ? term
-                : Expressions.call("coalesce", term, new Expr.Constant(0L, Type.BOOLEAN)));
+    List<Expr> simple = extract(terms, term -> !Expressions.mayFail(term));
+    terms.replaceAll(term -> SpatialCondition.of(term).isEmpty() ? term : Scan.sealed(term));
+    if (!simple.isEmpty()) {
+      terms.addFirst(Scan.sealed(Expr.and(simple)));
+    }
     return new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(terms));
   }
 
