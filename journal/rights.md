@@ -28,7 +28,7 @@ One way for all was worth more than that speed, which was not measured.
 
 PostgreSQL keeps every condition that may fail above the barrier. Here nearly every spatial condition may fail, and a table under a fence can no longer be searched where it lies.
 But a scan already tests its terms in order, and before any join. So a barrier over one filtered table dissolves into the first terms of that scan. A spatial term of a policy
-is wrapped in `coalesce`, since the optimiser would otherwise make a join of it, which runs after the reader's terms. Any other barrier stays as a `Fence` that no join crosses.
+is sealed in a `coalesce`, since the optimiser would otherwise make a join of it, which runs after the reader's terms. Any other barrier stays as a `Fence` that no join crosses.
 
 ## What leaked anyway
 
@@ -39,7 +39,7 @@ It found this, in 8 of its 12 ways to hide rows:
 
 The analyst's own rows raise the error, but only if a hidden row is near. There were two causes.
 
-1. The gateway pruned the window by the table's extent and footprint, and sent no task. `Concealment` now plans as if such a table had rows everywhere. It drops the column statistics too, since a join's order can be told in the same way. That mended half of the failures.
+1. The gateway pruned the window by the table's extent and footprint, and sent no task. `Concealment` now plans as if such a table had rows everywhere. It drops most column statistics too, since a join's order can be told in the same way. That mended half of the failures.
 2. A worker evaluates a side's filter only where the probing segment has rows. Deferring that until a probe has passed its own filter would undo the runtime filters, which go from the shapes to the points.
    Swallowing the error would be a wrong answer. So `EagerErrors` evaluates such a side once in full beforehand. Sides whose expressions cannot fail cost nothing.
 
@@ -48,7 +48,18 @@ And `system.tiles`, the count of workers in `system.queries` and result shards a
 
 ## What a policy costs
 
-MIXTABLE
+The mix ran as a reader at scale 0.0075, with 3 workers on 4 cores of a busy machine, 4 analysts and no loads. The policy was `species NOT IN (...)`, which hides 0.8% of the sightings.
+Row security was off and on by turns, for 20 to 30 s each. Two pairs of warm-up came before the first and the third row.
+
+| build | queries a second, off / on | ratio |
+|---|---|---|
+| the policy as a filter, and no statistics | 171 / 106, 168 / 111 | 1.52 to 1.61 |
+| the same with `USING (true)`, which leaves only the blind optimiser | 169 / 143 | 1.18 |
+| hidden rows as a bitmap, and statistics of categories | 183 / 171, 194 / 164, 180 / 151, 173 / 154 | 1.07 to 1.19 |
+
+I had guessed that one more packed filter would be nearly free. But any filter takes a scan off its stored totals: the median of `burned_reserves` went from 16 to 38 ms. Deleted rows do not,
+so `HiddenRows` tests a policy once for each segment and adds its rows to the deleted ones. That gave 17 ms. Without statistics `recolonisation` took 55 ms in place of 27, even under `USING (true)`.
+A column with 100 rows for each value is hardly a coordinate, so those statistics stay, and it took 27 ms against 23. The two changes were timed together, and these two queries tell them apart.
 
 ## The audit
 

@@ -73,6 +73,16 @@ class AuditTest {
   }
 
   @Test
+  void testUpsertsAndMergesHaveRecords() throws SQLException {
+    author.run("CREATE TABLE upserted (id int PRIMARY KEY); CREATE TABLE merged (id int)");
+    author.run("INSERT INTO upserted VALUES (1) ON CONFLICT DO NOTHING");
+    author.run(
+        "MERGE INTO merged m USING upserted u ON m.id = u.id WHEN NOT MATCHED THEN INSERT VALUES (u.id)");
+    assertThat(recordsOf("public.upserted")).anyMatch(line -> line.startsWith("data|"));
+    assertThat(recordsOf("public.merged")).anyMatch(line -> line.startsWith("data|"));
+  }
+
+  @Test
   void testUndoneChangesHaveNoRecords() throws SQLException {
     author.run("CREATE TABLE dens (id int)");
     author.run("BEGIN; DROP TABLE dens; ROLLBACK");
@@ -115,6 +125,6 @@ class AuditTest {
 
   /** Logins and reads are stored in the background. */
   private static void assertEventually(String sql, String... rows) {
-    TestCluster.await("the records", () -> auditor.sees(sql, rows));
+    TestCluster.await(() -> auditor.sees(sql, rows));
   }
 }

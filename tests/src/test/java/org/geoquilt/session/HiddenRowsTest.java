@@ -83,6 +83,10 @@ class HiddenRowsTest {
       EXPLAIN ANALYZE SELECT count(*) FROM t JOIN own o ON ST_Intersects(t.geom, o.geom)
       UPDATE t SET id = id WHERE name::int < 0
       DELETE FROM t WHERE id > 5000
+      DELETE FROM t WHERE id > 5000 RETURNING name
+      UPDATE t SET id = id WHERE id > 5000 RETURNING ST_AsText(geom)
+      MERGE INTO t USING own o ON ST_Intersects(t.geom, o.geom) WHEN MATCHED THEN DELETE
+      MERGE INTO t USING few o ON t.id = o.id + 5000 WHEN MATCHED AND name::int > 0 THEN UPDATE SET name = ''
       """
           .lines()
           .toList();
@@ -258,6 +262,21 @@ class HiddenRowsTest {
     assertThat(answer("public", "UPDATE keyed SET id = 1"))
         .contains("duplicate key")
         .doesNotContain("crag");
+  }
+
+  @Test
+  void testConflictWithHiddenRowShowsNothingOfIt() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE upserted (id int PRIMARY KEY, site text); INSERT INTO upserted VALUES (1, 'crag'); GRANT ALL ON upserted TO ann;
+        ALTER TABLE upserted ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON upserted USING (site <> 'crag')
+        """);
+    String upsert = "INSERT INTO upserted AS u VALUES (1, 'pond') ON CONFLICT (id) DO UPDATE SET ";
+    for (String rest :
+        List.of("site = u.site || '!' RETURNING site", "site = '' WHERE u.site::int > 0")) {
+      assertThat(answer("public", upsert + rest)).startsWith("ERROR").doesNotContain("crag");
+    }
+    assertThat(administrator.run("TABLE upserted")).containsExactly("1|crag");
   }
 
   @Test
