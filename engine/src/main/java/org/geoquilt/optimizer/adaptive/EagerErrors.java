@@ -4,12 +4,18 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.join.probe.EnvelopeExpansion;
+import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
@@ -20,6 +26,8 @@ import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate;
+import org.geoquilt.plan.Values;
 
 /**
  * Makes the errors of a spatial join independent of hidden rows. Workers evaluate one table's
@@ -30,6 +38,8 @@ import org.geoquilt.plan.SpatialJoin;
  * @param gateway distributes a plan and runs it
  */
 public record EagerErrors(Function<Plan, BatchSource> gateway) {
+  private static final double HALF_CIRCLE = 180;
+
   /** It runs nothing unless the plan joins a {@linkplain Scan#CONCEALED concealed} table. */
   public void raiseIn(Plan plan) {
     List<JoinEdge> edges = new ArrayList<>();
@@ -58,8 +68,7 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
       switch (side) {
         case JoinSide.BroadcastSide broadcast -> raiseIn(broadcast.rows());
         case JoinSide.IndexedSide indexed -> {
-          if (concealed > (isConcealed(indexed.scan()) ? 1 : 0)
-              && expressionsOf(indexed).anyMatch(Expressions::mayFail)) {
+          if (concealed > (isConcealed(indexed.scan()) ? 1 : 0) && mayFail(indexed)) {
             evaluate(
                 new Filter(
                     PlanBuilder.spatialJoins(indexed.scan(), indexed.edges()), indexed.filter()),
@@ -76,7 +85,42 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
   }
 
   private static boolean isConcealed(Plan plan) {
-    return plan instanceof Scan scan && scan.name().equals(Scan.CONCEALED);
+    return plan instanceof Scan scan
+        ? scan.name().equals(Scan.CONCEALED)
+        : plan.inputs().stream().anyMatch(EagerErrors::isConcealed);
+  }
+
+  private static boolean mayFail(JoinSide.IndexedSide side) {
+    return expressionsOf(side).anyMatch(Expressions::mayFail)
+        || !side.edges().stream().allMatch(edge -> canCompareShapes(side.geometry(), edge));
+  }
+
+  /** Whether the predicate of one of a side's own edges is sure to accept all the shapes. */
+  private static boolean canCompareShapes(GeometrySummary probes, JoinEdge edge) {
+    SpatialPredicate.Reach reach = edge.predicate().reach();
+    if (!edge.probesWith(0) || !isValidFor(reach, probes)) {
+      return false;
+    }
+    return switch (edge.side()) {
+      case JoinSide.IndexedSide other ->
+          isValidFor(reach, other.geometry())
+              && new SridCheck(reach, other.geometry().srids()).accepts(probes.srids());
+      case JoinSide.BroadcastSide other ->
+          reach != SpatialPredicate.Reach.GEODESIC
+              && (other.rows() instanceof Broadcast broadcast ? broadcast.input() : other.rows())
+                  instanceof Values values
+              && other.operand().geometry() instanceof Expr.Input(int column, _)
+              && new SridCheck(reach, SridCheck.sridsOf(values.rows().column(column)))
+                  .accepts(probes.srids());
+    };
+  }
+
+  /** A geography needs longitudes and latitudes, and no edge between antipodes. */
+  private static boolean isValidFor(SpatialPredicate.Reach reach, GeometrySummary shapes) {
+    return reach != SpatialPredicate.Reach.GEODESIC
+        || (Set.of(0, Geometries.WGS_84).containsAll(shapes.srids())
+            && shapes.span() < HALF_CIRCLE
+            && EnvelopeExpansion.isFaithful(reach, shapes.extent()));
   }
 
   private static Stream<Expr> expressionsOf(JoinSide.IndexedSide side) {
