@@ -72,3 +72,7 @@ A column with 100 rows for each value is hardly a coordinate, so those statistic
 At 200 loads a second no bounded log could keep single records, so writes, reads and logins are counted by the hour. Each kind has its own room, so a flood of logins cannot displace a `GRANT`.
 A user who may create objects can still displace old records of definitions and rights. Records of definitions come from comparing the catalog before and after a statement, and those of users
 from comparing the accounts, which is why none can hold a password.
+
+## Open
+
+The cost of a policy was measured before workers kept rollups. A rollup takes a policy's columns as further dimensions, so a flag keeps it usable, but a column of many values may make it too large.

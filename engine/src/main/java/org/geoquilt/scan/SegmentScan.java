@@ -48,6 +48,9 @@ public sealed class SegmentScan permits SecondaryScan {
   /** The rows that {@link StoredTable#deleted} leaves out, and any {@link HiddenRows}. */
   public final DeletedRows deleted;
 
+  /** These leave the hidden rows out, for a reader that tests the scan's whole filter itself. */
+  public final DeletedRows trulyDeleted;
+
   private SegmentFilter filter;
   private long[] bitmap;
   private int[] selected;
@@ -61,7 +64,8 @@ public sealed class SegmentScan permits SecondaryScan {
     BitSet dead = table.deleted(split);
     Optional<BitSet> unseen = HiddenRows.plusDeleted(dead, scan, segment, context);
     this.terms = unseen.isPresent() ? terms.withoutFirstTerm() : terms;
-    deleted = new DeletedRows(unseen.orElse(dead));
+    trulyDeleted = new DeletedRows(dead);
+    deleted = unseen.map(DeletedRows::new).orElse(trulyDeleted);
     isAllOfItsPart = table.isAlone(split);
   }
 
@@ -74,6 +78,7 @@ public sealed class SegmentScan permits SecondaryScan {
     segment = reordered;
     ranges = KeyRanges.ALL;
     deleted = new DeletedRows(new BitSet());
+    trulyDeleted = deleted;
     isAllOfItsPart = split.isAllOfItsPart;
   }
 

@@ -54,12 +54,12 @@ class ToolsTest {
 
   @Test
   void psqlListsAndDescribesTables() throws Exception {
-    assertThat(psql("\\dt")).contains("public|parks|table|ann");
+    assertThat(psql("\\dt")).contains("public|parks|table|geoquilt");
     assertThat(psql("\\d parks"))
         .isEqualTo(
             "id|integer||not null|\nname|character varying(20)|||\ngeom|geometry(Polygon,4326)|||\n");
     assertThat(psql("\\d system.loads", "\\dn", "\\l"))
-        .contains("label|text", "system|ann", "atlas|ann|UTF8");
+        .contains("label|text", "system|geoquilt", "atlas|geoquilt|UTF8");
   }
 
   @Test

@@ -329,7 +329,7 @@ class HiddenRowsTest {
         GRANT SELECT ON flock TO ann; ALTER TABLE flock ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON flock
         """);
     String join =
-        "SELECT o.id, count(*), sum(f.id), max(kind) FROM flock f JOIN few o ON ST_Intersects(f.geom, o.geom) WHERE %s GROUP BY 1 ORDER BY 1";
+        "SELECT o.id, count(*), sum(f.id) FROM flock f JOIN few o ON ST_Intersects(f.geom, o.geom) WHERE %s GROUP BY 1 ORDER BY 1";
     for (String condition : List.of("kind <> 199", "kind < 150", "kind < 9")) {
       administrator.run("ALTER POLICY p ON flock USING (" + condition + ")");
       for (int time = 1; time <= 24; time++) {

@@ -110,7 +110,7 @@ public final class RollupReader {
   }
 
   private static int countDeleted(SegmentScan scan) {
-    return scan.deleted.countIn(0, scan.segment.rows());
+    return scan.trulyDeleted.countIn(0, scan.segment.rows());
   }
 
   /** Returns null unless the rollup has been paid for, and is worth keeping. */
@@ -174,7 +174,7 @@ public final class RollupReader {
   private int[] deletedAtHome(SegmentScan scan) {
     IntArrayList deleted = new IntArrayList();
     for (RowRanges rows = atHome(scan); !rows.isEmpty(); rows.dropBefore(rows.firstEnd())) {
-      deleted.addElements(deleted.size(), scan.deleted.rowsIn(rows.first(), rows.firstEnd()));
+      deleted.addElements(deleted.size(), scan.trulyDeleted.rowsIn(rows.first(), rows.firstEnd()));
     }
     return deleted.toIntArray();
   }
