@@ -1,5 +1,11 @@
 package org.geoquilt.join;
 
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.type.Type;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.geoquilt.data.vector.RowNumbers;
@@ -10,7 +16,13 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.scan.SegmentScan;
 
 /** A segment of an indexed side that has no subjoin: each row stands for itself. */
-record LeafSide(FilteredSegmentIndex geometries, Projection outputs) implements SideIndex {
+record LeafSide(FilteredSegmentIndex geometries, Projection outputs, List<Type> types) implements SideIndex {
+  /** Pairs often come shape by shape. Runs that are this long on average share one output row. */
+  private static final int LEAST_MEAN_RUN = 8;
+
+  /** The mean is not judged on fewer runs than this. */
+  private static final int TRIAL_RUNS = 16;
+
   @Override
   public SegmentScan scan() {
     return geometries.scan;
@@ -23,9 +35,33 @@ record LeafSide(FilteredSegmentIndex geometries, Projection outputs) implements 
 
   @Override
   public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
-    return List.of(
-            new CandidatePairs(
-                left, outputs.apply(scan().batch(rows)), RowNumbers.range(0, rows.length)))
-        .iterator();
+    IntArrayList runRows = new IntArrayList();
+    int[] runOfPair = new int[rows.length];
+    for (int from = 0, to; from < rows.length; from = to) {
+      if (runRows.size() > TRIAL_RUNS + from / LEAST_MEAN_RUN) {
+        break;
+      }
+      to = RowNumbers.runEnd(rows, from, rows.length);
+      Arrays.fill(runOfPair, from, to, runRows.size());
+      runRows.add(rows[from]);
+      if (to == rows.length && runRows.size() <= to / LEAST_MEAN_RUN) {
+        return List.of(new CandidatePairs(left, read(runRows.toIntArray()), runOfPair)).iterator();
+      }
+    }
+    for (int pair = 0; pair < runOfPair.length; pair++) {
+      runOfPair[pair] = pair;
+    }
+    return List.of(new CandidatePairs(left, outputs.apply(scan().batch(rows)), runOfPair)).iterator();
+  }
+
+  /** Returns the outputs with their numbers read, so that no pair has to read them again. */
+  private Batch read(int[] rows) {
+    List<Vector> columns = new ArrayList<>(outputs.apply(scan().batch(rows)).columns());
+    for (int column = 0; column < columns.size(); column++) {
+      if (types.get(column).storage() != Type.Storage.OBJECT) {
+        columns.set(column, columns.get(column).flat());
+      }
+    }
+    return new Batch(rows.length, columns);
   }
 }

@@ -128,7 +128,7 @@ public final class LookupSourceFactory {
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(scan, reach);
       indexes.add(
           subjoin.isEmpty()
-              ? new LeafSide(geometries, outputs)
+              ? new LeafSide(geometries, outputs, indexed.types())
               : new SubjoinSide(
                   geometries,
                   new SubjoinRows(scan, materialized, rows -> runSubjoin(rows, indexed.filter())),

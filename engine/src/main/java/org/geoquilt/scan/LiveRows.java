@@ -24,6 +24,7 @@ public final class LiveRows {
 
   private int[] passing;
   private boolean allLive;
+  private int filteredBlocks;
 
   public LiveRows(SegmentScan scan) {
     this.scan = scan;
@@ -39,6 +40,27 @@ public final class LiveRows {
   /** Returns 1 or 0, for loops that must not branch on it. */
   public int bit(int row) {
     return allLive ? 1 : (int) (word(row >>> WORD_SHIFT) >>> row) & 1;
+  }
+
+  /** Copies the live ones of some[from, to) to an array from a place on, and returns their end. */
+  public int copyLive(int[] some, int from, int to, int[] live, int at) {
+    if (allLive) {
+      System.arraycopy(some, from, live, at, to - from);
+      return at + to - from;
+    }
+    for (int i = from; filteredBlocks < filtered.length && i < to; i++) {
+      if (!filtered[some[i] >>> BLOCK_SHIFT]) {
+        filter(some[i] >>> BLOCK_SHIFT);
+      }
+    }
+    long[] bits = words;
+    int end = at;
+    for (int i = from; i < to; i++) {
+      int row = some[i];
+      live[end] = row;
+      end += (int) (bits[row >>> WORD_SHIFT] >>> row) & 1;
+    }
+    return end;
   }
 
   /** Returns a bit for each of the {@link Segment#RUN_ROWS} rows of a run. */
@@ -122,5 +144,6 @@ public final class LiveRows {
       }
     }
     filtered[block] = true;
+    filteredBlocks++;
   }
 }

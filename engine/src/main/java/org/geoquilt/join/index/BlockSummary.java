@@ -146,15 +146,16 @@ public final class BlockSummary {
    */
   boolean addPairs(int[] rows, int from, int to, int firstRow, LiveRows live, PairList pairs) {
     long[] selected = new long[BlockRows.WORDS];
-    int descents = 0;
+    long bits = 0;
     for (int probe = from, last = -1; probe < to; probe++) {
       int offset = rows[probe] - firstRow;
-      selected[offset >>> 6] |= 1L << offset;
-      descents |= offset - last - 1;
+      if (offset <= last) {
+        return false;
+      }
+      // The word in hand stays in a register, so that no row waits for the last one's store.
+      bits = (bits & (((offset ^ last) >>> 6) - 1L) >> (Long.SIZE - 1)) | 1L << offset;
+      selected[offset >>> 6] = bits;
       last = offset;
-    }
-    if (descents < 0) {
-      return false;
     }
     int[] firstProbe = new int[BlockRows.WORDS];
     for (int word = 0, probe = from; word < firstProbe.length; word++) {
@@ -181,8 +182,18 @@ public final class BlockSummary {
       int word = Long.numberOfTrailingZeros(left);
       long among = selected[word];
       long matched = (partial >>> word & 1) == 0 ? among : among & bitmaps[next++];
-      for (; matched != 0; matched &= matched - 1) {
-        probes[end++] = firstProbe[word] + Long.bitCount(among & (matched - 1) & ~matched);
+      while (matched != 0) {
+        // Matched rows with no other selected row between them are consecutive probes.
+        long before = (matched - 1) & ~matched;
+        long others = among & ~matched & ~before;
+        long run = matched & (others - 1) & ~others;
+        int first = firstProbe[word] + Long.bitCount(among & before);
+        int count = Long.bitCount(run);
+        for (int i = 0; i < count; i++) {
+          probes[end + i] = first + i;
+        }
+        end += count;
+        matched ^= run;
       }
     }
     return end;

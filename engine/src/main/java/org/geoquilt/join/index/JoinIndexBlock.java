@@ -23,6 +23,10 @@ public final class JoinIndexBlock {
   private final int[] starts;
   private final int[] shapes;
 
+  // The arrays' lengths tell these too, but reading each would be one more cache miss.
+  private final int listCount;
+  private final boolean isEmpty;
+
   /** Null until {@link IndexSummaries} has made and counted it. */
   BlockSummary summary;
 
@@ -31,6 +35,8 @@ public final class JoinIndexBlock {
     this.wideLists = wideLists;
     this.starts = starts;
     this.shapes = shapes;
+    listCount = starts.length - 1;
+    isEmpty = shapes.length == 0;
   }
 
   private static JoinIndexBlock of(char[] lists, int[] starts, int[] shapes) {
@@ -75,11 +81,11 @@ public final class JoinIndexBlock {
   }
 
   public boolean isEmpty() {
-    return shapes.length == 0;
+    return isEmpty;
   }
 
   public int lists() {
-    return starts.length - 1;
+    return listCount;
   }
 
   /** Returns the number of probes, unless there is only one list. */
@@ -177,12 +183,8 @@ public final class JoinIndexBlock {
   /** Writes a probe's pairs after the list's end, and returns their number. */
   private int addLive(int list, int probe, LiveRows liveShapes, PairList pairs) {
     pairs.reserve(starts[list + 1] - starts[list]);
-    int end = pairs.size;
-    for (int entry = starts[list]; entry < starts[list + 1]; entry++) {
-      pairs.probes[end] = probe;
-      pairs.rows[end] = shapes[entry];
-      end += liveShapes.bit(shapes[entry]);
-    }
+    int end = liveShapes.copyLive(shapes, starts[list], starts[list + 1], pairs.rows, pairs.size);
+    Arrays.fill(pairs.probes, pairs.size, end, probe);
     return end - pairs.size;
   }
 

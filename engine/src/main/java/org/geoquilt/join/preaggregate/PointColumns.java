@@ -1,5 +1,6 @@
 package org.geoquilt.join.preaggregate;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,9 @@ final class PointColumns {
   /** For each of the scan's columns, its last values; null if it is left unread. */
   private final long[][] values;
 
+  /** One of the columns of longs, if no other kind is read; or else -1. */
+  private final int filler;
+
   PointColumns(Scan scan, BitSet read, Segment segment) {
     this.scan = scan;
     values = new long[scan.columns().size()][];
@@ -30,20 +34,23 @@ final class PointColumns {
         .filter(column -> scan.columns().get(column) != Scan.ROW_ID)
         .filter(column -> !segment.mayHaveNulls(scan.columns().get(column)))
         .forEach(column -> values[column] = new long[0]);
+    filler = read.stream().allMatch(column -> values[column] != null) ? read.nextSetBit(0) : -1;
   }
 
-  Batch of(BlockRows rows) {
-    Batch unread = rows.batch();
-    List<Vector> columns = new ArrayList<>(unread.columns());
+  /** A column that nobody was said to read may have any values. */
+  Batch of(BlockRows rows, int count) {
+    List<Vector> columns =
+        filler < 0 ? new ArrayList<>(rows.batch().columns()) : Arrays.asList(new Vector[values.length]);
     for (int column = 0; column < values.length; column++) {
       if (values[column] != null) {
-        if (values[column].length != unread.size()) {
-          values[column] = new long[unread.size()];
+        if (values[column].length != count) {
+          values[column] = new long[count];
         }
         rows.readLongs(scan.columns().get(column), values[column]);
         columns.set(column, new LongVector(values[column]));
       }
     }
-    return new Batch(unread.size(), columns);
+    columns.replaceAll(column -> column == null ? columns.get(filler) : column);
+    return new Batch(count, columns);
   }
 }

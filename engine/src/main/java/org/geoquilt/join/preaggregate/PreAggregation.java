@@ -168,7 +168,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     } else if (!isIndexed || !slots.open(block, count) || !context.takesFastPath(true)) {
       int[] alone = new int[count];
       Arrays.setAll(alone, i -> classes.addAlone(first + cursor.rows.offsets()[i]));
-      addRows(alone, allPlain ? null : columns.of(cursor.rows));
+      addRows(alone, allPlain ? null : columns.of(cursor.rows, count));
       return 0;
     }
     if (memo.length < slots.bound()) {
@@ -307,7 +307,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     for (int i = 0; i < usedCount; i++) {
       memo[used[i]] = 0;
     }
-    Batch points = allPlain ? null : columns.of(cursor.rows);
+    Batch points = allPlain ? null : columns.of(cursor.rows, count);
     addRows(
         plan.keys().isEmpty()
             ? ofRow

@@ -168,13 +168,16 @@ public final class JoinIndexLookup {
   private Matches finish(PairList pairs, SideIndex side) {
     FilteredSegmentIndex geometries = (FilteredSegmentIndex) side.geometries();
 
+    boolean hasOwnPairs =
+        !geometries.scan.segment.onlyPoints() && geometries.scan.speaksForItsCoverage();
+    if (hasOwnPairs && !geometries.scan.isAllOfItsPart && !probes.segment.onlyPoints()) {
+      dropRepeatedGiants(geometries, pairs);
+    }
     Matches found = Matches.drain(pairs, side);
-    if (geometries.scan.isAllOfItsPart) {
+    if (hasOwnPairs || geometries.scan.isAllOfItsPart) {
       return found;
     } else if (geometries.scan.segment.onlyPoints()) {
       return PointSearch.keepAtHome(found);
-    } else if (geometries.scan.speaksForItsCoverage()) {
-      return probes.segment.onlyPoints() ? found : withoutRepeatedGiants(geometries, found);
     }
     return probes.segment.onlyPoints()
         ? PointSearch.keepOwn(new PointProbes.Stored(probes), found)
@@ -182,19 +185,26 @@ public final class JoinIndexLookup {
   }
 
   /** The index has left out every pair whose reference point is another segment's. */
-  private Matches withoutRepeatedGiants(FilteredSegmentIndex geometries, Matches found) {
+  private void dropRepeatedGiants(FilteredSegmentIndex geometries, PairList pairs) {
     Segment shapes = geometries.scan.segment;
     BitSet giantProbes = probes.table.derived(probes.segment).giants();
     BitSet giantRows = geometries.scan.table.derived(shapes).giants();
-    return giantProbes.isEmpty() && giantRows.isEmpty()
-        ? found
-        : found.keep(
-            pair -> {
-              int probe = found.probes()[pair];
-              int row = found.rows()[pair];
-              return (!giantRows.get(row) && !giantProbes.get(probes.rows[probe]))
-                  || witnessed.add(new Witnessed(probe, shapes.rowId(row)));
-            });
+    if (giantProbes.isEmpty() && giantRows.isEmpty()) {
+      return;
+    }
+    int kept = 0;
+    for (int pair = 0; pair < pairs.size; ) {
+      int probe = pairs.probes[pair];
+      boolean isGiant = giantProbes.get(probes.rows[probe]);
+      for (int end = RowNumbers.runEnd(pairs.probes, pair, pairs.size); pair < end; pair++) {
+        int row = pairs.rows[pair];
+        if ((!isGiant && !giantRows.get(row)) || witnessed.add(new Witnessed(probe, shapes.rowId(row)))) {
+          pairs.probes[kept] = probe;
+          pairs.rows[kept++] = row;
+        }
+      }
+    }
+    pairs.size = kept;
   }
 
   /** A shape may be in several segments here, and only one of them reports each pair. */

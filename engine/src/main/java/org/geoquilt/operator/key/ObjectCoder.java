@@ -1,5 +1,6 @@
 package org.geoquilt.operator.key;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,11 @@ final class ObjectCoder extends ValueCoder {
   /** A value's share of the table and of the list. */
   private static final int ENTRY_BYTES = 32;
 
+  /** The size of a direct-mapped cache, which serves while there are no more values than that. */
+  private static final int RECENT = 64;
+
+  private final String[] recentTexts = new String[RECENT];
+  private final int[] recentCodes = new int[RECENT];
   private final Type type;
   private final Object2IntOpenHashMap<Object> codeOfKey = new Object2IntOpenHashMap<>();
   private final List<Object> values = new ArrayList<>();
@@ -30,9 +36,23 @@ final class ObjectCoder extends ValueCoder {
     Object[] objects = ((ObjectVector) flat).values();
     int[] codes = new int[objects.length];
     for (int row = 0; row < objects.length; row++) {
-      codes[row] = code(objects[row]);
+      codes[row] = recallOrCode(objects[row]);
     }
     return codes;
+  }
+
+  /** Texts from a dictionary are a few objects that recur, and a string keeps its hash code. */
+  @SuppressWarnings("ReferenceEquality")
+  private int recallOrCode(Object value) {
+    if (!(value instanceof String text) || values.size() > RECENT) {
+      return code(value);
+    }
+    int place = HashCommon.mix(text.hashCode()) & (RECENT - 1);
+    if (recentTexts[place] != text) {
+      recentCodes[place] = code(text);
+      recentTexts[place] = text;
+    }
+    return recentCodes[place];
   }
 
   private int code(Object value) {
