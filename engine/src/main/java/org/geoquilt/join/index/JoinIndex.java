@@ -169,12 +169,19 @@ public final class JoinIndex extends DerivedDataCache.Index {
     buildIf(() -> cache.tierFor(blockBytes, false) == Tier.HEAP, block, probes, shapes, checkpoint);
   }
 
-  /** The home keys of the blocks that have been built, and have pairs. */
+  /** Keeps a block that was made from others, if it fits on the heap beside them. */
+  void adopt(int block, JoinIndexBlock pairs) {
+    if (cache.tierFor(pairs.bytes(), false) == Tier.HEAP) {
+      keepOnHeap(block, pairs);
+    }
+  }
+
+  /** The home keys of the blocks that have been built. */
   KeyRanges builtKeys(Segment probes) {
     LongList bounds = new LongArrayList();
     SpilledIndexBlocks file = spilled;
     for (int block = 0; block < blocks.length; block++) {
-      if (blocks[block] != null ? !blocks[block].isEmpty() : file != null && file.has(block)) {
+      if (candidates.get(block) && (blocks[block] != null || (file != null && file.has(block)))) {
         int from = block << blockShift;
         long first = probes.homeKey(from);
         long end = probes.homeKey(from + rowsOf(block, probes) - 1) + 1;

@@ -39,7 +39,7 @@ public final class JoinIndexBlock {
     isEmpty = shapes.length == 0;
   }
 
-  private static JoinIndexBlock of(char[] lists, int[] starts, int[] shapes) {
+  static JoinIndexBlock of(char[] lists, int[] starts, int[] shapes) {
     int count = starts.length - 1;
     return new JoinIndexBlock(
         count > 1 && count <= 1 << Byte.SIZE ? narrow(lists) : null,

@@ -1,5 +1,8 @@
 package org.geoquilt.join.index;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,7 +50,7 @@ public final class JoinIndexPrebuild {
    * Gives a segment the indexes that it will need once it has taken the place of some others: those
    * of theirs that queries have used, on either side of a join, and at the same keys.
    *
-   * @param old the segments of one of the parts that it was merged from
+   * @param old the segments that it was merged from
    * @param others those that will be read beside it; the caller keeps them all open
    */
   public static void inherit(
@@ -56,7 +59,15 @@ public final class JoinIndexPrebuild {
       Collection<Segment> others,
       DerivedDataCache cache,
       Runnable checkpoint) {
-    for (PairIndex pair : cache.indexes()) {
+    List<Segment> sources = List.copyOf(old);
+    boolean carries =
+        heir.rows() <= CarriedBlocks.MOST_ROWS
+            && sources.stream().mapToLong(Segment::rows).sum() >= heir.rows()
+            && Stream.concat(Stream.of(heir), sources.stream())
+                .allMatch(each -> each.onlyPoints() && each.foreignRows().isEmpty());
+    Supplier<CarriedBlocks> carried =
+        Suppliers.memoize(() -> new CarriedBlocks(heir, sources, checkpoint));
+    for (PairIndex pair : cache.indexesOf(old)) {
       Segment probes = old.contains(pair.one()) ? heir : pair.one();
       Segment shapes = old.contains(pair.other()) ? heir : pair.other();
       if (pair.index() instanceof JoinIndex index
@@ -68,17 +79,29 @@ public final class JoinIndexPrebuild {
           && areAlike(shapes, pair.other())) {
         JoinIndex next = JoinIndex.of(probes, shapes, index.kind, cache);
         next.asked = true;
-        rebuild(next, index.builtKeys(pair.one()), probes, shapes, checkpoint);
+        for (int block : blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)) {
+          checkpoint.run();
+          if (carries && !shapes.equals(heir) && next.onHeap(block) == null) {
+            JoinIndexBlock pairs =
+                carried.get().make(block, blocksOf(sources, shapes, index.kind, cache, checkpoint));
+            if (pairs != null) {
+              next.adopt(block, pairs);
+            }
+          }
+          next.rebuild(block, probes, shapes, checkpoint);
+        }
       }
     }
   }
 
-  private static void rebuild(
-      JoinIndex index, KeyRanges homes, Segment probes, Segment shapes, Runnable checkpoint) {
-    for (int block : blocksAt(homes, probes, index.blockShift)) {
-      checkpoint.run();
-      index.rebuild(block, probes, shapes, checkpoint);
-    }
+  /** Returns the sources' blocks with some shapes, which it builds if no query has. */
+  private static CarriedBlocks.SourceBlocks blocksOf(
+      List<Segment> sources, Segment shapes, JoinIndex.Kind kind, DerivedDataCache cache, Runnable checkpoint) {
+    return (source, block) -> {
+      JoinIndex index = JoinIndex.of(sources.get(source), shapes, kind, cache);
+      index.rebuild(block, sources.get(source), shapes, checkpoint);
+      return index.onHeap(block);
+    };
   }
 
   private static boolean areAlike(Segment one, Segment other) {

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.memory;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Collection;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
@@ -40,6 +42,9 @@ public final class DerivedDataCache {
   /** For a key, a soft reference and the map's node. */
   private static final int ENTRY_BYTES = 192;
 
+  /** Under a feed most indexes live for under a second, so making so many starts a sweep. */
+  private static final int INDEXES_A_SWEEP = 1024;
+
   /** Where a block of an index is kept. */
   public enum Tier {
     HEAP,
@@ -68,6 +73,7 @@ public final class DerivedDataCache {
   private final long heapLimit;
   private final long diskLimit;
   private final long idleNanos;
+  private final AtomicInteger madeSinceSweep = new AtomicInteger();
   private final Cache<Key, Value> values;
   private final Map<Segment, Object> identities = weakMap();
   private final Map<Segment, Map<Segment, Map<Object, Index>>> indexesByPair = weakMap();
@@ -137,23 +143,30 @@ public final class DerivedDataCache {
     // Adding takes a lock, even if the index is there already.
     if (!indexes.contains(index)) {
       indexes.add(index);
+      if (madeSinceSweep.incrementAndGet() > Math.max(INDEXES_A_SWEEP, indexes.size() / 2)) {
+        sweep();
+      }
     }
     return index;
   }
 
-  /** All the indexes that there are now. It keeps their segments from being forgotten. */
-  public List<PairIndex> indexes() {
-    List<PairIndex> all = new ArrayList<>();
+  /** Returns the indexes that have one of these segments on either side. */
+  public List<PairIndex> indexesOf(Collection<Segment> some) {
+    List<PairIndex> found = new ArrayList<>();
     indexesByPair.forEach(
-        (one, others) ->
-            others.forEach(
-                (other, kinds) ->
-                    kinds.values().forEach(index -> all.add(new PairIndex(one, other, index)))));
-    return all;
+        (one, others) -> {
+          for (Segment other : some.contains(one) ? others.keySet() : some) {
+            for (Index index : others.getOrDefault(other, Map.of()).values()) {
+              found.add(new PairIndex(one, other, index));
+            }
+          }
+        });
+    return found;
   }
 
   /** Empties the indexes of segments that are closed. Nothing else would close their files. */
   public void sweep() {
+    madeSinceSweep.set(0);
     for (Index index : List.copyOf(indexes)) {
       if (index.segments.stream()
           .map(Reference::get)
@@ -162,6 +175,8 @@ public final class DerivedDataCache {
         indexes.remove(index);
       }
     }
+    indexesByPair.keySet().removeIf(Segment::isClosed);
+    indexesByPair.values().forEach(others -> others.keySet().removeIf(Segment::isClosed));
     recount();
   }
 

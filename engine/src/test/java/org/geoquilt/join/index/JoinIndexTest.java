@@ -1,5 +1,13 @@
 package org.geoquilt.join.index;
 
+import org.geoquilt.storage.write.TestSegments;
+import org.geoquilt.storage.write.SegmentMerger;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.operator.TaskContext;
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -94,6 +102,53 @@ class JoinIndexTest {
   }
 
   @Test
+  void testMergedPointsInheritTheirMatchesWithoutBeingRead() {
+    TaskContext context = index(PLENTY, 0).context();
+    DerivedDataCache cache = context.memory().cache();
+    List<Segment> sources = pointTable.parts.stream().map(part -> part.covering(KeyRanges.ALL)).toList();
+    JoinIndex.Lookup used = lookup(sources.getFirst(), context);
+    for (int first = 0; first < used.probes().segment.rows(); first += BlockRows.SIZE) {
+      used.block(first / BlockRows.SIZE, BlockRows.SIZE);
+    }
+    long gap = points.homeKey(points.rows() / 2);
+    KeyRanges kept = KeyRanges.ALL.minus(KeyRanges.of(gap, points.homeKey(points.rows() * 5 / 8)));
+    Segment merged = merge(sources, kept);
+    Segment heir =
+        Reflection.newProxy(
+            Segment.class,
+            (proxy, method, arguments) -> {
+              assertThat(method.getName()).isNotEqualTo("readPoints");
+              return method.getName().equals("equals") ? proxy == arguments[0] : method.invoke(merged, arguments);
+            });
+
+    JoinIndexPrebuild.inherit(heir, sources, List.of(areas), cache, () -> {});
+
+    JoinIndex carried = JoinIndex.of(heir, areas, cache);
+    JoinIndex.Lookup built = lookup(merged, context);
+    for (int row = 0; row < merged.rows(); row++) {
+      assertThat(matches(carried.onHeap(row / BlockRows.SIZE), row))
+          .isEqualTo(matches(built.block(row / BlockRows.SIZE, BlockRows.SIZE), row));
+    }
+  }
+
+  private static Segment merge(List<Segment> sources, KeyRanges kept) {
+    List<SegmentFile> files = sources.stream().map(SegmentFile.class::cast).toList();
+    Volume scratch = Volume.of(Path.of(System.getProperty("java.io.tmpdir")));
+    return TestSegments.build(
+        out -> SegmentMerger.write(PartIdentity.outsideAnyCluster(99), kept, files, List.of(), scratch, out, () -> {}));
+  }
+
+  private static int[] matches(JoinIndexBlock block, int row) {
+    int list = block.listOf(row % BlockRows.SIZE);
+    return IntStream.range(block.start(list), block.start(list + 1)).map(block::shape).toArray();
+  }
+
+  private JoinIndex.Lookup lookup(Segment probes, TaskContext context) {
+    StoredColumn column = new StoredColumn(null, probes, probes.tiledColumn(), new int[0]);
+    return JoinIndex.use(column, areas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, context);
+  }
+
+  @Test
   void whatNoQueryHasUsedIsNotInherited() {
     DerivedDataCache cache = new DerivedDataCache(PLENTY, 0, Duration.ofMinutes(1));
     JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
@@ -153,7 +208,6 @@ class JoinIndexTest {
     Snapshot nothing = new Snapshot(1, List.of(), Layout.UNPLACED);
     ScatteredCluster quilt = new ScatteredCluster(random, nothing, List.of());
     quilt.cache = new DerivedDataCache(heapBytes, diskBytes, Duration.ofMinutes(1));
-    StoredColumn probes = new StoredColumn(null, points, points.tiledColumn(), new int[0]);
-    return JoinIndex.use(probes, areas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, quilt.gateway());
+    return lookup(points, quilt.gateway());
   }
 }

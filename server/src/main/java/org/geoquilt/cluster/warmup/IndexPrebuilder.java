@@ -63,15 +63,15 @@ public final class IndexPrebuilder {
    */
   public void afterMerging(long storage, List<Segment> sources, Segment merged, Runnable pause) {
     try (SegmentRefs refs = store.newRefs()) {
-      // A join reads every segment of a table, so the largest speaks for all.
       Segment largest = Collections.max(sources, Comparator.comparingInt(Segment::rows));
       List<Segment> others =
           refs.all().stream()
               .filter(other -> !sources.contains(other))
               .flatMap(other -> other.strata().stream())
               .toList();
+      List<Segment> old = sources.stream().flatMap(source -> source.strata().stream()).toList();
       for (Segment heir : merged.strata()) {
-        JoinIndexPrebuild.inherit(heir, largest.strata(), others, cache, pause);
+        JoinIndexPrebuild.inherit(heir, old, others, cache, pause);
       }
       if (store.bytes() >= SlowStart.LEAST_STORED_BYTES
           && merged.rows() >= LEAST_ROWS
