@@ -278,22 +278,44 @@ final class ProbeDispatcher {
   private Iterator<CandidatePairs> lookUpShapes(StoredColumn shapes) {
     long[] within = joinIndexes.shapesWithin(shapes, side.get());
     IntArrayList inside = new IntArrayList(shapes.size());
+    IntArrayList crossing = new IntArrayList();
     IntArrayList rest = new IntArrayList();
     for (int probe = 0; probe < shapes.size(); probe++) {
       int row = shapes.rows[probe];
-      ((within[row / Long.SIZE] >>> row & 1) != 0 ? inside : rest).add(probe);
+      if ((within[row / Long.SIZE] >>> row & 1) != 0) {
+        inside.add(probe);
+      } else if (edge.atReferencePoint() && shapes.segment.form(row) == SpatialForm.ORDINARY && context.takesFastPath(true)) {
+        crossing.add(probe);
+      } else {
+        rest.add(probe);
+      }
     }
     int[] interior = inside.toIntArray();
-    JoinIndexLookup search = lookup(rest.isEmpty() ? shapes : shapes.take(interior));
+    JoinIndexLookup search = lookup(interior.length == shapes.size() ? shapes : shapes.take(interior));
     rest.addElements(rest.size(), RowNumbers.take(interior, search.unindexed()));
     rest.unstableSort(null);
     // Remote probes go first, so that their responses come while the rest is looked up.
-    Iterator<CandidatePairs> others = ofSome(shapes, rest.toIntArray(), some -> search(some, null));
+    Iterator<CandidatePairs> others = Iterators.concat(ofSome(shapes, rest.toIntArray(), some -> search(some, null)), ofSome(shapes, crossing.toIntArray(), this::lookUpCrossing));
     Iterator<Matches> found =
         edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
     return Iterators.concat(
         interior.length == shapes.size() ? expand(found) : renumber(expand(found), interior),
         others);
+  }
+
+  /**
+   * For ordinary shapes that reach beyond what is held here. The pairs whose reference points the
+   * task owns are all in the index, so only those with giants and points need a search.
+   */
+  private Iterator<CandidatePairs> lookUpCrossing(StoredColumn shapes) {
+    JoinIndexLookup lookup = new JoinIndexLookup(shapes, joinIndexes.of(shapes, side.get()), scratch);
+    if (lookup.unindexed().length > 0) {
+      return search(shapes, null);
+    }
+    count(ProbeStrategy.JOIN_INDEX, shapes.size());
+    KeyRanges region = side.get().held().intersection(shapes.table.view.held());
+    Iterator<CandidatePairs> others = searchOtherPairs(BatchIndex.ofProbes(edge, shapes, null), region);
+    return Iterators.concat(expand(lookup.findOrdinaryOwnedBy(context.ranges())), others);
   }
 
   private static Iterator<CandidatePairs> ofSome(
@@ -350,14 +372,13 @@ final class ProbeDispatcher {
     KeyRanges region =
         probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
     return edge.atReferencePoint()
-        ? searchAtReferencePoints(probes, region)
+        ? Iterators.concat(expand(searchIn(context.ranges(), Scope.ORDINARY_PAIRS, probes).find()), searchOtherPairs(probes, region))
         : withRemoteProbes(searchIn(region, Scope.ALL, probes));
   }
 
-  private Iterator<CandidatePairs> searchAtReferencePoints(BatchIndex probes, KeyRanges region) {
+  /** Finds the pairs that have no reference point. They belong to the probe's home. */
+  private Iterator<CandidatePairs> searchOtherPairs(BatchIndex probes, KeyRanges region) {
     KeyRanges ranges = context.ranges();
-    Iterator<CandidatePairs> owned = expand(searchIn(ranges, Scope.ORDINARY_PAIRS, probes).find());
-    // The other pairs have no reference point, and belong to the probe's home.
     GeometrySummary table = indexedRows();
     ShapeSearch others =
         searchIn(region, Scope.OTHER_PAIRS, probes)
@@ -368,7 +389,7 @@ final class ProbeDispatcher {
                             && (table.points() == 0
                                 || !table.pointKeys().intersects(probes.reach(probe))))
                         || !ranges.contains(probes.homeKey(probe)));
-    return others.hasProbes() ? Iterators.concat(owned, withRemoteProbes(others)) : owned;
+    return others.hasProbes() ? withRemoteProbes(others) : Collections.emptyIterator();
   }
 
   private ShapeSearch searchIn(KeyRanges region, Scope scope, BatchIndex probes) {

@@ -130,6 +130,15 @@ public final class JoinIndexLookup {
                 }));
   }
 
+  /** Like {@link #findOwnedBy}, but without the pairs that have no reference point. */
+  public Iterator<Matches> findOrdinaryOwnedBy(KeyRanges keys) {
+    return Iterators.transform(
+        findOwnedBy(keys),
+        found ->
+            found.keep(
+                pair -> hasReferencePoint(found.side().geometries(), found.probes()[pair], found.rows()[pair])));
+  }
+
   private long owner(Matches found, int pair, Box probeBox) {
     GeometryIndex side = found.side().geometries();
     int probe = found.probes()[pair];
