@@ -156,14 +156,14 @@ public final class PointTree {
   public void findIn(PreparedShape shape, Where wanted, IntArrayList points) {
     where = wanted;
     found = points;
-    shape.any(
-        tree.bounds(),
+    shape.forEachNear(
+        this,
         next -> {
           fragment = next;
           int edges = fragment.edges.length;
           if (gatherFew(fragment.box, Math.min(MOST_LONE_POINTS, 2 + edges / EDGES_A_LONE_POINT))) {
             candidates.forEach(this::testAlone);
-            return false;
+            return;
           }
           int depth = edges * (tree.rootLevel() + 2);
           stack = stack.length < depth ? new int[depth] : stack;
@@ -177,7 +177,6 @@ public final class PointTree {
               fragment.cornerX,
               fragment.cornerY,
               fragment.cornerInside);
-          return false;
         });
   }
 

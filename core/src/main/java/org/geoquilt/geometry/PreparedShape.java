@@ -1,5 +1,6 @@
 package org.geoquilt.geometry;
 
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.function.Predicate;
 import org.locationtech.jts.geom.Geometry;
@@ -80,6 +81,16 @@ public final class PreparedShape {
 
   Box bounds() {
     return tree == null ? fragments.getFirst().box : tree.bounds();
+  }
+
+  /** Visits at least the fragments whose boxes have any of the points. */
+  void forEachNear(PointTree points, Consumer<PreparedFragment> visitor) {
+    if (tree != null) {
+      tree.search(
+          0, fragments.size(), 1, points::mayTouch, (leaf, _) -> visitor.accept(fragments.get(leaf)));
+    } else if (fragments.getFirst().box.intersects(points.bounds())) {
+      visitor.accept(fragments.getFirst());
+    }
   }
 
   /** Whether the shape may have a point in the box. */

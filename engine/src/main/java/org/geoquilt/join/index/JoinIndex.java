@@ -34,6 +34,11 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** A direct test of a block costs this share of a build, apart from its rows. */
   private static final int VISITS_A_BUILD = 32;
 
+  /** A segment with fewer shapes, or fewer points, is likely to be a feed's, and to be merged soon. */
+  static final int FEW_SHAPES = 1 << 8;
+
+  static final int FEW_POINTS = 1 << 15;
+
   private static final int UNSEEN = 0;
   private static final int UNAVAILABLE = -1;
 
@@ -65,6 +70,12 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
 
+  /**
+   * Beside a feed's segment a direct test costs half a build. Its points lie far apart, and a block
+   * that lacks one index is tested with the whole side.
+   */
+  private final int visitsToBuild;
+
   private volatile SpilledIndexBlocks spilled;
 
   /** Whether a query has used it, or the one whose place it took. */
@@ -77,6 +88,8 @@ public final class JoinIndex extends DerivedDataCache.Index {
     this.kind = kind;
     this.cache = cache;
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
+    boolean hasFew = probes.ownRows() < FEW_POINTS || shapes.ownRows() < FEW_SHAPES;
+    visitsToBuild = probes.onlyPoints() && hasFew ? 2 : VISITS_A_BUILD;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     summaries = new IndexSummaries(this, accounts.length, cache);
@@ -149,7 +162,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
     if (account == UNSEEN && !anyShapeNear(probes.segment, from, rows, shapes)) {
       blocks[block] = JoinIndexBlock.NONE;
     } else if (account + wanted < rows / 2) {
-      accounts[block] = account + wanted + Math.ceilDiv(rows, VISITS_A_BUILD);
+      accounts[block] = account + wanted + Math.ceilDiv(rows, visitsToBuild);
     } else if (tierFor(blockBytes) != Tier.NOWHERE) {
       Consumer<JoinIndexBlock> keep = built -> keep(block, built, context.memory());
       return build(block, probes.segment, shapes, context::checkpoint, keep);

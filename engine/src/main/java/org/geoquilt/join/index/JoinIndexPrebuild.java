@@ -72,6 +72,7 @@ public final class JoinIndexPrebuild {
       Segment shapes = old.contains(pair.other()) ? heir : pair.other();
       if (pair.index() instanceof JoinIndex index
           && index.asked
+          && (old.size() == 1 || !areBothShortLived(probes, shapes))
           && (probes.equals(heir) || shapes.equals(heir))
           && (probes.equals(heir) || others.contains(probes))
           && (shapes.equals(heir) || others.contains(shapes))
@@ -102,6 +103,12 @@ public final class JoinIndexPrebuild {
       index.rebuild(block, sources.get(source), shapes, checkpoint);
       return index.onHeap(block);
     };
+  }
+
+  /** A feed makes many such pairs, and most are obsolete before a query comes to need them. */
+  private static boolean areBothShortLived(Segment probes, Segment shapes) {
+    return probes.ownRows() < (probes.onlyPoints() ? JoinIndex.FEW_POINTS : JoinIndex.FEW_SHAPES)
+        && shapes.ownRows() < JoinIndex.FEW_SHAPES;
   }
 
   private static boolean areAlike(Segment one, Segment other) {

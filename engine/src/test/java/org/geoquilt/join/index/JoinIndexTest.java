@@ -105,7 +105,8 @@ class JoinIndexTest {
   void testMergedPointsInheritTheirMatchesWithoutBeingRead() {
     TaskContext context = index(PLENTY, 0).context();
     DerivedDataCache cache = context.memory().cache();
-    List<Segment> sources = pointTable.parts.stream().map(part -> part.covering(KeyRanges.ALL)).toList();
+    RandomTable many = new RandomTable(3, random, shapes::point, 3 * JoinIndex.FEW_POINTS);
+    List<Segment> sources = many.parts.stream().map(part -> part.covering(KeyRanges.ALL)).toList();
     JoinIndex.Lookup used = lookup(sources.getFirst(), context);
     for (int first = 0; first < used.probes().segment.rows(); first += BlockRows.SIZE) {
       used.block(first / BlockRows.SIZE, BlockRows.SIZE);
@@ -113,6 +114,7 @@ class JoinIndexTest {
     long gap = points.homeKey(points.rows() / 2);
     KeyRanges kept = KeyRanges.ALL.minus(KeyRanges.of(gap, points.homeKey(points.rows() * 5 / 8)));
     Segment merged = merge(sources, kept);
+    assertThat(merged.rows()).isGreaterThan(JoinIndex.FEW_POINTS);
     Segment heir =
         Reflection.newProxy(
             Segment.class,
