@@ -1,5 +1,9 @@
 package org.geoquilt.join;
 
+import static org.geoquilt.join.ProbeSubsets.renumber;
+import static org.geoquilt.join.ProbeSubsets.ofSome;
+import static org.geoquilt.join.ProbeSubsets.repeated;
+import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -186,21 +190,7 @@ final class ProbeDispatcher {
         : distances.take(new int[count]);
   }
 
-  /** Earlier edges repeat a row for each of its matches; it need only probe once. */
-  private static Iterator<CandidatePairs> onceForEachRow(
-      StoredColumn probes, Function<StoredColumn, Iterator<CandidatePairs>> search) {
-    DistinctRows distinct = DistinctRows.of(probes.rows);
-    if (distinct.isIdentity()) {
-      return search.apply(probes);
-    }
-    return repeated(distinct, search.apply(probes.at(distinct.values())));
-  }
 
-  private static Iterator<CandidatePairs> repeated(
-      DistinctRows distinct, Iterator<CandidatePairs> once) {
-    FactorizedRows repeats = new FactorizedRows(distinct.positions(), distinct.values().length);
-    return Iterators.concat(Iterators.transform(once, pairs -> repeat(pairs, repeats)));
-  }
 
   /** An outer join keeps the other rows, but compares them with nothing, whatever their SRIDs. */
   private int[] eligible(Batch batch) {
@@ -318,17 +308,6 @@ final class ProbeDispatcher {
     return Iterators.concat(expand(lookup.findOrdinaryOwnedBy(context.ranges())), others);
   }
 
-  private static Iterator<CandidatePairs> ofSome(
-      StoredColumn probes,
-      int[] positions,
-      Function<StoredColumn, Iterator<CandidatePairs>> search) {
-    if (positions.length == 0) {
-      return Collections.emptyIterator();
-    }
-    return positions.length == probes.size()
-        ? search.apply(probes)
-        : renumber(search.apply(probes.take(positions)), positions);
-  }
 
   /** Serves any probes. The distances may be null. */
   private Iterator<CandidatePairs> search(Vector shapes, Vector distances) {
@@ -409,22 +388,5 @@ final class ProbeDispatcher {
             Iterators.filter(found, some -> some.rows().length > 0), Matches::expand));
   }
 
-  private static Iterator<CandidatePairs> renumber(
-      Iterator<CandidatePairs> found, int[] positions) {
-    return Iterators.transform(
-        found,
-        pairs ->
-            new CandidatePairs(
-                RowNumbers.take(positions, pairs.left()), pairs.rightRows(), pairs.right()));
-  }
 
-  private static Iterator<CandidatePairs> repeat(CandidatePairs pairs, FactorizedRows repeats) {
-    return Iterators.transform(
-        repeats.expand(pairs.left()),
-        some ->
-            new CandidatePairs(
-                some.members(),
-                pairs.rightRows(),
-                RowNumbers.take(pairs.right(), some.positions())));
-  }
 }
