@@ -36,6 +36,22 @@ A semi-join reduction needs all of a shape's pairs, whoever owns them, so it has
 Building a block costs as much as joining it once, and the existing rule builds it at about that moment. What was dear was [building ahead, for every pair of segments](peak.md#a-regression-indexing-each-small-load).
 A small segment of a side is filtered first, and left out if no row passes. Otherwise only its candidate blocks are ever visited.
 
+## Merges
+
+The program above has no merges. So one real worker ran Peak with 40 queries, 50 loads and 5 corrections a second, which is the feed that one of twelve gets. It was profiled for 20 s of its second minute.
+
+| share of the worker | indexes carried through merges on disk | and through those in memory |
+|---|--:|--:|
+| tasks | 65% | 52% |
+| of which building indexes of points | 16.6% | 4.9% |
+| of which searching with points directly | 3.5% | 1.4% |
+| indexes for merged segments, outside the tasks | 7% | 15% |
+
+A point is merged about ten times, and each merge used to test its geometry again. `CarriedBlocks` now makes a merged segment's lists from those of its sources.
+The second column also has two smaller changes: a giant visits only the fragments that have points, and a block beside a small segment is built at its second visit.
+**The total fell less than the tasks did**, from 27% to 21%, since most points are now first joined by a merge. The process took 660 to 680 ms a second in both runs, but the machine's load had doubled in the second.
+So a scattered point costs about 15 µs in all, and not the 6 µs that were estimated above. Indexes of shapes are still built again at each merge on disk, which takes 4 to 6%.
+
 ## Tombstones
 
 | cause | mend | as a multiple of the quiet time |
@@ -44,6 +60,30 @@ A small segment of a side is filtered first, and left out if no row passes. Othe
 | One deleted row turned a run of an ordered copy into a list of positions | The run's last rows fill its holes | `land_use` 1.39, then 1.12 |
 | Each block copied its part of a vector with a bit for every row | `DeletedRows` reads a list | not timed by itself |
 | Each new segment of tombstones copied every segment's vector four times | A segment keeps the same vector until it loses a row, and searches only for the tombstones at its own keys | not timed, since the versions did not change during a run |
+
+## Where it stands
+
+| ms | quiet | all four |
+|---|--:|--:|
+| `viewport` | 2.2 | 3.0 |
+| `burned_reserves` | 1.0 | 2.5 |
+| `species_records` | 0.55 | 1.0 |
+| `recolonisation` | 6.3 | 7.5 |
+| `unprotected` | 8.1 | 8.9 |
+| `near_fires` | 2.5 | 3.2 |
+| `exposed_parcels` | 3.6 | 6.3 |
+| `reburns` | 5.9 | 13.2 |
+| `waterside` | 1.0 | 2.0 |
+| `land_use` | 0.5 | 2.1 |
+| **the mix** | **2.63** | **4.02** |
+
+Under the same load, d9f37060's quiet mix took 4.7 ms. **The ratio fell from 3.05 to 1.53, which misses the target of 1.2.** [Rollups](rollups.md) made the quiet task cheaper, so the fixed costs weigh more.
+Each split costs 20 to 50 µs before its first row, a shape on a cut runs its subjoin in each shard, and scattered recent points each have a list of their own.
+With shards alone the ratio is 1.3, and much of that goes once the store has joined the segments of shapes.
+
+Tighter loops for pairs gained 14% of `reburns` and 8% of `recolonisation`. Sparing a block two cache misses, a cache of recent texts in the grouping, and one array less for each block of a window gained nothing that stood out from the noise.
+Both queries still make every pair, and allocate 8 to 11 MB. `unprotected` pays about 1.5 µs for each of 2,441 blocks, so it needs an order over whole segments.
+Looking up the pairs of shapes that cross a worker's border was not timed, since one worker has no border.
 
 ## Options of the JVM
 

@@ -68,8 +68,8 @@ giants are in the index. No query builds an index for a late load.
 | case | how it is handled |
 |---|---|
 | NULL | Filters clear the NULL rows. The fused sums and the totals are used only for a column that has no NULL in its segment; others go to the ordinary accumulators. A NULL output is a code of its own. A NULL shape has the empty list. |
-| deleted rows | `BlockRows` clears them, and a block with one does not use totals. Deleted shapes are not live, and liveness is applied whenever an index is read. |
-| many segments | Each segment of points is a pipeline of its own. Each segment of a side has its own index, and bitmaps are ORed over them. Where one part is in several segments, codes are row numbers. |
+| deleted rows | `BlockRows` clears them, and [totals are kept with the deleted rows that they leave out](shards-and-feeds.md#tombstones). Deleted shapes are not live, and liveness is applied whenever an index is read. |
+| many segments | Each segment of points is a pipeline of its own. Each segment of a side has its own index, and bitmaps are ORed over them. Where segments of one part overlap, codes are row numbers. |
 | borders | A task's ranges give the first bitmap. Rows at keys in doubt are never dropped, and each is its own class. A subjoin's remote probes are sent as before, and only its result is used. |
 | giants | A segment's index has the pairs with the fragments that it holds. Those are all that a point in its ranges can touch. |
 | odd shapes | Strata keep them apart from the points. A block that cannot be indexed, a window that cannot be prepared or has another SRID, and a computed probe all leave each point as its own class. |
@@ -117,6 +117,8 @@ Selection by exact bitmaps and the directory landed together with the classes, a
 - **Checking the memory only when a class is new.** If a later join drops every point, the trie grows and no class does, and a worker of 512 MiB ran out. The check now follows every block.
 
 ### What is left
+
+[Rollups](rollups.md) and [shards and feeds](shards-and-feeds.md) came later, and have newer figures.
 
 - land_use makes four passes over 3 million rows, at 0.5 to 0.8 ns each: offsets, values, lists, totals. Lists in the order of the copies would make them sequential.
 - recolonisation needs the residual condition and the mixed aggregate evaluated for each run of a shape, with the shape's values as constants.

@@ -1,7 +1,7 @@
 package org.geoquilt.geometry;
 
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.locationtech.jts.geom.Geometry;
 
@@ -87,7 +87,11 @@ public final class PreparedShape {
   void forEachNear(PointTree points, Consumer<PreparedFragment> visitor) {
     if (tree != null) {
       tree.search(
-          0, fragments.size(), 1, points::mayTouch, (leaf, _) -> visitor.accept(fragments.get(leaf)));
+          0,
+          fragments.size(),
+          1,
+          points::mayTouch,
+          (leaf, _) -> visitor.accept(fragments.get(leaf)));
     } else if (fragments.getFirst().box.intersects(points.bounds())) {
       visitor.accept(fragments.getFirst());
     }

@@ -1,14 +1,14 @@
 package org.geoquilt.join;
 
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.type.Type;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.Projection;
@@ -16,7 +16,8 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.scan.SegmentScan;
 
 /** A segment of an indexed side that has no subjoin: each row stands for itself. */
-record LeafSide(FilteredSegmentIndex geometries, Projection outputs, List<Type> types) implements SideIndex {
+record LeafSide(FilteredSegmentIndex geometries, Projection outputs, List<Type> types)
+    implements SideIndex {
   /** Pairs often come shape by shape. Runs that are this long on average share one output row. */
   private static final int LEAST_MEAN_RUN = 8;
 
@@ -51,7 +52,8 @@ record LeafSide(FilteredSegmentIndex geometries, Projection outputs, List<Type> 
     for (int pair = 0; pair < runOfPair.length; pair++) {
       runOfPair[pair] = pair;
     }
-    return List.of(new CandidatePairs(left, outputs.apply(scan().batch(rows)), runOfPair)).iterator();
+    return List.of(new CandidatePairs(left, outputs.apply(scan().batch(rows)), runOfPair))
+        .iterator();
   }
 
   /** Returns the outputs with their numbers read, so that no pair has to read them again. */

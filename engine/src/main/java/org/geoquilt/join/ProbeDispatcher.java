@@ -1,9 +1,10 @@
 package org.geoquilt.join;
 
-import static org.geoquilt.join.ProbeSubsets.renumber;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
-import static org.geoquilt.join.ProbeSubsets.repeated;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
+import static org.geoquilt.join.ProbeSubsets.renumber;
+import static org.geoquilt.join.ProbeSubsets.repeated;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -30,7 +30,6 @@ import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
-import org.geoquilt.join.probe.FactorizedRows;
 import org.geoquilt.join.probe.JoinIndexLookup;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
@@ -190,8 +189,6 @@ final class ProbeDispatcher {
         : distances.take(new int[count]);
   }
 
-
-
   /** An outer join keeps the other rows, but compares them with nothing, whatever their SRIDs. */
   private int[] eligible(Batch batch) {
     BitSet columns = new BitSet();
@@ -274,18 +271,24 @@ final class ProbeDispatcher {
       int row = shapes.rows[probe];
       if ((within[row / Long.SIZE] >>> row & 1) != 0) {
         inside.add(probe);
-      } else if (edge.atReferencePoint() && shapes.segment.form(row) == SpatialForm.ORDINARY && context.takesFastPath(true)) {
+      } else if (edge.atReferencePoint()
+          && shapes.segment.form(row) == SpatialForm.ORDINARY
+          && context.takesFastPath(true)) {
         crossing.add(probe);
       } else {
         rest.add(probe);
       }
     }
     int[] interior = inside.toIntArray();
-    JoinIndexLookup search = lookup(interior.length == shapes.size() ? shapes : shapes.take(interior));
+    JoinIndexLookup search =
+        lookup(interior.length == shapes.size() ? shapes : shapes.take(interior));
     rest.addElements(rest.size(), RowNumbers.take(interior, search.unindexed()));
     rest.unstableSort(null);
     // Remote probes go first, so that their responses come while the rest is looked up.
-    Iterator<CandidatePairs> others = Iterators.concat(ofSome(shapes, rest.toIntArray(), some -> search(some, null)), ofSome(shapes, crossing.toIntArray(), this::lookUpCrossing));
+    Iterator<CandidatePairs> others =
+        Iterators.concat(
+            ofSome(shapes, rest.toIntArray(), some -> search(some, null)),
+            ofSome(shapes, crossing.toIntArray(), this::lookUpCrossing));
     Iterator<Matches> found =
         edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
     return Iterators.concat(
@@ -298,16 +301,17 @@ final class ProbeDispatcher {
    * task owns are all in the index, so only those with giants and points need a search.
    */
   private Iterator<CandidatePairs> lookUpCrossing(StoredColumn shapes) {
-    JoinIndexLookup lookup = new JoinIndexLookup(shapes, joinIndexes.of(shapes, side.get()), scratch);
+    JoinIndexLookup lookup =
+        new JoinIndexLookup(shapes, joinIndexes.of(shapes, side.get()), scratch);
     if (lookup.unindexed().length > 0) {
       return search(shapes, null);
     }
     count(ProbeStrategy.JOIN_INDEX, shapes.size());
     KeyRanges region = side.get().held().intersection(shapes.table.view.held());
-    Iterator<CandidatePairs> others = searchOtherPairs(BatchIndex.ofProbes(edge, shapes, null), region);
+    Iterator<CandidatePairs> others =
+        searchOtherPairs(BatchIndex.ofProbes(edge, shapes, null), region);
     return Iterators.concat(expand(lookup.findOrdinaryOwnedBy(context.ranges())), others);
   }
-
 
   /** Serves any probes. The distances may be null. */
   private Iterator<CandidatePairs> search(Vector shapes, Vector distances) {
@@ -351,7 +355,9 @@ final class ProbeDispatcher {
     KeyRanges region =
         probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
     return edge.atReferencePoint()
-        ? Iterators.concat(expand(searchIn(context.ranges(), Scope.ORDINARY_PAIRS, probes).find()), searchOtherPairs(probes, region))
+        ? Iterators.concat(
+            expand(searchIn(context.ranges(), Scope.ORDINARY_PAIRS, probes).find()),
+            searchOtherPairs(probes, region))
         : withRemoteProbes(searchIn(region, Scope.ALL, probes));
   }
 
@@ -387,6 +393,4 @@ final class ProbeDispatcher {
         Iterators.transform(
             Iterators.filter(found, some -> some.rows().length > 0), Matches::expand));
   }
-
-
 }

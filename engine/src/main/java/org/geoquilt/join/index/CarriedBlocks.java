@@ -62,7 +62,8 @@ final class CarriedBlocks {
   /** Returns a block of the merged segment's index, or null if some row's matches are unknown. */
   JoinIndexBlock make(int block, SourceBlocks blocks) {
     int first = block << JoinIndex.POINT_BLOCK_SHIFT;
-    char[] listOfPoint = new char[Math.min(1 << JoinIndex.POINT_BLOCK_SHIFT, sourceOfRow.length - first)];
+    char[] listOfPoint =
+        new char[Math.min(1 << JoinIndex.POINT_BLOCK_SHIFT, sourceOfRow.length - first)];
     Lists lists = new Lists();
     OpenBlock[] open = new OpenBlock[sourceCount];
     for (int point = 0; point < listOfPoint.length; point++) {

@@ -34,7 +34,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** A direct test of a block costs this share of a build, apart from its rows. */
   private static final int VISITS_A_BUILD = 32;
 
-  /** A segment with fewer shapes, or fewer points, is likely to be a feed's, and to be merged soon. */
+  /**
+   * A segment with fewer shapes, or fewer points, is likely to be a feed's, and to be merged soon.
+   */
   static final int FEW_SHAPES = 1 << 8;
 
   static final int FEW_POINTS = 1 << 15;

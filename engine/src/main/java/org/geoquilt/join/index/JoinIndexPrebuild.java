@@ -1,11 +1,11 @@
 package org.geoquilt.join.index;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.DerivedDataCache.PairIndex;
@@ -97,7 +97,11 @@ public final class JoinIndexPrebuild {
 
   /** Returns the sources' blocks with some shapes, which it builds if no query has. */
   private static CarriedBlocks.SourceBlocks blocksOf(
-      List<Segment> sources, Segment shapes, JoinIndex.Kind kind, DerivedDataCache cache, Runnable checkpoint) {
+      List<Segment> sources,
+      Segment shapes,
+      JoinIndex.Kind kind,
+      DerivedDataCache cache,
+      Runnable checkpoint) {
     return (source, block) -> {
       JoinIndex index = JoinIndex.of(sources.get(source), shapes, kind, cache);
       index.rebuild(block, sources.get(source), shapes, checkpoint);

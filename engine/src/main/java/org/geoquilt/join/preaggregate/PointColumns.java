@@ -1,7 +1,7 @@
 package org.geoquilt.join.preaggregate;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.type.Type;
@@ -40,7 +40,9 @@ final class PointColumns {
   /** A column that nobody was said to read may have any values. */
   Batch of(BlockRows rows, int count) {
     List<Vector> columns =
-        filler < 0 ? new ArrayList<>(rows.batch().columns()) : Arrays.asList(new Vector[values.length]);
+        filler < 0
+            ? new ArrayList<>(rows.batch().columns())
+            : Arrays.asList(new Vector[values.length]);
     for (int column = 0; column < values.length; column++) {
       if (values[column] != null) {
         if (values[column].length != count) {

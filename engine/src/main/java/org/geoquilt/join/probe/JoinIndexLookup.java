@@ -136,7 +136,9 @@ public final class JoinIndexLookup {
         findOwnedBy(keys),
         found ->
             found.keep(
-                pair -> hasReferencePoint(found.side().geometries(), found.probes()[pair], found.rows()[pair])));
+                pair ->
+                    hasReferencePoint(
+                        found.side().geometries(), found.probes()[pair], found.rows()[pair])));
   }
 
   private long owner(Matches found, int pair, Box probeBox) {
@@ -207,7 +209,8 @@ public final class JoinIndexLookup {
       boolean isGiant = giantProbes.get(probes.rows[probe]);
       for (int end = RowNumbers.runEnd(pairs.probes, pair, pairs.size); pair < end; pair++) {
         int row = pairs.rows[pair];
-        if ((!isGiant && !giantRows.get(row)) || witnessed.add(new Witnessed(probe, shapes.rowId(row)))) {
+        if ((!isGiant && !giantRows.get(row))
+            || witnessed.add(new Witnessed(probe, shapes.rowId(row)))) {
           pairs.probes[kept] = probe;
           pairs.rows[kept++] = row;
         }

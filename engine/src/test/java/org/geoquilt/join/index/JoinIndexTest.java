@@ -1,15 +1,8 @@
 package org.geoquilt.join.index;
 
-import org.geoquilt.storage.write.TestSegments;
-import org.geoquilt.storage.write.SegmentMerger;
-import org.geoquilt.storage.format.SegmentFile;
-import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.scan.BlockRows;
-import org.geoquilt.operator.TaskContext;
-import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,11 +18,18 @@ import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.RandomTable;
+import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.optimizer.distribution.ScatteredCluster;
+import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.write.SegmentMerger;
+import org.geoquilt.storage.write.TestSegments;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +102,7 @@ class JoinIndexTest {
   }
 
   @Test
+  @SuppressWarnings("ReferenceEquality") // The proxy equals only itself.
   void testMergedPointsInheritTheirMatchesWithoutBeingRead() {
     TaskContext context = index(PLENTY, 0).context();
     DerivedDataCache cache = context.memory().cache();
@@ -120,7 +121,9 @@ class JoinIndexTest {
             Segment.class,
             (proxy, method, arguments) -> {
               assertThat(method.getName()).isNotEqualTo("readPoints");
-              return method.getName().equals("equals") ? proxy == arguments[0] : method.invoke(merged, arguments);
+              return method.getName().equals("equals")
+                  ? proxy == arguments[0]
+                  : method.invoke(merged, arguments);
             });
 
     JoinIndexPrebuild.inherit(heir, sources, List.of(areas), cache, () -> {});
@@ -137,7 +140,15 @@ class JoinIndexTest {
     List<SegmentFile> files = sources.stream().map(SegmentFile.class::cast).toList();
     Volume scratch = Volume.of(Path.of(System.getProperty("java.io.tmpdir")));
     return TestSegments.build(
-        out -> SegmentMerger.write(PartIdentity.outsideAnyCluster(99), kept, files, List.of(), scratch, out, () -> {}));
+        out ->
+            SegmentMerger.write(
+                PartIdentity.outsideAnyCluster(99),
+                kept,
+                files,
+                List.of(),
+                scratch,
+                out,
+                () -> {}));
   }
 
   private static int[] matches(JoinIndexBlock block, int row) {
