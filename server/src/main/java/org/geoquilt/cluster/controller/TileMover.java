@@ -28,6 +28,9 @@ final class TileMover {
   /** Rounds of catching up with loads that commit during the move. */
   private static final int ROUNDS = 3;
 
+  /** Tiles are shared only for a short round, since a load then has less room for failures. */
+  private static final int MOST_COMMITS_TO_SHARE = 64;
+
   private final Catalog catalog;
   private final Lease term;
   private final WorkerFanOut fanOut;
@@ -127,7 +130,10 @@ final class TileMover {
       Layout ready = Cutover.towards(committed.layout(), target, copied.logs(), reports);
       if (ready.equals(committed.layout())) {
         return ready.equals(target);
-      } else if (round > 1 && (cutOverJointly(ready).equals(target) || round == ROUNDS)) {
+      }
+      boolean isClose =
+          round > 1 || committed.version() - copied.version() <= MOST_COMMITS_TO_SHARE;
+      if (isClose && (cutOverJointly(ready).equals(target) || round == ROUNDS)) {
         return catalog.latest().layout().equals(target);
       }
     }
