@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -23,7 +25,7 @@ import org.geoquilt.tiling.Tile;
 
 /**
  * Keeps the tables' change logs short. It has each worker take the listed changes into synced
- * layers, and at its next step has the catalog forget those that the replicas report to have there.
+ * layers, and at a later step has the catalog forget those that the replicas report to have there.
  * With each order it also tells the worker which deleted rows no snapshot reads any more.
  */
 final class LogTrimmer {
@@ -36,6 +38,9 @@ final class LogTrimmer {
    */
   private static final int PATIENT_CHANGES = 512;
 
+  /** They also wait for so many steps, since a checkpoint on a busy worker may take several. */
+  private static final int PATIENT_STEPS = 4;
+
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
   private final BackgroundJobs ordering;
@@ -43,8 +48,8 @@ final class LogTrimmer {
   private final int shortLogParts;
   private final int patientChanges;
 
-  /** For each storage, its version at the last step. */
-  private Map<Long, Long> ordered = Map.of();
+  /** The version of each storage at the last steps, the latest first. */
+  private final List<Map<Long, Long>> ordered = new ArrayList<>(List.of(Map.of()));
 
   LogTrimmer(Catalog catalog, WorkerFanOut fanOut, Executor background, LongSupplier nanos) {
     this(catalog, fanOut, background, nanos, SHORT_LOG_PARTS, PATIENT_CHANGES);
@@ -81,7 +86,7 @@ final class LogTrimmer {
   }
 
   private boolean isDue(ChangeLog log) {
-    long through = ordered.getOrDefault(log.storage(), 0L);
+    long through = ordered.getFirst().getOrDefault(log.storage(), 0L);
     int parts = log.changes().stream().mapToInt(change -> change.parts().size()).sum();
     return through > log.base()
         && (parts > shortLogParts || (through == log.version() && !log.abridged().equals(log)));
@@ -91,33 +96,46 @@ final class LogTrimmer {
     List<Member> reporters = reports.reporters(catalog.members().workers());
     Snapshot next = head;
     for (Table table : head.tables()) {
-      ChangeLog log = table.log();
-      if (isDue(log)) {
-        ChangeLog shorter = log.trimmed(ordered.get(log.storage()));
-        int replicas = log.changes().size() > patientChanges ? Cutover.QUORUM : Integer.MAX_VALUE;
-        if (mayTrim(head.layout(), log, shorter, reports.of(reporters), replicas)) {
-          next = next.withTable(table.withCommitted(table.committed().withLog(shorter)));
-        }
+      Optional<ChangeLog> shorter =
+          Optional.of(table.log())
+              .filter(this::isDue)
+              .flatMap(log -> shortest(head.layout(), log, reports.of(reporters)));
+      if (shorter.isPresent()) {
+        next = next.withTable(table.withCommitted(table.committed().withLog(shorter.get())));
       }
     }
     return new CatalogChange(next, reporters);
   }
 
   /**
+   * The log without the changes that all replicas have in layers, or that have waited long enough.
+   */
+  private Optional<ChangeLog> shortest(Layout layout, ChangeLog log, ReplicaReports reports) {
+    for (int age = 0; age < ordered.size(); age++) {
+      ChangeLog shorter = log.trimmed(ordered.get(age).getOrDefault(log.storage(), 0L));
+      int replicas =
+          age == PATIENT_STEPS && log.changes().size() > patientChanges
+              ? Cutover.QUORUM
+              : Integer.MAX_VALUE;
+      if (shorter.base() > log.base() && mayTrim(layout, shorter, reports, replicas)) {
+        return Optional.of(shorter);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
    * Whether so many replicas of each tile, or all that it has, can do without the changes that the
    * shorter log no longer lists.
    */
-  static boolean mayTrim(
-      Layout layout, ChangeLog log, ChangeLog shorter, ReplicaReports reports, int replicas) {
-    int[] before = reports.healthyReplicas(layout, List.of(log.asOf(shorter.base())));
-    int[] after = reports.healthyReplicas(layout, List.of(shorter.asOf(shorter.base())));
-    for (int position = 0; position < after.length; position++) {
+  static boolean mayTrim(Layout layout, ChangeLog shorter, ReplicaReports reports, int replicas) {
+    int[] healthy = reports.healthyReplicas(layout, List.of(shorter.asOf(shorter.base())));
+    for (int position = 0; position < healthy.length; position++) {
       Tile tile = layout.tiles().get(position);
       int needed =
           Cutover.isShared(tile) ? Math.max(replicas, tile.replicas().size() - 1) : replicas;
       if (shorter.baseFootprint().intersects(tile.cell())
-          && after[position]
-              < Math.max(before[position], Math.min(needed, tile.replicas().size()))) {
+          && healthy[position] < Math.min(needed, tile.replicas().size())) {
         return false;
       }
     }
@@ -149,7 +167,11 @@ final class LogTrimmer {
                     () -> fanOut.checkpoint(worker, new Replicas.Checkpoints(tables, keys, false)));
               }
             });
-    ordered = logs.stream().collect(Collectors.toMap(ChangeLog::storage, ChangeLog::version));
+    ordered.addFirst(
+        logs.stream().collect(Collectors.toMap(ChangeLog::storage, ChangeLog::version)));
+    if (ordered.size() > PATIENT_STEPS + 1) {
+      ordered.removeLast();
+    }
   }
 
   private static boolean isNews(ChangeLog log, Long horizon, Inventory worker, KeyRanges keys) {

@@ -196,16 +196,15 @@ class DecisionsTest {
   }
 
   @Test
-  void testLogIsTrimmedOnlyWhenNoReplicaThatAnswersStillNeedsIt() {
+  void testLogIsTrimmedOnlyWhenEnoughReplicasHaveItInLayers() {
     ChangeLog log = LOGS.getFirst();
     BiPredicate<ReplicaReports, Integer> mayTrim =
-        (reports, replicas) ->
-            LogTrimmer.mayTrim(layout("abc"), log, log.trimmed(2), reports, replicas);
+        (reports, replicas) -> LogTrimmer.mayTrim(layout("abc"), log.trimmed(2), reports, replicas);
 
     assertThat(mayTrim.test(layered("abc", ""), 3)).isTrue();
     assertThat(mayTrim.test(layered("ab", ""), 3)).isFalse();
     assertThat(mayTrim.test(layered("ab", ""), 2)).isTrue();
-    assertThat(mayTrim.test(layered("ab", "c"), 2)).isFalse();
+    assertThat(mayTrim.test(layered("ab", "c"), 3)).isFalse();
     assertThat(mayTrim.test(layered("ax", ""), 2)).isFalse();
   }
 
