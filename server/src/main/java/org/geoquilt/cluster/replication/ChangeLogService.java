@@ -82,6 +82,6 @@ public final class ChangeLogService implements CatalogView {
         turn.compareAndSet(now, now + 1);
       }
     }
-    return catalog.history().changes(wanted, snapshot);
+    return catalog.isConnected() ? catalog.history().changes(wanted, snapshot) : Optional.empty();
   }
 }
