@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.storage.buffer.BufferPool;
@@ -48,7 +47,7 @@ final class StoredSegment {
   }
 
   /** How many sets of {@link #rowsOutside} are kept. */
-  private static final int KEPT_CUTS = 8;
+  private static final int KEPT_CUTS = 32;
 
   private static final BitSet NO_ROWS = new BitSet(0);
 
@@ -119,10 +118,24 @@ final class StoredSegment {
     }
     return cuts.computeIfAbsent(
         List.of(piece.after(), piece.newest()),
-        _ ->
-            IntStream.range(0, segment.rows())
-                .filter(row -> !piece.takes(versions.get(row)))
-                .collect(BitSet::new, BitSet::set, BitSet::or));
+        _ -> outside(versions, piece.after(), piece.newest()));
+  }
+
+  /**
+   * Under a feed most tasks cut the newest segments, so this does not branch on a row's version.
+   */
+  private BitSet outside(Numbers versions, long after, long newest) {
+    long[] words = new long[Math.ceilDiv(segment.rows(), Long.SIZE)];
+    long[] chunk = new long[Math.min(segment.rows(), Numbers.CHUNK)];
+    for (int from = 0, count; from < segment.rows(); from += count) {
+      count = Math.min(chunk.length, segment.rows() - from);
+      versions.copy(from, from + count, chunk, 0);
+      for (int at = 0; at < count; at++) {
+        long isOutside = ((newest - chunk[at]) | (chunk[at] - after - 1)) >>> (Long.SIZE - 1);
+        words[(from + at) / Long.SIZE] |= isOutside << (from + at);
+      }
+    }
+    return BitSet.valueOf(words);
   }
 
   SegmentFile segment() {
