@@ -36,8 +36,16 @@ import org.slf4j.LoggerFactory;
  * missing.
  */
 public final class LayerCompactor {
-  /** After a merge has failed, as on a full disk, none is tried for this long. */
+  /**
+   * After a merge has failed, as on a full disk, only much smaller ones are tried for this long.
+   */
   private static final Duration REST = Duration.ofSeconds(10);
+
+  /** Or for so many times as long as it ran, up to a limit. */
+  private static final int REST_RATIO = 10;
+
+  private static final Duration LONGEST_REST = Duration.ofMinutes(1);
+  private static final int SMALLER_RATIO = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(LayerCompactor.class);
 
@@ -45,6 +53,7 @@ public final class LayerCompactor {
   private static final int MOST_RECENT_SLICES = 8;
 
   private final LayerStore store;
+  private final LayerSet set;
   private final LayerFiles files;
 
   /** Held during a merge in memory. */
@@ -57,11 +66,14 @@ public final class LayerCompactor {
   private final Multimap<Long, Long> merging =
       Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
 
-  private final Map<Long, Long> restsUntil = new ConcurrentHashMap<>();
+  private record Rest(long until, long mostBytes) {}
+
+  private final Map<Long, Rest> rests = new ConcurrentHashMap<>();
   private volatile KeyRanges assigned = KeyRanges.ALL;
 
   public LayerCompactor(LayerStore store) {
     this.store = store;
+    set = store.set;
     files = store.files;
   }
 
@@ -72,11 +84,11 @@ public final class LayerCompactor {
 
   /** What the controller needs to know of the layers. */
   public LayerReport report() {
-    Set<Long> usedParts = store.usedParts();
+    Set<Long> usedParts = set.usedParts();
     Map<Long, List<Layer>> synced = new HashMap<>();
     Map<Long, KeyRanges> unsound = new HashMap<>();
     Map<Long, Long> horizons = new HashMap<>();
-    for (TableLayers table : store.tables()) {
+    for (TableLayers table : set.tables()) {
       synced.put(table.storage, new ArrayList<>());
       for (Layer layer : table.synced) {
         Layer sound = layer.held(files::coverage);
@@ -98,7 +110,7 @@ public final class LayerCompactor {
     mergingRecent.lock();
     try {
       int timeline = store.timeline();
-      TableLayers table = store.table(storage);
+      TableLayers table = set.table(storage);
       List<Change> recent =
           table.changes.unbrokenTail(
               table.synced.stream()
@@ -120,7 +132,7 @@ public final class LayerCompactor {
               KeyRanges.ALL,
               List.of(recent.getLast()),
               List.of());
-      List<Layer> slices = store.map(log, true).cover(assigned, from, through).slices();
+      List<Layer> slices = set.map(log, true).cover(assigned, from, through).slices();
       Optional<Layer> merged =
           MergePolicy.IN_MEMORY
               .choose(slices, files::size)
@@ -147,7 +159,7 @@ public final class LayerCompactor {
       return;
     }
     assigned = keys;
-    TableLayers table = store.table(log.storage());
+    TableLayers table = set.table(log.storage());
     absorbing.lock();
     try {
       reserve(table, log.version());
@@ -180,7 +192,7 @@ public final class LayerCompactor {
     if (gaps.isEmpty()) {
       return;
     }
-    TableLayers table = store.table(log.storage());
+    TableLayers table = set.table(log.storage());
     List<Change> changes =
         table.changes.between(
             gaps.stream().mapToLong(LayerMap.Gap::from).min().orElseThrow(), log.version());
@@ -197,7 +209,7 @@ public final class LayerCompactor {
     }
     for (Change change : changes) {
       change.parts().stream()
-          .filter(part -> store.isNeedless(table, part, change.version()))
+          .filter(part -> set.isNeedless(table, part, change.version()))
           .forEach(part -> files.delete(part.id()));
     }
   }
@@ -206,7 +218,7 @@ public final class LayerCompactor {
   private void fill(ChangeLog log, LayerMap.Gap gap, List<Layer> made) {
     NavigableSet<Long> ends = new TreeSet<>(List.of(log.base(), gap.through()));
     Set<Long> large = new HashSet<>();
-    for (Change change : store.table(log.storage()).changes.between(gap.from(), gap.through())) {
+    for (Change change : set.table(log.storage()).changes.between(gap.from(), gap.through())) {
       if (isLarge(change)) {
         ends.addAll(List.of(change.previous(), change.version()));
         large.add(change.version());
@@ -215,7 +227,7 @@ public final class LayerCompactor {
     KeyRanges keys = gap.keys();
     long from = gap.from();
     for (long through : ends.subSet(gap.from(), false, gap.through(), true)) {
-      Layer layer = store.map(log, true).cover(keys, from, through).joined().orElse(null);
+      Layer layer = set.map(log, true).cover(keys, from, through).joined().orElse(null);
       if (layer == null) {
         return;
       }
@@ -243,14 +255,15 @@ public final class LayerCompactor {
    * While one thread is in a long merge, another that calls this merges the newer layers.
    */
   public void mergeSynced(Runnable pause) {
-    restsUntil.values().removeIf(end -> end - store.now() <= 0);
-    for (TableLayers table : store.tables()) {
-      if (!table.settled && table.checkpoint != null && !restsUntil.containsKey(table.storage)) {
-        Duration unchanged = Duration.ofNanos(store.now() - table.changedAt);
-        Duration sinceCopy = Duration.ofNanos(store.now() - table.copiedAt);
+    rests.values().removeIf(rest -> rest.until - set.now() <= 0);
+    for (TableLayers table : set.tables()) {
+      if (!table.settled && table.checkpoint != null) {
+        Duration unchanged = Duration.ofNanos(set.now() - table.changedAt);
+        Duration sinceCopy = Duration.ofNanos(set.now() - table.copiedAt);
         table.settled =
             Comparators.min(unchanged, sinceCopy).compareTo(MergePolicy.SETTLED) >= 0
-                && !merging.containsKey(table.storage);
+                && !merging.containsKey(table.storage)
+                && !rests.containsKey(table.storage);
         merge(table, MergePolicy.onDisk(unchanged, sinceCopy), pause);
       }
     }
@@ -258,14 +271,14 @@ public final class LayerCompactor {
 
   /** Whether {@link #mergeSynced} would have nothing to look at. */
   public boolean isSettled() {
-    return store.tables().stream().allMatch(table -> table.settled || table.checkpoint == null);
+    return set.tables().stream().allMatch(table -> table.settled || table.checkpoint == null);
   }
 
   /**
    * Merges a table's synced layers as if its loads had ended, and says whether no merge is left.
    */
   public boolean mergeLoaded(long storage, Runnable pause) {
-    TableLayers table = store.table(storage);
+    TableLayers table = set.table(storage);
     if (table.checkpoint != null) {
       merge(table, MergePolicy.onDisk(MergePolicy.QUIET, Duration.ZERO), pause);
     }
@@ -282,7 +295,6 @@ public final class LayerCompactor {
     } catch (SqlException e) {
       LOG.warn("the layers of table {} will be merged later: {}", table.storage, e.getMessage());
       table.settled = false;
-      restsUntil.put(table.storage, store.now() + REST.toNanos());
     }
   }
 
@@ -298,6 +310,7 @@ public final class LayerCompactor {
       }
       merging.put(table.storage, choice.layer.through());
     }
+    long began = set.now();
     try {
       ChangeLog log = checkpoint.log();
       Layer merged =
@@ -306,6 +319,11 @@ public final class LayerCompactor {
               : choice.layer;
       store.install(log, List.of(merged));
       return true;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      long rest =
+          Math.clamp(REST_RATIO * (set.now() - began), REST.toNanos(), LONGEST_REST.toNanos());
+      rests.put(table.storage, new Rest(set.now() + rest, bytes(choice.layer) / SMALLER_RATIO));
+      throw e;
     } finally {
       merging.remove(table.storage, choice.layer.through());
     }
@@ -315,7 +333,8 @@ public final class LayerCompactor {
       TableLayers table, TableCheckpoint checkpoint, MergePolicy policy) {
     ChangeLog log = checkpoint.log();
     long busyThrough = merging.get(table.storage).stream().reduce(0L, Math::max);
-    LayerMap map = store.map(log, false);
+    long mostBytes = rests.getOrDefault(table.storage, new Rest(0, Long.MAX_VALUE)).mostBytes;
+    LayerMap map = set.map(log, false);
     KeyRanges whole = KeyRanges.ALL.minus(map.unlayered(KeyRanges.ALL));
     List<Layer> slices =
         map.cover(whole, log.floor(), log.version()).slices().stream()
@@ -324,10 +343,12 @@ public final class LayerCompactor {
     if (slices.stream().anyMatch(slice -> slice.from() < busyThrough)) {
       return Optional.empty();
     } else if (busyThrough == 0
-        && policy.isWorthPurging(slices, checkpoint.horizon(), files::size)) {
+        && policy.isWorthPurging(slices, checkpoint.horizon(), files::size)
+        && bytes(Layer.joining(slices)) <= mostBytes) {
       return Optional.of(new Choice(Layer.joining(slices), true));
     }
     return policy
+        .upTo(mostBytes)
         .choose(slices, files::size)
         .or(
             () ->
@@ -336,13 +357,19 @@ public final class LayerCompactor {
                         layer ->
                             layer.from() >= Math.max(log.floor(), busyThrough)
                                 && layer.held(files::coverage).equals(layer))
-                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files))
+                    .filter(
+                        layer ->
+                            MergePolicy.isWorthShrinking(layer, files) && bytes(layer) <= mostBytes)
                     .findFirst())
         .map(layer -> new Choice(layer, true))
         .or(
             () ->
                 MergePolicy.chooseBlank(slices, files::size)
                     .map(layer -> new Choice(layer, false)));
+  }
+
+  private long bytes(Layer layer) {
+    return layer.pieces().stream().mapToLong(piece -> files.size(piece).bytes()).sum();
   }
 
   private Layer rewritten(ChangeLog log, Layer layer, boolean inMemory, Runnable pause) {
@@ -353,7 +380,7 @@ public final class LayerCompactor {
 
   /** Adds a layer that was copied from a peer. */
   public void installCopy(ChangeLog log, Layer layer) {
-    store.table(log.storage()).copiedAt = store.now();
+    set.table(log.storage()).copiedAt = set.now();
     store.install(log, List.of(layer));
   }
 }

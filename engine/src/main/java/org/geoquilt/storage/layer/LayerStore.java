@@ -2,16 +2,10 @@ package org.geoquilt.storage.layer;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -39,20 +33,13 @@ import org.slf4j.LoggerFactory;
 public final class LayerStore {
   private static final Logger LOG = LoggerFactory.getLogger(LayerStore.class);
 
-  private static final int MOST_READS = 4;
-
   final LayerFiles files;
-  private final LongSupplier nanos;
-  private final Map<Long, TableLayers> tables = new ConcurrentSkipListMap<>();
+
+  final LayerSet set;
 
   /** Held while the synced layers change and their manifest is written. */
   private final ReentrantLock saving = new ReentrantLock();
 
-  /** How many pieces of any layers name each part. Guarded by this. */
-  private final Multiset<Long> uses = HashMultiset.create();
-
-  private final AtomicLong generation = new AtomicLong();
-  private final AtomicLong replacements = new AtomicLong();
   private volatile CatalogView catalog;
   private volatile Timelines history;
 
@@ -60,11 +47,11 @@ public final class LayerStore {
 
   public LayerStore(LayerFiles files, List<LayerManifest> manifests, LongSupplier nanos) {
     this.files = files;
-    this.nanos = nanos;
+    set = new LayerSet(files, nanos);
     for (LayerManifest manifest : manifests) {
-      TableLayers table = table(manifest.storage());
+      TableLayers table = set.table(manifest.storage());
       table.history = manifest.history();
-      replace(table, manifest.layers(), List.of());
+      set.replace(table, manifest.layers(), List.of());
     }
   }
 
@@ -77,7 +64,7 @@ public final class LayerStore {
   public void follow(CatalogView view) {
     catalog = view;
     followHistory(
-        tables.values().stream()
+        set.tables().stream()
             .filter(table -> table.history != null)
             .mapToLong(table -> table.history.version())
             .max()
@@ -91,12 +78,14 @@ public final class LayerStore {
 
   /** It differs after anything that may give {@link #snapshot} another result, files aside. */
   public long generation() {
-    return generation.get();
+    return set.generation.get();
   }
 
   /** What a query reads. The store takes note of the changes that the log lists. */
   public LayerMap.Cover snapshot(ChangeLog log) {
-    return learn(log) ? consistently(() -> map(log, true).snapshot()) : LayerMap.Cover.NOTHING;
+    return learn(log)
+        ? set.consistently(() -> set.map(log, true).snapshot())
+        : LayerMap.Cover.NOTHING;
   }
 
   /**
@@ -116,89 +105,37 @@ public final class LayerStore {
    * The changes of a storage after a version that are known here, in order. Some may be left out.
    */
   public List<Change> changesAfter(long storage, long version) {
-    TableLayers table = tables.get(storage);
+    TableLayers table = set.find(storage).orElse(null);
     return table == null ? List.of() : table.changes.between(version, Long.MAX_VALUE);
+  }
+
+  /** Repeats a read of the layers and their files if a merge has come between. */
+  public <T> T consistently(Supplier<T> read) {
+    return set.consistently(read);
   }
 
   /** What the synced layers lack of a table at these keys. */
   public List<LayerMap.Gap> gaps(ChangeLog log, KeyRanges keys) {
-    return learn(log) ? map(log, false).gaps(keys) : List.of();
+    return learn(log) ? set.map(log, false).gaps(keys) : List.of();
   }
 
   /** What this worker can give to one that has this gap. */
   public Optional<Rewrite> filling(ChangeLog log, LayerMap.Gap gap) {
     return learn(log)
-        ? map(log, true)
+        ? set.map(log, true)
             .filling(gap)
             .map(layer -> new Rewrite(log.storage(), layer, layer.from() <= log.floor()))
         : Optional.empty();
   }
 
-  LayerMap map(ChangeLog log, boolean withMemory) {
-    return new LayerMap(
-        log,
-        new LayerMap.Holdings() {
-          @Override
-          public List<Layer> layers(long storage) {
-            TableLayers table = tables.get(storage);
-            return table == null ? List.of() : sound(layersOf(table, withMemory));
-          }
-
-          @Override
-          public KeyRanges coverage(PartRef part) {
-            return files.coverage(part);
-          }
-
-          @Override
-          public Optional<Change> change(long storage, long version) {
-            return Optional.ofNullable(tables.get(storage))
-                .flatMap(table -> table.changes.at(version));
-          }
-        });
-  }
-
-  private synchronized List<Layer> layersOf(TableLayers table, boolean withMemory) {
-    return withMemory
-        ? Stream.concat(table.synced.stream(), table.inMemory.stream()).toList()
-        : table.synced;
-  }
-
-  private List<Layer> sound(List<Layer> layers) {
-    return layers.stream()
-        .map(layer -> layer.held(files::coverage))
-        .filter(layer -> !layer.keys().isEmpty())
-        .toList();
-  }
-
-  /**
-   * Reads the store again if a merge has come between, since that deletes files which the reader
-   * may then take for missing. After a few attempts it accepts that.
-   */
-  public <T> T consistently(Supplier<T> read) {
-    for (int attempt = 1; ; attempt++) {
-      long before = replacements.get();
-      T result = read.get();
-      if (replacements.get() == before || attempt == MOST_READS) {
-        return result;
-      }
-    }
-  }
-
-  /** The parts of loads that any layer has rows in. */
-  synchronized Set<Long> usedParts() {
-    return uses.elementSet().stream()
-        .filter(part -> !MergedParts.isMerged(part))
-        .collect(Collectors.toSet());
-  }
-
   /** Whether any layer has rows in this part, so that it must not be deleted. */
-  public synchronized boolean uses(long part) {
-    return uses.contains(part);
+  public boolean uses(long part) {
+    return set.uses(part);
   }
 
   /** The parts that a storage's synced layers have rows in, sound or not. */
   public List<PartRef> partsOf(long storage) {
-    return Stream.ofNullable(tables.get(storage))
+    return set.find(storage).stream()
         .flatMap(table -> table.synced.stream())
         .flatMap(layer -> layer.parts().stream())
         .toList();
@@ -206,7 +143,8 @@ public final class LayerStore {
 
   /** The parts here that hold the same table's rows, or tombstones, as any worker's merged part. */
   public Set<Long> relativesOf(long merged) {
-    return tables.keySet().stream()
+    return set.tables().stream()
+        .map(table -> table.storage)
         .flatMap(
             storage ->
                 partsOf(storage).stream()
@@ -227,9 +165,9 @@ public final class LayerStore {
         return false;
       }
     }
-    if (!log.changes().isEmpty() && table(log.storage()).changes.addAll(log.changes())) {
-      table(log.storage()).changedAt = now();
-      generation.incrementAndGet();
+    if (!log.changes().isEmpty() && set.table(log.storage()).changes.addAll(log.changes())) {
+      set.table(log.storage()).changedAt = set.now();
+      set.generation.incrementAndGet();
       onChange.accept(log.storage());
     }
     return true;
@@ -237,7 +175,7 @@ public final class LayerStore {
 
   private boolean isOfThisHistory(ChangeLog log) {
     Timelines known = history;
-    TableLayers table = tables.get(log.storage());
+    TableLayers table = set.find(log.storage()).orElse(null);
     return known == null
         || (log.timeline() <= known.current()
             && log.version() <= known.endOf(log.timeline())
@@ -253,7 +191,7 @@ public final class LayerStore {
     if (catalog == null || log.base() == log.version() || !learn(log)) {
       return;
     }
-    TableLayers table = table(log.storage());
+    TableLayers table = set.table(log.storage());
     table.fetching.lock();
     try {
       long known = table.changes.unbrokenFrom(log.base());
@@ -284,16 +222,16 @@ public final class LayerStore {
         throw new SqlException(
             SqlState.UNAVAILABLE, "the catalog does not show version " + log.version());
       }
-      TableLayers table = table(log.storage());
+      TableLayers table = set.table(log.storage());
       List<Layer> next =
-          withoutCovered(Stream.concat(added.stream(), table.synced.stream()).toList());
+          set.withoutCovered(Stream.concat(added.stream(), table.synced.stream()).toList());
       // A manifest whose write fails may still be the one that the next start finds. The files of
       // the
       // old one are then not listed, so its own must stay.
       mayBeListed = true;
       saveOrRestore(table, next, added);
       List<Long> unused;
-      synchronized (this) {
+      synchronized (set) {
         List<Layer> inMemory = new ArrayList<>(table.inMemory);
         inMemory.removeIf(
             old ->
@@ -302,7 +240,7 @@ public final class LayerStore {
                         layer ->
                             layer.header().overlaps(old.header())
                                 && layer.keys().intersects(old.keys())));
-        unused = replace(table, next, inMemory);
+        unused = set.replace(table, next, inMemory);
       }
       unused.forEach(files::delete);
       mayBeListed = false;
@@ -334,13 +272,13 @@ public final class LayerStore {
 
   void installInMemory(ChangeLog log, Layer added) {
     List<Long> unused = List.of();
-    synchronized (this) {
+    synchronized (set) {
       if (isOfThisHistory(log)) {
-        TableLayers table = table(log.storage());
+        TableLayers table = set.table(log.storage());
         List<Layer> next = new ArrayList<>(table.inMemory);
         next.removeIf(old -> old.header().overlaps(added.header()));
         next.addFirst(added);
-        unused = replace(table, table.synced, next);
+        unused = set.replace(table, table.synced, next);
       }
     }
     unused.forEach(files::delete);
@@ -349,7 +287,7 @@ public final class LayerStore {
 
   /** Writes the manifests anew that are damaged or gone. */
   public void saveAgainUnless(LongPredicate isSound) {
-    for (TableLayers table : tables.values()) {
+    for (TableLayers table : set.tables()) {
       saving.lock();
       try {
         if (!table.synced.isEmpty() && !isSound.test(table.storage)) {
@@ -371,60 +309,6 @@ public final class LayerStore {
     table.history = history;
   }
 
-  /**
-   * Takes from each layer the keys at which a sound one, the newer of two alike, has all it has.
-   */
-  private List<Layer> withoutCovered(List<Layer> layers) {
-    List<Layer> left = new ArrayList<>(layers);
-    for (int at = 0; at < left.size(); at++) {
-      Layer covering = left.get(at).held(files::coverage);
-      for (int other = 0; other < left.size(); other++) {
-        Layer layer = left.get(other);
-        if (other != at && covering.header().includes(layer.header())) {
-          left.set(other, layer.within(layer.keys().minus(covering.keys())));
-        }
-      }
-    }
-    left.removeIf(layer -> layer.keys().isEmpty());
-    return left;
-  }
-
-  /** Returns the parts that nothing needs any more. */
-  private synchronized List<Long> replace(
-      TableLayers table, List<Layer> synced, List<Layer> inMemory) {
-    List<Piece> before = pieces(table);
-    table.settled &= synced.equals(table.synced);
-    table.synced = List.copyOf(synced);
-    table.inMemory = List.copyOf(inMemory);
-    pieces(table).forEach(piece -> uses.add(piece.part().id()));
-    before.forEach(piece -> uses.remove(piece.part().id()));
-    generation.incrementAndGet();
-    replacements.incrementAndGet();
-    return before.stream()
-        .filter(piece -> isNeedless(table, piece.part(), piece.version()))
-        .map(piece -> piece.part().id())
-        .toList();
-  }
-
-  private List<Piece> pieces(TableLayers table) {
-    return layersOf(table, true).stream().flatMap(layer -> layer.pieces().stream()).toList();
-  }
-
-  /**
-   * Whether a part that came with this version can go. A load's part may be one of only two copies
-   * at keys where this worker lacks an earlier change, so it stays until layers have all of it.
-   */
-  boolean isNeedless(TableLayers table, PartRef part, long version) {
-    if (uses(part.id()) || MergedParts.isMerged(part.id())) {
-      return !uses(part.id());
-    }
-    return sound(table.synced.stream().filter(layer -> layer.header().includes(version)).toList())
-        .stream()
-        .map(Layer::keys)
-        .reduce(files.coverage(part), KeyRanges::minus)
-        .isEmpty();
-  }
-
   /** Gives up a storage's other keys, if the order is still good at the moment when they go. */
   public void keepOnly(long storage, KeyRanges kept, BooleanSupplier stillGood) {
     shrink(storage, layer -> Optional.of(layer.within(kept)), stillGood);
@@ -432,7 +316,7 @@ public final class LayerStore {
 
   /** Gives up changes that no snapshot reads any more, as after a DROP or a TRUNCATE. */
   public void drop(VersionSpan span, BooleanSupplier stillGood) {
-    table(span.storage()).changes.forget(span.from(), span.through());
+    set.table(span.storage()).changes.forget(span.from(), span.through());
     shrink(
         span.storage(),
         layer -> {
@@ -450,15 +334,16 @@ public final class LayerStore {
       long storage, Function<Layer, Optional<Layer>> rest, BooleanSupplier stillGood) {
     UnaryOperator<List<Layer>> shrunk =
         layers ->
-            withoutCovered(layers.stream().flatMap(layer -> rest.apply(layer).stream()).toList());
+            set.withoutCovered(
+                layers.stream().flatMap(layer -> rest.apply(layer).stream()).toList());
     saving.lock();
     try {
-      TableLayers table = table(storage);
+      TableLayers table = set.table(storage);
       List<Layer> before = table.synced;
       List<Long> unused = List.of();
-      synchronized (this) {
+      synchronized (set) {
         if (stillGood.getAsBoolean()) {
-          unused = replace(table, shrunk.apply(table.synced), shrunk.apply(table.inMemory));
+          unused = set.replace(table, shrunk.apply(table.synced), shrunk.apply(table.inMemory));
         }
       }
       // The files go first, since a full disk may have no room for the manifest until then.
@@ -466,11 +351,7 @@ public final class LayerStore {
       if (!table.synced.equals(before)) {
         save(table, table.synced);
       }
-      synchronized (this) {
-        if (layersOf(table, true).isEmpty() && table.changes.isEmpty()) {
-          tables.remove(storage);
-        }
-      }
+      set.removeIfEmpty(table);
     } finally {
       saving.unlock();
     }
@@ -489,9 +370,11 @@ public final class LayerStore {
         throw new SqlException(
             SqlState.UNAVAILABLE, "the catalog went back to before version " + history.version());
       }
-      tables.values().forEach(table -> rewind(table, now));
+      set.tables().forEach(table -> rewind(table, now));
       if (history != null && now.supersedes(history)) {
-        forgetUnsynced(now);
+        synchronized (set) {
+          forgetUnsynced(now);
+        }
       }
       history = now;
     } finally {
@@ -517,33 +400,21 @@ public final class LayerStore {
             .toList();
     files.save(new LayerManifest(table.storage, now, kept));
     table.history = now;
-    replace(table, kept, List.of()).forEach(files::delete);
+    set.replace(table, kept, List.of()).forEach(files::delete);
   }
 
-  private synchronized void forgetUnsynced(Timelines now) {
+  private void forgetUnsynced(Timelines now) {
 
-    for (TableLayers table : tables.values()) {
+    for (TableLayers table : set.tables()) {
       table.changes.forget(0, Long.MAX_VALUE);
       table.checkpoint = null;
-      replace(table, table.synced, List.of()).forEach(files::delete);
+      set.replace(table, table.synced, List.of()).forEach(files::delete);
     }
     history = now;
-    generation.incrementAndGet();
-  }
-
-  TableLayers table(long storage) {
-    return tables.computeIfAbsent(storage, _ -> new TableLayers(storage, now()));
-  }
-
-  Collection<TableLayers> tables() {
-    return tables.values();
+    set.generation.incrementAndGet();
   }
 
   int timeline() {
     return history == null ? 0 : history.current();
-  }
-
-  long now() {
-    return nanos.getAsLong();
   }
 }

@@ -23,7 +23,7 @@ import org.geoquilt.geometry.KeyRanges;
  * @param ratio the largest segment may have so many times the rows of the others
  * @param smallRows or so many rows, which cost less to rewrite than to keep apart
  * @param joinsShapes whether segments of shapes for different keys merge whatever their sizes. A
- *     join must check each pair's owner while a shape can be in two segments
+ *     join probes each segment, and cannot pre-aggregate by shapes that may be in two
  */
 record MergePolicy(
     int leastSegments,
@@ -70,6 +70,10 @@ record MergePolicy(
     return unchanged.compareTo(SETTLED) < 0
         ? new MergePolicy(2, 8, 1 << 12, MOST_ROWS, Long.MAX_VALUE, joinsShapes)
         : new MergePolicy(2, 8, 1 << 16, MOST_ROWS, Long.MAX_VALUE, joinsShapes);
+  }
+
+  MergePolicy upTo(long bytes) {
+    return new MergePolicy(leastSegments, ratio, smallRows, mostRows, bytes, joinsShapes);
   }
 
   /** The segments of some layers, added up. */

@@ -3,9 +3,7 @@ package org.geoquilt.storage.store;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +13,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
@@ -79,38 +76,7 @@ public final class SegmentStore implements AutoCloseable {
     layerFiles = new SegmentLayerFiles(this, directory, manifests);
     layers = new LayerStore(layerFiles, manifests.readAll(), System::nanoTime);
     compactor = new LayerCompactor(layers);
-    if (!manifests.damaged().isEmpty()) {
-      keepUnlisted(manifests.damaged());
-    }
-    deleteUnlistedMerges();
-  }
-
-  /** The segments that a damaged manifest listed may be the last copy of their rows. */
-  private void keepUnlisted(List<Path> damagedManifests) {
-    Path aside = directory.abandoned("unlisted").path();
-    try {
-      Files.createDirectories(aside);
-      for (StoredSegment stored : segmentSet.all()) {
-        if (!layers.uses(stored.segment().part())) {
-          SegmentDirectory.link(stored, aside, true);
-        }
-      }
-      for (Path manifest : damagedManifests) {
-        Files.move(
-            manifest, aside.resolve(manifest.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-      }
-    } catch (IOException e) {
-      throw DiskErrors.of("keep unlisted segments", aside, e);
-    }
-  }
-
-  /** A crash between a merge and its manifest leaves these behind. */
-  private void deleteUnlistedMerges() {
-    Stream.concat(
-            segmentSet.all().stream().map(stored -> stored.segment().part()),
-            directory.quarantined().values().stream())
-        .filter(part -> MergedParts.isMerged(part) && !layers.uses(part))
-        .forEach(layerFiles::delete);
+    layerFiles.tidy(segmentSet.all());
   }
 
   public LayerStore layers() {

@@ -316,6 +316,35 @@ class SegmentStoreTest {
     assertThat(files()).hasSize(1);
   }
 
+  @Test
+  void testPurgeThatFailsHoldsUpNoSmallMerge() throws IOException {
+    add(rows.only(row -> row >= 10), 1, KeyRanges.ALL);
+    RandomRows deleted = rows.only(row -> row >= 1000);
+    store.add(
+        2,
+        out ->
+            TestSegments.tombstones(2, deleted.ids(), deleted.presences())
+                .writeTo(KeyRanges.ALL, out));
+    store.afterMerging(
+        (_, _, merged, _) -> {
+          if (merged.rows() > 100) {
+            throw new SqlException(SqlState.DISK_FULL, "no room");
+          }
+        });
+    ChangeLog log = TestLayers.logOf(FIRST);
+    TestLayers.checkpoint(store, log);
+    log = log.with(2, List.of(new PartRef(2, true, KeyRanges.ALL)), List.of());
+
+    for (int part = 3; part < 13; part++) {
+      int only = part - 3;
+      add(rows.only(row -> row == only), part, KeyRanges.ALL);
+      log = log.with(part, List.of(new PartRef(part, false, KeyRanges.ALL)), List.of());
+      TestLayers.merge(store, log);
+    }
+
+    assertThat(TestLayers.segmentFiles(directory)).hasSizeLessThanOrEqualTo(4);
+  }
+
   private void add(RandomRows added, long part, KeyRanges coverage) {
     store.add(part, out -> added.part(part).writeTo(coverage, out));
   }
