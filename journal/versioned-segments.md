@@ -1,9 +1,7 @@
 # Segments that cover keys and versions
 
-*The format, the rule of reading and the merge are built and tested. No worker uses them yet; the last section has the steps that remain.*
-
-**Problem.** The catalog lists a table's parts, and every task names them all. So each small load makes every later query dearer until a merge, and a merge
-is a commit that all workers must prepare: there is one at a time for the whole cluster. An open snapshot keeps every part that it lists, and there is no history.
+**Problem.** The catalog listed a table's parts, and every task named them all. So each small load made every later query dearer until a merge, and a merge
+was a commit that all workers had to prepare: there was one at a time for the whole cluster. An open snapshot kept every part that it listed: with 300 of them, a worker's files grew by 15 a second.
 
 ## The options
 
@@ -17,74 +15,88 @@ The first mends repairs and nothing else. The third is chosen, and the first rem
 
 ## The model
 
-**A change** is what one commit did to one table's storage: its version, the version of the change before it, its parts of rows and of tombstones, and their footprints.
-The catalog is to keep each storage's *change log*. A table in a snapshot is then its storage's id and the version of its last change, and that is all that a task carries.
-`TRUNCATE` and a rewriting `ALTER` begin a new storage.
+**A change** is what one commit did to one table's storage: its version, the version of the change before it, and its parts with their footprints.
+The catalog keeps each storage's `ChangeLog`. A table in a snapshot is the interval (floor, version] of that log. `TRUNCATE` raises the floor, which spares the loads that
+committed meanwhile, and `system.append` is a change that has the staging table's whole log inside it.
+
+A task carries the log abridged to its last six parts. A worker remembers the changes that tasks and commits tell it of, and asks a gateway for any that it lacks.
+I had planned to ask "whoever sent the task", but a call does not name its sender, and any gateway has the log in memory.
 
 **A layer** has every row and tombstone that the changes in an interval (from, through] put in some key ranges. The word is Neon's, whose layer files likewise cover keys and log positions.
-There are three kinds, and one rule reads them all:
+It is a list of *pieces* of parts, and one rule reads all kinds:
 
-| kind | its files | where its interval comes from |
+| kind | its parts | where its interval comes from |
 |---|---|---|
-| one change | the segments that its load wrote, as today | the change log, since the version is not known when they are written |
-| merged | one of rows and one of tombstones, each with a last column for the version that added the row or tombstone | a `LayerHeader` in both footers |
-| empty | none | a change whose footprint lies elsewhere, or a worker's manifest, which remembers that after the log is trimmed |
+| one change | those that its load wrote | the change log, and later the worker's manifest |
+| merged | one of rows and one of tombstones, each with a last column for the version | the manifest |
+| empty | none | a footprint that lies elsewhere, and later the manifest |
 
-So the commit's protocol stays as it is, and **the files of formats 1 and 2 need no rewrite**: an upgrade turns a table's parts into a log, rows before tombstones.
+So the commit's protocol stayed as it was, and **the files of formats 1 and 2 need no rewrite**: the upgrade makes all of a table's parts its first change.
+A piece names a part and not a file, so a salvaged file takes the place of a damaged one without touching the manifest.
 A merged layer also records `oldest`. A row that was deleted at or before that version may be gone, together with its tombstone.
-A column that is constant takes no room, so a merged bulk load is no larger than it is today.
 
-**I first gave each row a second version, the one that deleted it,** as the proposal had. That needs tombstones as well, for rows in older layers, so a deletion had two forms.
-With tombstones alone, a deletion never changes a file of rows or its join indexes, and `DeleteVectors` works as it is. The price is matching tombstones once for each segment, as today.
+**I first gave each row a second version, the one that deleted it.** That needs tombstones as well, for rows in older layers, so a deletion had two forms.
+With tombstones alone, a deletion never changes a file of rows or its join indexes.
+
+**I also tried, on paper, to drop the intervals,** and to merge any segments of a table by size, as before. It fails for shapes. If one load lies in two files for different keys, and
+only one of them merges with a file that covers both, a shape on the border is in two files at one key. A merge must be a rectangle of keys and versions.
 
 ## Reading
 
-`LayerMap` reads a key at a table's version *v*. It begins with *need* = *v*, and repeats until *need* is 0:
+`LayerMap` reads a key at a table's version *v*. It begins with *need* = *v*, and repeats until *need* is the floor:
 
 1. Take a layer that covers the key, with from < *need* ≤ through and oldest ≤ *v*. Of several, take the one that reaches furthest back. If there is none, the key is **missing**.
 2. Use its rows and tombstones whose versions are at most *need*. Then *need* = from.
 
-The greedy choice finds a cover whenever there is one, because any layer can be cut at its top. For the latest snapshot the test of versions costs nothing, since through ≤ *need* is known from the header.
+The rows of later versions become a bitmap that the scan treats like deleted rows, so no fast path needed to learn of versions. My first loop for that bitmap read one row at a time,
+and took 3% of a worker under Peak, because under a feed most tasks are a commit or two behind the newest merge. It now unpacks chunks, without a branch.
 
-Copied and local files overlap, so some layer must be cut. **Only the top of the older one may be cut, never the bottom of the newer.** My first rule cut either, and it is wrong.
+Copied and local layers overlap, so some layer must be cut. **Only the top of the older one may be cut.** My first rule cut either, and it is wrong.
 Take (0, 10] and (7, 15], and a row that was added at 9 and deleted at 12. The newer layer may have dropped both the row and its tombstone.
-If versions 8 to 10 are taken from the older one, the row comes back to life.
+If versions 8 to 10 are taken from the older one, the row comes back to life. A peer may cut the bottom of what it sends only at or above the layer's `oldest`.
 
 ## What keeps it safe
 
-| danger | rule | built |
+| danger | rule |
+|---|---|
+| a merge hides a missed load | a merge is a read of its interval by the rule above, so it cannot cross a gap |
+| dead rows go under an open snapshot | workers drop only below the horizon that the controller publishes. If that is wrong, `oldest` makes the snapshot *missing*, not wrong |
+| the catalog goes back, and versions are used again | a manifest names the catalog's starts and forced recoveries. After a recovery the worker cuts its layers at the fork; without one it refuses to start |
+| one of a layer's files is lost | the layer counts only at the keys where all its pieces are sound |
+| a worker vouches for keys that it did not hold | an empty layer arises only from a footprint that lies elsewhere |
+| the log is trimmed under a worker that was down | its keys are missing, and it copies them. The log is trimmed only if the inventories show that the shorter log can be read |
+| a merge takes in a load that is later aborted | only committed changes have an interval |
+| a crash, or a reader, while a file is replaced | the sources are deleted only after the manifest is synced, and a task holds its files open |
+| a load's part is one of two copies, on a worker that lacks an earlier change | the part stays until layers have all of its keys |
+
+**A digest of the table's history was my first guard against a catalog that went back.** It fails where a layer is cut, since nothing stores the digest in its middle.
+**My second ignored every layer that ended in an abandoned timeline.** That would have lost whole tables: all three replicas soon merge a table's oldest rows with its newest.
+Cutting at the fork keeps them.
+
+**The horizon is a version of the table, not of the catalog.** With changes at 5 and 9 and a snapshot at 7, a layer with `oldest` 7 would refuse the table's version 5.
+
+## The cutover
+
+A move used to win a race against loads, and paused them all for up to 16 s when it kept losing. The choices were:
+
+| | loads | queries |
 |---|---|---|
-| a merge hides a missed load | a merge is a read of its interval by the rule above, so it cannot cross a gap | yes |
-| dead rows go under an open snapshot | `oldest` makes that snapshot *missing*, not wrong. A merge inherits it from its sources | yes |
-| the catalog goes back to old disks, and versions are used again | whoever starts to commit draws a random *timeline*, and a layer counts only if the catalog has its last version in that timeline | the check, not the drawing |
-| one of a layer's two files is lost | both must have the same header | yes |
-| a worker vouches for keys that it did not hold | an empty layer enters the manifest only for keys at which the change log shows no footprint | no |
-| the log is trimmed under a worker that was down | its keys are missing, and it copies files. The log is trimmed only below what all live replicas have in their manifests | no |
-| a merge takes in a load that is later aborted | only changes in the committed log have an interval | no |
-| an old snapshot is served while a file is replaced | the inputs are deleted only after the output is synced, and a task holds its files open | no |
-| a snapshot that is still wanted is dropped | workers drop only below the horizon that the controller publishes: the oldest pin, named snapshot or history | no |
+| cut over with the last changes missing, and let repair bring them | wait for the repair, if all three replicas change | the same |
+| a second layout in the catalog, to which loads also write | every writer must know two layouts | unaffected |
+| **list the old and the new replicas on the tile for one round** | need all but one of them, which is a quorum of either set | may ask a new replica too early, and then ask another |
 
-**A digest of the table's history was my first guard against a catalog that went back,** stored at both ends of a layer. It fails where a layer is cut: nothing stores the digest in its middle,
-so a layer of an abandoned history could be read below a sound one. Timelines judge each layer by itself. They need oldest ≤ through, or a layer could lack rows that only the abandoned history deleted.
+The third is two lines in `WriteQuorum`. A tile is shared only if a plain cutover was overtaken, and a new controller gives shared tiles back first.
 
-**A second reader found two more holes.** A merge wrote only the columns that it was given, so a snapshot from before a `DROP COLUMN` would have read NULLs; it now refuses to omit a column
-that a snapshot from the horizon on still has. And a worker's copy of the timelines could predate a fork; it now knows up to which version it speaks. One leak is left: a tombstone
-whose row a cut layer had already dropped is kept for good. It changes no answer, but rows less tombstones is not a count of a layer.
+## The tests
 
-## The test
+- The cluster's simulation runs the real `LayerStore`, `LayerCompactor`, `LogTrimmer` and garbage collection on disks that are sets of rows. Processes also die between two writes.
+  It found two bugs of mine. A `DELETE` overlooked a `TRUNCATE` that had spared later loads, and a damaged layer at keys that had moved away was never discarded.
+  It also showed that an overlapped layer was never shrunk. `faults/planted/simulation` has a patch for most rows of the table above.
+- `LayersTest` runs three real stores against plain lists. It has what the simulation lacks: shapes and giants, appends, arbitrary overlaps, and a catalog that goes back.
+- `RandomJoinsTest` runs joins on layers whose borders differ from key to key, and whose files also hold truncated and later rows.
 
-`LayersTest` keeps three replicas of real files, with points, shapes and giants in three shards. It loads, merges any interval and keys, copies files and moves the horizon, and with faults it also
-misses loads, loses files and takes the catalog back. After each step, three snapshots must equal plain lists or be missing; without faults none may be missing. It runs 40 seeds, and 1,000 passed once.
-Seven bugs were planted one at a time, and each was caught within the first four seeds:
-ignoring `oldest`, ignoring the timeline, cutting the bottom, not cutting the top, taking a gap for empty, forgetting the sources' `oldest`, and dropping recent tombstones.
-It has no threads, no network and no crash between two writes. Those belong in the cluster's simulation, once the store keeps layers.
+## What is left
 
-## The steps that remain
-
-1. The catalog keeps a change log and timelines, and a task names a version in place of parts. `SegmentStore.view` asks `LayerMap`, and a scan applies a slice's newest version as a range filter on the last column.
-2. A worker merges by itself: only neighbouring intervals, in tiers by size. `Compactor`, `Compaction` and the leases that freeze tables go. Conflicts by row find the tombstones since a snapshot by their versions.
-3. Files are cut by [shard](replica-groups.md), and moves and repairs copy them whole. Derived data lies beside them, under the checksum of the footers that it was made from, so it survives restarts and travels with a move.
-   Mirrors may merge differently, so damaged replicas are combined by key and version, and the mending of sectors goes.
-4. An epoch of small loads is a change like any other, whose layer is a record in the worker's log.
-
-`LayerMerger` already matches columns by id. Once scans do too, adding, dropping or renaming a column need not copy the table.
+- Files are not cut at shards, so a move rewrites what it sends, and join indexes are not stored. Twelve segments for each table would cost every task 20 to 50 µs each.
+- A coordinator that is down holds the horizon, so deleted rows stay until it returns.
+- Columns are matched by position, so `ALTER TABLE` still copies the rows. History (`as_of`) needs a lower horizon in `Retention.horizons`, and the old versions of the catalog.
