@@ -301,6 +301,7 @@ final class ChunkMessages {
               .setLevel(tile.cell().level())
               .setFirstKey(tile.cell().firstKey())
               .setWeight(tile.weight())
+              .setShard(tile.shard())
               .setDearness(tile.dearness() == 1 ? 0 : tile.dearness());
       for (String worker : tile.replicas()) {
         message.addReplicas(workers.computeIfAbsent(worker, _ -> workers.size()));
@@ -317,6 +318,7 @@ final class ChunkMessages {
                     new Cell(tile.getLevel(), tile.getFirstKey()),
                     tile.getWeight(),
                     tile.getDearness() == 0 ? 1 : tile.getDearness(),
+                    tile.getShard(),
                     Lists.transform(tile.getReplicasList(), run::getWorkers)))
         .toList();
   }

@@ -24,19 +24,18 @@ final class Baselines {
   }
 
   /**
-   * The curve cut into ranges of equal weight, one a worker, each copied to the next two workers.
+   * The curve cut into ranges of equal weight, each on three mirrors. Workers that are left over
+   * get nothing.
    */
   static Layout hilbertRanges(Layout layout, List<String> workers) {
-    double share = layout.weight() / workers.size();
+    int groups = workers.size() / Placement.REPLICAS;
+    double share = layout.weight() / groups;
     double before = 0;
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : layout.tiles()) {
-      int first = Math.min(workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
-      List<String> replicas =
-          IntStream.range(first, first + Placement.REPLICAS)
-              .mapToObj(worker -> workers.get(worker % workers.size()))
-              .toList();
-      tiles.add(tile.withReplicas(replicas));
+      int first =
+          Placement.REPLICAS * Math.min(groups - 1, (int) ((before + tile.weight() / 2) / share));
+      tiles.add(tile.withReplicas(workers.subList(first, first + Placement.REPLICAS)));
       before += tile.weight();
     }
     return new Layout(tiles);

@@ -2,6 +2,7 @@ package org.geoquilt.bench.placement;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,21 +10,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.placement.AtlasSample.Extent;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
-import org.geoquilt.tiling.placement.Placement;
-import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /** Measures one layout. */
 final class Figures {
-  /** This many workers, evenly spaced, are tried in turn as the dead or the hot one. */
+  /** This many workers, evenly spaced, are tried in turn as the dead one. */
   private static final int TRIALS = 25;
+
+  private static final int QUERIES = 300;
 
   private final Layout layout;
   private final List<String> workers;
@@ -37,10 +37,9 @@ final class Figures {
   /** Each figure by its description, in the order of the report. */
   static Map<String, String> of(Layout layout, List<String> workers, AtlasSample unseen) {
     Figures figures = new Figures(layout, workers);
-    figures.balance(layout.workOf(unseen.sample()).weigh(layout.cells()));
+    figures.balance(layout.reweighed(unseen.sample()));
     unseen.shapes().forEach(figures::colocation);
     figures.death();
-    figures.heat();
     return figures.figures;
   }
 
@@ -48,23 +47,36 @@ final class Figures {
     figures.put(description, String.format(Locale.ROOT, format, figure));
   }
 
-  private void balance(double[] unseen) {
-    IntToDoubleFunction planned = tile -> layout.tiles().get(tile).weight();
-    IntToDoubleFunction stored = tile -> layout.tiles().get(tile).rowWeight();
-    put("busiest / mean, replica 1", "%.3f", busiest(planned, 0, 1));
-    put("busiest / mean, replica 1, unseen rows", "%.3f", busiest(tile -> unseen[tile], 0, 1));
-
-    put("fullest / mean, all replicas", "%.3f", busiest(stored, 0, Placement.REPLICAS));
+  private void balance(Layout unseen) {
+    Map<String, Double> stored = new HashMap<>();
+    for (Tile tile : layout.tiles()) {
+      tile.replicas().forEach(worker -> stored.merge(worker, tile.rowWeight(), Double::sum));
+    }
+    put(
+        "sets of replicas",
+        "%.0f",
+        (double)
+            layout.replicaSets().stream()
+                .map(set -> Set.copyOf(set.replicas()))
+                .distinct()
+                .count());
+    put("busiest / mean", "%.3f", busiest(layout, Set.copyOf(workers)));
+    put("busiest / mean, unseen rows", "%.3f", busiest(unseen, Set.copyOf(workers)));
+    put("fullest / mean", "%.3f", greatestShare(stored.values()) * workers.size());
   }
 
-  private double busiest(IntToDoubleFunction weights, int firstRank, int endRank) {
-    Map<String, Double> loads = new HashMap<>();
-    for (int tile = 0; tile < layout.tiles().size(); tile++) {
-      for (String worker : replicas(tile).subList(firstRank, endRank)) {
-        loads.merge(worker, weights.applyAsDouble(tile), Double::sum);
+  /** Over many wide queries, each of which reads every set of replicas on its least busy worker. */
+  private static double busiest(Layout weighed, Set<String> alive) {
+    Map<String, Double> work = new HashMap<>();
+    for (int query = 0; query < QUERIES; query++) {
+      for (ReplicaSet set : weighed.replicaSets()) {
+        set.replicas().stream()
+            .filter(alive::contains)
+            .min(Comparator.comparing(worker -> work.getOrDefault(worker, 0.0)))
+            .ifPresent(worker -> work.merge(worker, set.weight(), Double::sum));
       }
     }
-    return greatestShare(loads.values()) * workers.size();
+    return greatestShare(work.values()) * alive.size();
   }
 
   private static double greatestShare(Collection<Double> loads) {
@@ -85,21 +97,10 @@ final class Figures {
                     new Spread(
                         replicas(layout.indexOf(shape.homeKey())).getFirst(), shape.tiles(layout)))
             .toList();
-    for (int rank = 0; rank < Placement.REPLICAS; rank++) {
-      int chosen = rank;
-      put(
-          table.sqlName() + " on several workers, replica " + (rank + 1),
-          "%.3f%%",
-          percent(spreads, spread -> holders(spread.tiles, chosen) > 1));
-    }
     put(
-        table.sqlName() + " that their reader does not hold whole",
+        table.sqlName() + " that a worker at their home does not hold whole",
         "%.3f%%",
         percent(spreads, spread -> !holdsAll(spread.reader, spread.tiles)));
-  }
-
-  private long holders(int[] tiles, int rank) {
-    return Arrays.stream(tiles).mapToObj(tile -> replicas(tile).get(rank)).distinct().count();
   }
 
   private boolean holdsAll(String worker, int[] tiles) {
@@ -116,47 +117,13 @@ final class Figures {
         .toList();
   }
 
-  private KeyRanges readBy(String worker) {
-    return KeyRanges.of(
-        layout.tiles().stream()
-            .filter(tile -> tile.replicas().getFirst().equals(worker))
-            .map(Tile::cell)
-            .toList());
-  }
-
-  /** What a query over everything does when one worker is dead. */
   private void death() {
-    double takers = 0;
-    double busiest = 0;
+    double worst = 0;
     for (String dead : trials()) {
       Set<String> alive = new HashSet<>(workers);
       alive.remove(dead);
-      KeyRanges orphaned = readBy(dead);
-      Collection<KeyRanges> shares = shares(KeyRanges.ALL, alive);
-      takers += (double) shares.stream().filter(orphaned::intersects).count();
-      busiest = Math.max(busiest, greatestWeight(shares) * alive.size());
+      worst = Math.max(worst, busiest(layout, alive));
     }
-    put("one dead: workers that take over its tiles, mean", "%.1f", takers / TRIALS);
-    put("one dead: busiest / mean, worst", "%.3f", busiest);
-  }
-
-  /** What a query does whose window is just what one worker reads. */
-  private void heat() {
-    double greatest = 0;
-    for (String hot : trials()) {
-      greatest += greatestWeight(shares(readBy(hot), Set.copyOf(workers)));
-    }
-    put("one hot region: greatest part on one worker, mean", "%.1f%%", 100 * greatest / TRIALS);
-  }
-
-  private Collection<KeyRanges> shares(KeyRanges ranges, Set<String> usable) {
-    return ReplicaSelector.divide(layout, ranges, usable, Map.of()).shares().values();
-  }
-
-  private double greatestWeight(Collection<KeyRanges> shares) {
-    return greatestShare(
-        shares.stream()
-            .map(share -> layout.touching(share).stream().mapToDouble(Tile::weight).sum())
-            .toList());
+    put("one dead: busiest / mean, worst", "%.3f", worst);
   }
 }

@@ -23,15 +23,12 @@ class PlacementBenchmarkTest {
   @Test
   void gainLossBalancesAndCutsFewerShapesThanHilbertRanges() {
     StringWriter out = new StringWriter();
-    PlacementBenchmark.run(new Atlas(0.05, 1), 20, new PrintWriter(out));
+    PlacementBenchmark.run(new Atlas(0.05, 1), 60, new PrintWriter(out));
     String report = out.toString();
-    assertThat(figures(report, "busiest / mean, replica 1").get(2)).isLessThan(1.05);
+    assertThat(figures(report, "busiest / mean").get(2)).isLessThan(1.05);
     for (String table : List.of("parcels", "burns", "reserves")) {
-      List<Double> cut = figures(report, table + " on several workers, replica 1");
+      List<Double> cut = figures(report, table + " that a worker");
       assertThat(cut.get(2)).as(report).isLessThan(cut.get(1));
-      assertThat(figures(report, table + " that their reader").get(2))
-          .as(report)
-          .isLessThan(cut.get(2) / 4);
     }
   }
 }

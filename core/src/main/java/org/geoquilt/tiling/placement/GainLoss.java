@@ -1,143 +1,195 @@
 package org.geoquilt.tiling.placement;
 
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Gain/loss reinsertion: each tile's <em>reader</em>, which is its preferred replica, while they
- * are being chosen. Each of a worker's {@link Regions} is a subtree of an R*-tree and a tile an
- * entry. Taken out of its worker, a tile scores each candidate by
+ * Gain/loss reinsertion: the region of each node, while they are being chosen. A region is a
+ * subtree of an R*-tree and a node is an entry. Taken out of its region, a node scores each
+ * candidate by
  *
  * <pre>
- *   colocated work gained   its ties to tiles there, over the mean ties of a tile
- * - 4 * load added          growth of (load / mean load)^2, times tiles per worker / 2
+ *   colocated work gained   its ties to nodes there, over the mean ties of a node
+ * - 4 * load added          growth of (load / mean load)^2, times nodes per region / 2
  * - overlap added           growth of that region's box overlap with others, over its area
  * - spread added            growth of that region's box margin, over its margin
- * - bytes moved / 2         its stored weight over a mean tile's, unless the worker holds it
+ * - bytes moved / 2         its stored weight over a mean node's, unless the mirrors hold it
  * </pre>
  */
 final class GainLoss {
-  /** No move puts a worker above this multiple of the mean load. */
-  static final double MOST_LOAD = 1.03;
-
   private static final double LOAD_PRICE = 4;
   private static final double MOVE_PRICE = 0.5;
   private static final int PASSES = 8;
 
-  private final TileGraph graph;
-  private final CurrentReplicas currentReplicas;
-  private final int[] readers;
-  private final List<IntSet> tilesByWorker;
+  private final AffinityGraph graph;
+  private final CopyCosts copyCosts;
+  private final MirrorGroups groups;
+  private final int[] regionOf;
+  private final List<IntSet> nodesByRegion;
   private final double[] loads;
-  private final Regions regions;
+  private final ConnectedComponents components;
   private final double meanLoad;
 
-  GainLoss(TileGraph graph, CurrentReplicas currentReplicas, int[] readers, int workers) {
+  /** Starts from the given region of each node. Regions are numbered as their groups are. */
+  GainLoss(AffinityGraph graph, CopyCosts copyCosts, MirrorGroups groups, int[] regionOf) {
     this.graph = graph;
-    this.currentReplicas = currentReplicas;
-    this.readers = readers.clone();
-    tilesByWorker = Stream.<IntSet>generate(IntAVLTreeSet::new).limit(workers).toList();
-    loads = new double[workers];
-    regions = new Regions(graph, readers);
-    meanLoad = graph.totalWeight() / workers;
-    for (int tile = 0; tile < readers.length; tile++) {
-      insert(tile, readers[tile]);
+    this.copyCosts = copyCosts;
+    this.groups = groups;
+    this.regionOf = regionOf.clone();
+    nodesByRegion = Stream.<IntSet>generate(IntAVLTreeSet::new).limit(groups.size()).toList();
+    loads = new double[groups.size()];
+    components = new ConnectedComponents(graph, regionOf);
+    meanLoad = graph.totalWeight() / groups.size();
+    for (int node = 0; node < regionOf.length; node++) {
+      insert(node, regionOf[node]);
     }
   }
 
-  /** Lets every tile on a border choose again, as the R*-tree's forced reinsertion does. */
-  void reinsert() {
+  /**
+   * Lets every node on a border choose again, as the R*-tree's forced reinsertion does.
+   *
+   * @param mostLoad no move puts a region above this multiple of the mean load
+   */
+  void reinsert(double mostLoad) {
     boolean moved = true;
     for (int pass = 0; pass < PASSES && moved; pass++) {
       moved = false;
-      for (int tile = 0; tile < readers.length; tile++) {
-        moved |= reinsert(tile);
+      for (int node = 0; node < regionOf.length; node++) {
+        moved |= canLeave(node) && reinsert(node, mostLoad);
       }
     }
   }
 
-  private boolean reinsert(int tile) {
-    int reader = readers[tile];
-    Int2DoubleMap shared = graph.shared(tile, readers);
-    int best = reader;
-    double bestAdvantage = 0;
-    for (int candidate : shared.keySet().toIntArray()) {
-      boolean fits = loads[candidate] + graph.weight(tile) <= MOST_LOAD * meanLoad;
-      if (candidate != reader && fits && mayRead(tile, candidate) && tilesOf(reader).size() > 1) {
-        double advantage = advantage(tile, candidate, shared);
+  private boolean reinsert(int node, double mostLoad) {
+    int region = regionOf[node];
+    Int2DoubleMap shared = graph.shared(node, regionOf);
+    int[] candidates = shared.keySet().toIntArray();
+    Int2DoubleMap advantages = new Int2DoubleOpenHashMap();
+    for (int candidate : candidates) {
+      advantages.put(candidate, candidate == region ? 0 : advantage(node, candidate, shared));
+    }
+    IntArrays.stableSort(
+        candidates, (left, right) -> Double.compare(advantages.get(right), advantages.get(left)));
+    for (int candidate : candidates) {
+      if (advantages.get(candidate) > 0) {
+        move(node, candidate);
+        if (load(candidate) <= mostLoad
+            || giveOneBack(candidate, region, node, advantages.get(candidate), mostLoad)) {
+          return true;
+        }
+        move(node, region);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Completes an exchange, if a full region that has just taken a node can return another for a
+   * smaller loss than that gain.
+   */
+  private boolean giveOneBack(int full, int giver, int taken, double gain, double mostLoad) {
+    int best = taken;
+    double bestAdvantage = -gain;
+    for (int node : bordering(full, giver)) {
+      double load = graph.weight(node) / meanLoad;
+      if (node != taken && load(full) - load <= mostLoad && load(giver) + load <= mostLoad) {
+        double advantage = advantage(node, giver);
         if (advantage > bestAdvantage) {
-          best = candidate;
+          best = node;
           bestAdvantage = advantage;
         }
       }
     }
-    move(tile, best);
-    return best != reader;
+    if (best != taken) {
+      move(best, giver);
+    }
+    return best != taken;
   }
 
-  /** The candidate's score for the tile, less that of its reader. */
-  double advantage(int tile, int candidate) {
-    return advantage(tile, candidate, graph.shared(tile, readers));
+  /** The nodes that could leave one region for another which they lie next to. */
+  int[] bordering(int region, int other) {
+    return nodesOf(region)
+        .intStream()
+        .filter(this::canLeave)
+        .filter(
+            node ->
+                graph
+                    .neighbours(node)
+                    .intStream()
+                    .anyMatch(next -> regionOf[next] == other && graph.isMovable(next)))
+        .toArray();
   }
 
-  private double advantage(int tile, int candidate, Int2DoubleMap shared) {
-    return score(tile, candidate, shared) - score(tile, readers[tile], shared);
+  /** The candidate's score for the node, less that of its own region. */
+  double advantage(int node, int candidate) {
+    return advantage(node, candidate, graph.shared(node, regionOf));
   }
 
-  private double score(int tile, int worker, Int2DoubleMap shared) {
-    boolean reads = readers[tile] == worker;
-    double weight = graph.weight(tile) / meanLoad;
-    double load = loads[worker] / meanLoad - (reads ? weight : 0);
+  private double advantage(int node, int candidate, Int2DoubleMap shared) {
+    return score(node, candidate, shared) - score(node, regionOf[node], shared);
+  }
+
+  private double score(int node, int region, Int2DoubleMap shared) {
+    double weight = graph.weight(node) / meanLoad;
+    double load = load(region) - (regionOf[node] == region ? weight : 0);
     double loadAdded = weight * (2 * load + weight) * graph.size() / loads.length / 2;
-    Regions.Growth growth = regions.growth(tile, worker);
-    return shared.get(worker)
+    ConnectedComponents.Growth growth = components.growth(node, region);
+    return shared.get(region)
         - LOAD_PRICE * loadAdded
         - growth.overlap()
         - growth.spread()
-        - MOVE_PRICE * currentReplicas.moveCost(tile, worker);
+        - MOVE_PRICE * copyCosts.of(node, groups.mirrors(region));
   }
 
-  void move(int tile, int worker) {
-    int reader = readers[tile];
-    if (worker != reader) {
-      regions.move(tile, worker);
-      loads[reader] -= graph.weight(tile);
-      tilesOf(reader).remove(tile);
-      insert(tile, worker);
+  void move(int node, int region) {
+    int left = regionOf[node];
+    if (region != left) {
+      components.move(node, region);
+      loads[left] -= graph.weight(node);
+      nodesOf(left).remove(node);
+      insert(node, region);
     }
   }
 
-  private void insert(int tile, int worker) {
-    readers[tile] = worker;
-    tilesOf(worker).add(tile);
-    loads[worker] += graph.weight(tile);
+  private void insert(int node, int region) {
+    regionOf[node] = region;
+    nodesOf(region).add(node);
+    loads[region] += graph.weight(node);
   }
 
-  boolean mayRead(int tile, int worker) {
-    return !graph.striped.contains(tile);
+  boolean canLeave(int node) {
+    return graph.isMovable(node) && nodesOf(regionOf[node]).size() > 1;
   }
 
-  int workers() {
+  int regions() {
     return loads.length;
   }
 
-  int reader(int tile) {
-    return readers[tile];
+  int regionOf(int node) {
+    return regionOf[node];
   }
 
-  int[] readers() {
-    return readers.clone();
+  /** The region of each node. */
+  int[] assignment() {
+    return regionOf.clone();
   }
 
-  IntSet tilesOf(int worker) {
-    return tilesByWorker.get(worker);
+  IntSet nodesOf(int region) {
+    return nodesByRegion.get(region);
   }
 
   /** As a multiple of the mean. */
-  double load(int worker) {
-    return loads[worker] / meanLoad;
+  double load(int region) {
+    return loads[region] / meanLoad;
+  }
+
+  double greatestLoad() {
+    return Arrays.stream(loads).max().orElseThrow() / meanLoad;
   }
 }

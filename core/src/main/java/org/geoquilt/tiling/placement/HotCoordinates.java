@@ -12,12 +12,12 @@ import org.geoquilt.tiling.Tile;
 /**
  * Skew handling: thins out the slices of a hot coordinate among the tiles around it. Its rows all
  * have the same matches, perhaps none and perhaps many, so their weight is a poor guess at their
- * work, and no worker should have much of it. Each slice gets an <em>anchor</em>, an ordinary tile,
+ * work, and no region should have much of it. Each slice gets an <em>anchor</em>, an ordinary tile,
  * and is placed as if it lay there.
  */
 final class HotCoordinates {
-  /** A coordinate is hot above this part of a worker's share. */
-  private static final double HOT = 0.5;
+  /** A coordinate is hot above this part of a region's share. */
+  private static final double HOT = 1.0 / 6;
 
   /**
    * Its slices are spread among this many times their weight of other tiles, if there is so much.
@@ -30,9 +30,9 @@ final class HotCoordinates {
   private HotCoordinates() {}
 
   /** For each tile its anchor, which for most is itself. */
-  static int[] anchors(Layout layout, int workers) {
+  static int[] anchors(Layout layout, int regions) {
     List<Tile> tiles = layout.tiles();
-    List<Slices> hot = hot(layout, HOT * layout.weight() / workers);
+    List<Slices> hot = hot(layout, HOT * layout.weight() / regions);
     double[] ordinaryUpTo = tiles.stream().mapToDouble(Tile::weight).toArray();
     hot.forEach(slices -> Arrays.fill(ordinaryUpTo, slices.first, slices.end, 0));
     for (int tile = 1; tile < ordinaryUpTo.length; tile++) {

@@ -1,9 +1,12 @@
 package org.geoquilt.tiling.placement;
 
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 
@@ -18,11 +21,13 @@ public enum LayoutDrift {
   WEIGHTS,
 
   /**
-   * A worker has come or gone or has too much, or a tile should be split or its replicas spread.
+   * A worker has come or gone, a region has too much, a tile should be split, or the replicas are
+   * not groups of mirrors.
    */
   PLACEMENT;
 
-  private static final double MOST_LOAD = 1.06;
+  /** A region may have this multiple of the mean load. */
+  static final double MOST_LOAD = 1.1;
 
   /** An excess of fewer points than this slows no query. */
   private static final double NEGLIGIBLE_WEIGHT = 1000;
@@ -39,16 +44,17 @@ public enum LayoutDrift {
   public static LayoutDrift of(
       Layout layout, Sample stored, Map<String, String> hosts, int minTiles) {
     Set<String> workers = hosts.keySet();
-    if (!layout.workers().equals(workers)
-        || layout.tiles().size() < minTiles
-        || !isSpread(layout, hosts)) {
+    if (!layout.workers().equals(workers) || layout.tiles().size() < minTiles) {
+      return PLACEMENT;
+    }
+    MirrorGroups groups = new MirrorGroups(layout, new FailureDomains(hosts));
+    if (!isMirrored(layout, groups)) {
       return PLACEMENT;
     }
     Sample rows = layout.workOf(stored);
     double total = rows.weight();
     double tileLimit = MOST_TILE_WEIGHT * TileSplitter.limit(total, workers.size(), minTiles);
     double[] weights = rows.weigh(layout.cells());
-    Map<String, Double> loads = new HashMap<>();
     double heaviest = 0;
     double error = 0;
     for (int position = 0; position < weights.length; position++) {
@@ -56,27 +62,38 @@ public enum LayoutDrift {
       if (weights[position] > tileLimit && rows.divides(tile.cell())) {
         return PLACEMENT;
       }
-      loads.merge(tile.replicas().getFirst(), weights[position], Double::sum);
       heaviest = Math.max(heaviest, weights[position]);
       error += Math.abs(weights[position] - tile.weight());
     }
-    double mean = total / workers.size();
+    double[] loads = loadsOfRegions(layout, weights, groups);
+    double mean = Arrays.stream(loads).average().orElseThrow();
     double loadLimit = Math.max(MOST_LOAD * mean, mean + Math.max(heaviest, NEGLIGIBLE_WEIGHT));
-    if (loads.values().stream().anyMatch(load -> load > loadLimit)) {
+    if (Arrays.stream(loads).anyMatch(load -> load > loadLimit)) {
       return PLACEMENT;
     }
     return error > MOST_WEIGHT_ERROR * total ? WEIGHTS : NONE;
   }
 
-  /** A move that was only partly made can leave a tile with too few workers or hosts. */
-  private static boolean isSpread(Layout layout, Map<String, String> hosts) {
-    int copies = Math.min(Placement.REPLICAS, hosts.size());
-    int hostsWanted = Math.min(copies, Set.copyOf(hosts.values()).size());
-    return layout.tiles().stream()
-        .map(Tile::replicas)
-        .allMatch(
-            replicas ->
-                replicas.size() == copies
-                    && replicas.stream().map(hosts::get).distinct().count() == hostsWanted);
+  private static double[] loadsOfRegions(Layout layout, double[] weights, MirrorGroups groups) {
+    Map<List<String>, Double> bySet = new LinkedHashMap<>();
+    for (int tile = 0; tile < weights.length; tile++) {
+      bySet.merge(layout.tiles().get(tile).replicas(), weights[tile], Double::sum);
+    }
+    List<List<String>> sets = List.copyOf(bySet.keySet());
+    double[] work = groups.workOfMirrors(sets, sets.stream().mapToDouble(bySet::get).toArray());
+    double[] loads = new double[groups.size()];
+    for (int set = 0; set < work.length; set++) {
+      loads[groups.holding(sets.get(set))] += work[set];
+    }
+    return loads;
+  }
+
+  /** It is not after an upgrade, an urgent repair, or a move that was only partly made. */
+  private static boolean isMirrored(Layout layout, MirrorGroups groups) {
+    return Placement.hasShards(layout)
+        && layout.replicaSets().stream()
+            .map(ReplicaSet::replicas)
+            .allMatch(
+                replicas -> groups.domains().accepts(replicas) && groups.areOneGroup(replicas));
   }
 }

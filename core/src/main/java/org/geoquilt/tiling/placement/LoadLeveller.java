@@ -6,136 +6,123 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Load balancing by diffusion: restores balance with few moves, where reinsertion alone would
- * stall. A worker with no tiles gets a region from each of the busiest, by an R* split. Then excess
- * load flows downhill, from neighbour to neighbour, towards the nearest worker with room; each step
- * moves the tiles that score best there.
+ * Load balancing along shortest paths, where reinsertion alone would stall. A region with too much
+ * finds the nearest one with room, and each region on the way passes on the node that scores best
+ * next door. A region with too little does the reverse. Regions that are within the limits start
+ * nothing, so a local change stays local.
  */
 final class LoadLeveller {
-  /** A little under {@link GainLoss#MOST_LOAD}, which leaves reinsertion some room. */
-  private static final double TARGET_LOAD = 1.02;
+  /** A region below this multiple of the mean load takes more. */
+  private static final double LEAST_LOAD = 0.85;
 
-  private static final int ROUNDS = 64;
+  /** A region is left as it is when so many paths have not helped. */
+  private static final int MOST_PATHS = 12;
 
-  /** For a new worker. One seed takes too little, and grows too slowly. */
-  private static final int SEEDS = 2;
+  /** A smaller gain than this is a rounding error. */
+  private static final double LEAST_GAIN = 1e-9;
 
-  private static final int UNREACHED = Integer.MAX_VALUE;
+  private static final int UNREACHED = -1;
 
-  /** The best quarter of a border's tiles move before the others are scored again. */
-  private static final int OFFERS_PER_MOVE = 4;
-
-  private record Offer(int tile, int taker, double advantage) {}
-
-  private final TileGraph graph;
+  private final AffinityGraph graph;
   private final GainLoss placement;
 
-  /** Past one move for each tile, starting afresh is cheaper. */
-  private int movesLeft;
-
-  private LoadLeveller(TileGraph graph, GainLoss placement) {
+  private LoadLeveller(AffinityGraph graph, GainLoss placement) {
     this.graph = graph;
     this.placement = placement;
-    movesLeft = graph.size();
   }
 
-  /** Does what it can within a bounded effort; the caller judges the result. */
-  static void level(TileGraph graph, GainLoss placement) {
-    LoadLeveller levelling = new LoadLeveller(graph, placement);
-    IntStream.range(0, placement.workers())
-        .filter(worker -> placement.tilesOf(worker).isEmpty())
-        .forEach(levelling::seed);
-    int round = 0;
-    while (round < ROUNDS && levelling.flow()) {
-      round++;
-    }
-  }
-
-  private void seed(int worker) {
-    for (int seed = 0; seed < SEEDS; seed++) {
-      int[] tiles =
-          IntStream.range(0, placement.workers())
-              .filter(other -> other != worker && placement.tilesOf(other).size() > 1)
-              .boxed()
-              .max(Comparator.comparingDouble(placement::load))
-              .map(busiest -> placement.tilesOf(busiest).toIntArray())
-              .orElseThrow();
-      int parts = Math.min(tiles.length, SEEDS + 1);
-      for (int tile : new RStarSplit(graph).divide(tiles, parts).getLast()) {
-        placement.move(tile, worker);
-      }
-    }
-  }
-
-  /** One sweep, from the workers furthest from any room to the nearest. Whether anything moved. */
-  private boolean flow() {
-    int[] distances = new int[placement.workers()];
-    Arrays.fill(distances, UNREACHED);
-    IntList nearestFirst = new IntArrayList();
-    for (int worker = 0; worker < distances.length; worker++) {
-      if (placement.load(worker) < 1) {
-        distances[worker] = 0;
-        nearestFirst.add(worker);
-      }
-    }
-    for (int next = 0; next < nearestFirst.size(); next++) {
-      reachNeighbours(nearestFirst.getInt(next), distances, nearestFirst);
-    }
-    int before = movesLeft;
-    for (int next = nearestFirst.size() - 1; next >= 0; next--) {
-      int worker = nearestFirst.getInt(next);
-      boolean sheds = true;
-      while (sheds && isOverloaded(worker)) {
-        sheds = shed(worker, distances);
-      }
-    }
-    return movesLeft < before;
-  }
-
-  private void reachNeighbours(int worker, int[] distances, IntList reached) {
-    for (int tile : placement.tilesOf(worker).toIntArray()) {
-      for (int neighbour : graph.neighbours(tile).toIntArray()) {
-        int other = placement.reader(neighbour);
-        if (distances[other] == UNREACHED && placement.mayRead(neighbour, worker)) {
-          distances[other] = distances[worker] + 1;
-          reached.add(other);
+  /**
+   * Tries to bring every region down to a multiple of the mean load. The caller judges the result.
+   */
+  static void level(AffinityGraph graph, GainLoss placement, double mostLoad) {
+    LoadLeveller leveller = new LoadLeveller(graph, placement);
+    boolean moved = true;
+    for (int round = 0; round < graph.size() && moved; round++) {
+      moved = false;
+      for (int region = 0; region < placement.regions(); region++) {
+        if (placement.load(region) > mostLoad || placement.load(region) < LEAST_LOAD) {
+          moved |= leveller.relieve(region);
         }
       }
     }
   }
 
   /**
-   * Moves the better of the tiles that border on workers nearer to room. Whether there were any.
+   * Searches breadth first for a region on the other side of the mean, and shifts one node's load.
    */
-  private boolean shed(int worker, int[] distances) {
-    List<Offer> offers = new ArrayList<>();
-    for (int tile : placement.tilesOf(worker).toIntArray()) {
-
-      graph
-          .neighbours(tile)
-          .intStream()
-          .map(placement::reader)
-          .filter(taker -> distances[taker] < distances[worker] && placement.mayRead(tile, taker))
-          .distinct()
-          .forEach(taker -> offers.add(new Offer(tile, taker, placement.advantage(tile, taker))));
-    }
-    offers.sort(Comparator.comparingDouble(Offer::advantage).reversed());
-    int before = movesLeft;
-    for (Offer offer : offers.subList(0, Math.ceilDiv(offers.size(), OFFERS_PER_MOVE))) {
-      if (placement.reader(offer.tile) == worker && isOverloaded(worker)) {
-        placement.move(offer.tile, offer.taker);
-        movesLeft--;
+  private boolean relieve(int start) {
+    double sign = Math.signum(placement.load(start) - 1);
+    int[] cameFrom = new int[placement.regions()];
+    Arrays.fill(cameFrom, UNREACHED);
+    cameFrom[start] = start;
+    int tried = 0;
+    IntList ring = nextRing(IntList.of(start), cameFrom);
+    while (!ring.isEmpty() && tried < MOST_PATHS) {
+      ring.sort(
+          (int left, int right) ->
+              Double.compare(sign * placement.load(left), sign * placement.load(right)));
+      for (int end : ring.toIntArray()) {
+        if (sign * (placement.load(end) - 1) < 0) {
+          List<Integer> path = new ArrayList<>(List.of(end));
+          while (path.getLast() != start) {
+            path.add(cameFrom[path.getLast()]);
+          }
+          if (shiftAlong(sign > 0 ? path.reversed() : path)) {
+            return true;
+          }
+          tried++;
+        }
       }
+      ring = nextRing(ring, cameFrom);
     }
-    return movesLeft < before;
+    return false;
   }
 
-  private boolean isOverloaded(int worker) {
-    return movesLeft > 0
-        && placement.load(worker) > TARGET_LOAD
-        && placement.tilesOf(worker).size() > 1;
+  private IntList nextRing(IntList ring, int[] cameFrom) {
+    IntList next = new IntArrayList();
+    for (int region : ring.toIntArray()) {
+      for (int node : placement.nodesOf(region).toIntArray()) {
+        for (int neighbour : graph.neighbours(node).toIntArray()) {
+          int other = placement.regionOf(neighbour);
+          if (cameFrom[other] == UNREACHED && graph.isMovable(node) && graph.isMovable(neighbour)) {
+            cameFrom[other] = region;
+            next.add(other);
+          }
+        }
+      }
+    }
+    return next;
+  }
+
+  /**
+   * Each region gives the next one a node. That is undone unless their loads are more even for it.
+   */
+  private boolean shiftAlong(List<Integer> path) {
+    double before = squaredLoads(path);
+    IntList moved = new IntArrayList();
+    for (int step = 1; step < path.size() && moved.size() == step - 1; step++) {
+      int taker = path.get(step);
+      Arrays.stream(placement.bordering(path.get(step - 1), taker))
+          .boxed()
+          .max(Comparator.comparingDouble(node -> placement.advantage(node, taker)))
+          .ifPresent(
+              node -> {
+                placement.move(node, taker);
+                moved.add(node.intValue());
+              });
+    }
+    if (squaredLoads(path) < before - LEAST_GAIN) {
+      return true;
+    }
+    for (int step = moved.size() - 1; step >= 0; step--) {
+      placement.move(moved.getInt(step), path.get(step));
+    }
+    return false;
+  }
+
+  private double squaredLoads(List<Integer> regions) {
+    return regions.stream().mapToDouble(placement::load).map(load -> load * load).sum();
   }
 }

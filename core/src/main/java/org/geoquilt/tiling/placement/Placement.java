@@ -1,15 +1,18 @@
 package org.geoquilt.tiling.placement;
 
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Shard;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 
@@ -17,30 +20,61 @@ import org.geoquilt.tiling.sampling.Sample;
  * Tile placement, by partitioning and local search: decides the layout that some workers should
  * have for some rows.
  *
- * <p>{@link TileSplitter} makes the tiles. Their readers are then chosen twice: afresh, by {@link
- * RStarSplit}, and by amending the present ones. {@link GainLoss} reinsertion improves both, and
- * the cheaper is taken. {@link ReplicaPlacer} adds the other replicas.
+ * <p>The workers form {@link MirrorGroups}, and each group holds one region of the map. {@link
+ * TileSplitter} makes the tiles. Their regions are then chosen twice. The fresh choice divides the
+ * tiles by {@link RStarSplit}, improves that by {@link GainLoss}, and cuts each region into shards.
+ * The amended choice keeps the present shards, and moves as few whole ones as it can, by the same
+ * gain and loss. It is taken unless it is much worse than the fresh one.
  */
 public final class Placement {
   public static final int REPLICAS = 3;
 
-  /** Cutting one more percent of the tied work is as bad as moving this many of the rows. */
-  private static final double CUT_PRICE = 3;
+  /** Placing tiles leaves no region above this multiple of the mean load. */
+  private static final double MOST_LOAD_BY_TILES = 1.03;
 
-  /** Likewise for each percent by which the busiest worker exceeds {@link GainLoss#MOST_LOAD}. */
-  private static final double IMBALANCE_PRICE = 20;
+  /** The same for moving whole shards, each of which is a twelfth of a region. */
+  private static final double MOST_LOAD_BY_SHARDS = 1.07;
+
+  /** An amended layout may cut this many times the tied work that a fresh one cuts. */
+  private static final double MOST_CUT = 1.5;
+
+  /** Cutting this much more of the tied work is never a reason to copy every row. */
+  private static final double NEGLIGIBLE_CUT = 0.01;
+
+  /** A fresh layout is also taken if it copies less than this part of what the amended one does. */
+  private static final double WORTH_NEW_SHARDS = 0.8;
+
+  /** How often the shards of a region that stays too heavy are halved. */
+  private static final int MOST_HALVINGS = 2;
 
   /** Where shapes lie deep, tiles split, and the smaller ones show better just where that is. */
   private static final int ESTIMATES = 2;
 
-  private final TileGraph graph;
-  private final CurrentReplicas currentReplicas;
-  private final int workers;
+  /**
+   * A layout that could be chosen.
+   *
+   * @param cut the fraction of the tied work that lies in several regions
+   * @param greatestLoad of a region, as a multiple of the mean
+   */
+  private record Candidate(Layout layout, double cut, double greatestLoad) {}
 
-  private Placement(TileGraph graph, CurrentReplicas currentReplicas, int workers) {
-    this.graph = graph;
-    this.currentReplicas = currentReplicas;
-    this.workers = workers;
+  private final Layout current;
+  private final MirrorGroups groups;
+
+  /** The new tiles, in the shards and on the workers where their rows are now. */
+  private final Layout tiles;
+
+  private final AffinityGraph graph;
+  private final double[] storedByTile;
+  private final ShardCutter cutter;
+
+  private Placement(Layout current, MirrorGroups groups, Layout tiles, Sample stored, Sample all) {
+    this.current = current;
+    this.groups = groups;
+    this.tiles = tiles;
+    graph = TileGraph.of(tiles, all, groups.size());
+    storedByTile = stored.weigh(tiles.cells());
+    cutter = new ShardCutter(graph, groups.domains().workers().size());
   }
 
   /**
@@ -48,101 +82,159 @@ public final class Placement {
    *
    * @param stored the rows that lie where the current layout says, and cost something to move
    * @param incoming the rows that are about to be written
-   * @param hosts the host of each worker that may hold tiles, of which there must be one
+   * @param hosts the failure domain of each worker that may hold tiles, of which there must be one
    * @param minTiles the fewest tiles to make
    */
   public static Layout plan(
       Layout current, Sample stored, Sample incoming, Map<String, String> hosts, int minTiles) {
-    List<String> names = hosts.keySet().stream().sorted().toList();
     Sample all = Sample.merge(List.of(stored, incoming));
     boolean mostlyNew = stored.weight() <= incoming.weight();
-    Layout cut = TileSplitter.cut(TileCosts.forCopying(current), all, names.size(), minTiles);
+    Layout tiles = TileSplitter.cut(TileCosts.forCopying(current), all, hosts.size(), minTiles);
     for (int round = 0; round < ESTIMATES && mostlyNew; round++) {
-      cut = TileSplitter.cut(TileCosts.estimated(cut, all), all, names.size(), minTiles);
+      tiles = TileSplitter.cut(TileCosts.estimated(tiles, all), all, hosts.size(), minTiles);
     }
-    TileGraph graph = new TileGraph(cut, all, names.size());
-    CurrentReplicas currentReplicas = new CurrentReplicas(cut, names, stored);
-    int[] readers =
-        new Placement(graph, currentReplicas, names.size())
-            .readers(stored.weight() > incoming.weight() / 4);
-    List<IntList> replicas =
-        ReplicaPlacer.place(
-            graph, currentReplicas, readers, names.stream().map(hosts::get).toList());
-    List<Tile> tiles = new ArrayList<>();
-    for (Tile tile : cut.tiles()) {
-      List<String> named = replicas.get(tiles.size()).intStream().mapToObj(names::get).toList();
-      tiles.add(tile.withReplicas(named));
+    MirrorGroups groups = new MirrorGroups(current, new FailureDomains(hosts));
+    Placement placement = new Placement(current, groups, tiles, stored, all);
+    Candidate fresh = placement.fresh();
+    if (stored.weight() <= incoming.weight() / 4 || !hasShards(current)) {
+      return fresh.layout;
     }
-    return new Layout(tiles);
+    return placement.better(placement.amended(), fresh).layout;
   }
 
-  private int[] readers(boolean anyStored) {
-    int[] afresh =
-        matched(new RStarSplit(graph).divide(IntStream.range(0, graph.size()).toArray(), workers));
-    GainLoss best = improved(afresh);
-    if (anyStored) {
-      int[] present = new int[afresh.length];
-      Arrays.setAll(
-          present,
-          tile -> currentReplicas.holders(tile).intStream().findFirst().orElse(afresh[tile]));
-      GainLoss amended = improved(present);
-      best = cost(amended) <= cost(best) ? amended : best;
+  /** Whether every tile is in a shard. Releases up to 0.2 had none. */
+  static boolean hasShards(Layout layout) {
+    return layout.shards().stream().noneMatch(shard -> shard.id() == Shard.NONE);
+  }
+
+  private Candidate better(Candidate amended, Candidate fresh) {
+    double tolerance = MOST_LOAD_BY_SHARDS - MOST_LOAD_BY_TILES;
+    boolean isGoodEnough =
+        amended.layout.workers().equals(groups.domains().workers())
+            && amended.cut <= MOST_CUT * fresh.cut + NEGLIGIBLE_CUT
+            && amended.greatestLoad
+                <= Math.max(LayoutDrift.MOST_LOAD, fresh.greatestLoad + tolerance);
+    return isGoodEnough
+            && WORTH_NEW_SHARDS * amended.layout.weightCopiedFrom(current)
+                <= fresh.layout.weightCopiedFrom(current)
+        ? amended
+        : fresh;
+  }
+
+  private Candidate fresh() {
+    int[] all = IntStream.range(0, graph.size()).toArray();
+    int[] divided = graph.numbered(matched(new RStarSplit(graph).divide(all, groups.size())));
+    CopyCosts costs = copyCosts(singleTiles());
+    GainLoss regions =
+        new GainLoss(graph, costs, groups, StripedSlices.evened(graph, divided, groups.size()));
+    LoadLeveller.level(graph, regions, MOST_LOAD_BY_TILES);
+    regions.reinsert(MOST_LOAD_BY_TILES);
+    List<int[]> shards = new ArrayList<>();
+    for (int region = 0; region < groups.size(); region++) {
+      shards.addAll(cutter.cut(regions.nodesOf(region).toIntArray(), REPLICAS));
     }
-    return best.readers();
+    int[] regionOfShard = shards.stream().mapToInt(shard -> regions.regionOf(shard[0])).toArray();
+    return candidate(
+        shards,
+        regionOfShard,
+        Collections.nCopies(shards.size(), List.of()),
+        regions.greatestLoad());
   }
 
-  private GainLoss improved(int[] readers) {
-    GainLoss placement =
-        new GainLoss(graph, currentReplicas, graph.striped.evened(readers), workers);
-    LoadLeveller.level(graph, placement);
-    placement.reinsert();
-    return placement;
-  }
-
-  private double cost(GainLoss placement) {
-    int[] readers = placement.readers();
-    double moved =
-        IntStream.range(0, readers.length)
-            .mapToDouble(tile -> currentReplicas.moveCost(tile, readers[tile]))
-            .average()
-            .orElseThrow();
-    double busiest = IntStream.range(0, workers).mapToDouble(placement::load).max().orElseThrow();
-    return moved
-        + CUT_PRICE * graph.cut(readers)
-        + IMBALANCE_PRICE * Math.max(0, busiest - GainLoss.MOST_LOAD);
-  }
-
-  /** Gives each group to a worker of its own, greedily to the one that holds the most of it. */
-  private int[] matched(List<int[]> groups) {
-    record Match(int group, int worker, double held) {}
+  /** Puts regions in the order of the groups, greedily giving each to the one that lacks least. */
+  private List<int[]> matched(List<int[]> regions) {
+    record Match(int region, int group, double cost) {}
+    CopyCosts costs = copyCosts(regions);
     List<Match> matches = new ArrayList<>();
-    for (int group = 0; group < groups.size(); group++) {
-      Int2DoubleOpenHashMap held = new Int2DoubleOpenHashMap();
-      for (int tile : groups.get(group)) {
-        currentReplicas
-            .holders(tile)
-            .forEach((int holder) -> held.addTo(holder, currentReplicas.copyCost(tile)));
-      }
-      for (int holder : held.keySet().toIntArray()) {
-        matches.add(new Match(group, holder, held.get(holder)));
+    for (int region = 0; region < regions.size(); region++) {
+      for (int group = 0; group < groups.size(); group++) {
+        matches.add(new Match(region, group, costs.of(region, groups.mirrors(group))));
       }
     }
-    matches.sort(Comparator.comparingDouble(Match::held).reversed());
-    int[] workerOfGroup = new int[groups.size()];
-    Arrays.fill(workerOfGroup, -1);
+    matches.sort(Comparator.comparingDouble(Match::cost));
+    int[][] byGroup = new int[groups.size()][];
     BitSet taken = new BitSet();
     for (Match match : matches) {
-      if (workerOfGroup[match.group] < 0 && !taken.get(match.worker)) {
-        workerOfGroup[match.group] = match.worker;
-        taken.set(match.worker);
+      if (byGroup[match.group] == null && !taken.get(match.region)) {
+        byGroup[match.group] = regions.get(match.region);
+        taken.set(match.region);
       }
     }
-    int[] readers = new int[graph.size()];
-    for (int group = 0; group < groups.size(); group++) {
-      int worker = workerOfGroup[group] < 0 ? taken.nextClearBit(0) : workerOfGroup[group];
-      taken.set(worker);
-      Arrays.stream(groups.get(group)).forEach(tile -> readers[tile] = worker);
+    return List.of(byGroup);
+  }
+
+  private Candidate amended() {
+    List<int[]> shards = cutter.lasting(tiles);
+    GainLoss regions = moveWhole(shards);
+    for (int round = 0;
+        round < MOST_HALVINGS && regions.greatestLoad() > MOST_LOAD_BY_SHARDS;
+        round++) {
+      List<int[]> finer = new ArrayList<>();
+      for (int shard = 0; shard < shards.size(); shard++) {
+        boolean tooHeavy = regions.load(regions.regionOf(shard)) > MOST_LOAD_BY_SHARDS;
+        finer.addAll(tooHeavy ? cutter.cut(shards.get(shard), 2) : List.of(shards.get(shard)));
+      }
+      shards = finer;
+      regions = moveWhole(shards);
     }
-    return readers;
+    return candidate(shards, regions.assignment(), holders(shards), regions.greatestLoad());
+  }
+
+  private GainLoss moveWhole(List<int[]> shards) {
+    List<List<String>> holders = holders(shards);
+    double[] weights = shards.stream().mapToDouble(graph::weight).toArray();
+    AffinityGraph coarse =
+        graph.coarsened(shards).withWeights(groups.workOfMirrors(holders, weights));
+    int[] before = holders.stream().mapToInt(groups::holding).toArray();
+    GainLoss regions =
+        new GainLoss(
+            coarse, copyCosts(shards), groups, RegionChanges.apply(coarse, before, groups.size()));
+    LoadLeveller.level(coarse, regions, MOST_LOAD_BY_SHARDS);
+    regions.reinsert(MOST_LOAD_BY_SHARDS);
+    return regions;
+  }
+
+  private List<int[]> singleTiles() {
+    return IntStream.range(0, graph.size()).mapToObj(tile -> new int[] {tile}).toList();
+  }
+
+  private List<List<String>> holders(List<int[]> shards) {
+    return shards.stream().map(shard -> tiles.tiles().get(shard[0]).replicas()).toList();
+  }
+
+  private CopyCosts copyCosts(List<int[]> nodes) {
+    return new CopyCosts(tiles, storedByTile, nodes);
+  }
+
+  private Candidate candidate(
+      List<int[]> shards, int[] regionOfShard, List<List<String>> holders, double greatestLoad) {
+    List<List<String>> replicas =
+        ShardReplicas.choose(
+            graph.coarsened(shards), groups, copyCosts(shards), regionOfShard, holders);
+    int[] regionOfTile =
+        Arrays.stream(graph.numbered(shards)).map(shard -> regionOfShard[shard]).toArray();
+    return new Candidate(
+        layout(shards, replicas), graph.coarsened(singleTiles()).cut(regionOfTile), greatestLoad);
+  }
+
+  /** A shard keeps its id if it keeps its keys, and otherwise gets a new one. */
+  private Layout layout(List<int[]> shards, List<List<String>> replicas) {
+    Map<Integer, KeyRanges> keysById = new HashMap<>();
+    current.shards().forEach(shard -> keysById.merge(shard.id(), shard.keys(), KeyRanges::union));
+    int lastId = Collections.max(keysById.keySet());
+    Map<KeyRanges, Integer> ids = new HashMap<>();
+    keysById.forEach((id, keys) -> ids.put(keys, id));
+    Tile[] placed = tiles.tiles().toArray(Tile[]::new);
+    for (int shard = 0; shard < shards.size(); shard++) {
+      List<Cell> cells =
+          Arrays.stream(shards.get(shard)).mapToObj(tile -> placed[tile].cell()).toList();
+      int id = ids.getOrDefault(KeyRanges.of(cells), Shard.NONE);
+      id = id == Shard.NONE ? ++lastId : id;
+      List<String> names = List.copyOf(replicas.get(shard));
+      for (int tile : shards.get(shard)) {
+        placed[tile] = placed[tile].withShard(id).withReplicas(names);
+      }
+    }
+    return new Layout(List.of(placed));
   }
 }

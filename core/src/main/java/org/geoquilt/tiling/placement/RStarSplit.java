@@ -17,16 +17,16 @@ final class RStarSplit {
 
   private record Cut(int[] sorted, int position, int groupsBefore, double margin) {}
 
-  private final TileGraph graph;
+  private final AffinityGraph graph;
   private final double[] centreX;
   private final double[] centreY;
 
-  RStarSplit(TileGraph graph) {
+  RStarSplit(AffinityGraph graph) {
     this.graph = graph;
     centreX = new double[graph.size()];
     centreY = new double[graph.size()];
     for (int tile = 0; tile < graph.size(); tile++) {
-      Box square = graph.cell(tile).steps();
+      Box square = graph.site(tile);
       centreX[tile] = (square.minX() + square.maxX()) / 2;
       centreY[tile] = (square.minY() + square.maxY()) / 2;
     }

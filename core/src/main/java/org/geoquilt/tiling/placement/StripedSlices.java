@@ -1,58 +1,61 @@
 package org.geoquilt.tiling.placement;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.BitSet;
-import org.geoquilt.geometry.Cell;
+import java.util.stream.IntStream;
 import org.geoquilt.tiling.Layout;
 
 /**
- * Striping: the slices of the coordinates that are so hot that every worker reads an equal part of
- * them, whatever else it reads. Then it does not matter how many matches such a coordinate has.
+ * Striping: the slices of the coordinates that are so hot that every region has an equal part of
+ * them, whatever else it has. Then it does not matter how many matches such a coordinate has.
  */
 final class StripedSlices {
   /** Of all the weight. */
   private static final double LEAST_SHARE = 0.125;
 
-  /** With fewer slices for each worker, the parts could not be about equal. */
-  private static final int LEAST_PER_WORKER = 2;
+  /** With fewer slices for each region, the parts could not be about equal. */
+  private static final int LEAST_PER_REGION = 2;
 
-  private final Layout layout;
-  private final int workers;
-  private final BitSet slices = new BitSet();
+  private StripedSlices() {}
 
-  StripedSlices(Layout layout, int workers) {
-    this.layout = layout;
-    this.workers = workers;
+  /** The positions of the tiles that are striped. */
+  static BitSet of(Layout layout, int regions) {
+    BitSet slices = new BitSet();
     HotCoordinates.hot(layout, LEAST_SHARE * layout.weight()).stream()
-        .filter(hot -> hot.end() - hot.first() >= LEAST_PER_WORKER * workers)
+        .filter(hot -> hot.end() - hot.first() >= LEAST_PER_REGION * regions)
         .forEach(hot -> slices.set(hot.first(), hot.end()));
+    return slices;
   }
 
-  boolean contains(int tile) {
-    return slices.get(tile);
-  }
-
-  /** The same readers, but for the slices that are more than their reader's part. */
-  int[] evened(int[] readers) {
-    long part = slices.stream().mapToLong(this::keys).sum() / workers;
-    long[] held = new long[workers];
-    BitSet surplus = new BitSet();
-    for (int slice : slices.stream().toArray()) {
-      surplus.set(slice, held[readers[slice]] + keys(slice) > part);
-      held[readers[slice]] += surplus.get(slice) ? 0 : keys(slice);
-    }
-    int[] evened = readers.clone();
-    for (int slice : surplus.stream().toArray()) {
-      for (int worker = 0; worker < workers; worker++) {
-        evened[slice] = held[worker] < held[evened[slice]] ? worker : evened[slice];
+  /**
+   * The same regions, but for the slices that have none or are more than their region's part. Rows
+   * fall evenly on a coordinate's keys, so keys are a better measure here than a sampled weight.
+   */
+  static int[] evened(AffinityGraph graph, int[] regionOf, int regions) {
+    int[] slices =
+        IntStream.range(0, graph.size()).filter(node -> !graph.isMovable(node)).toArray();
+    long part = Arrays.stream(slices).mapToLong(graph::stripeKeys).sum() / regions;
+    long[] held = new long[regions];
+    IntList surplus = new IntArrayList();
+    for (int slice : slices) {
+      int region = regionOf[slice];
+      if (region == MirrorGroups.NONE || held[region] + graph.stripeKeys(slice) > part) {
+        surplus.add(slice);
+      } else {
+        held[region] += graph.stripeKeys(slice);
       }
-      held[evened[slice]] += keys(slice);
+    }
+    int[] evened = regionOf.clone();
+    for (int slice : surplus.toIntArray()) {
+      int least = Math.max(0, regionOf[slice]);
+      for (int region = 0; region < regions; region++) {
+        least = held[region] < held[least] ? region : least;
+      }
+      evened[slice] = least;
+      held[least] += graph.stripeKeys(slice);
     }
     return evened;
-  }
-
-  /** Rows fall evenly on a coordinate's keys, so this is a better measure than a sampled weight. */
-  private long keys(int slice) {
-    Cell cell = layout.tiles().get(slice).cell();
-    return cell.endKey() - cell.firstKey();
   }
 }

@@ -1,13 +1,12 @@
 package org.geoquilt.tiling.placement;
 
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -15,16 +14,14 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.placement.AffinityGraph.Tie;
 import org.geoquilt.tiling.sampling.Sample;
 
-/**
- * A weighted affinity graph, of tiles as placement sees them: each with a weight and a box, next to
- * others, and <em>tied</em> to others by shapes. Tiles are named by their position in the layout;
- * boxes are in the grid's steps.
- */
+/** Builds the {@link AffinityGraph} whose nodes are the tiles of a layout, in their order. */
 final class TileGraph {
-  /** A shape on more tiles than this fits on no worker, so it ties nothing. */
-  private static final int LARGEST_TIE = 2 * TileSplitter.TILES_PER_WORKER;
+  /** A shape on more tiles than this fits in no region, so it ties nothing. */
+  private static final int LARGEST_TIE = 4 * TileSplitter.TILES_PER_WORKER;
 
   /**
    * The ties of plain borders, over those of sampled shapes. They stand for the shapes that the
@@ -35,31 +32,19 @@ final class TileGraph {
   /** Spread over all tiles, so that empty ones are shared out too. */
   private static final double NOMINAL_WEIGHT = 1e-4;
 
-  /** Tiles that had better be on one worker, and the work at stake. A mean tile's ties sum to 1. */
-  private record Tie(int[] tiles, double weight) {}
-
-  /** The tiles that gain and loss may not move. */
-  final StripedSlices striped;
-
   private final Layout layout;
   private final int[] anchors;
-  private final double[] weights;
   private final Box[] boxes;
   private final List<IntList> neighbours;
   private final List<Tie> ties = new ArrayList<>();
-  private final List<List<Tie>> tiesByTile;
 
-  TileGraph(Layout layout, Sample sample, int workers) {
+  private TileGraph(Layout layout, Sample sample, int regions) {
     this.layout = layout;
-    anchors = HotCoordinates.anchors(layout, workers);
-    striped = new StripedSlices(layout, workers);
+    anchors = HotCoordinates.anchors(layout, regions);
     int size = layout.tiles().size();
-    double nominal = Math.max(1, layout.weight()) * NOMINAL_WEIGHT / size;
-    weights = layout.tiles().stream().mapToDouble(tile -> tile.weight() + nominal).toArray();
     boxes = new Box[size];
     Arrays.setAll(boxes, tile -> isInPlace(tile) ? boxOfRows(cell(tile), sample) : Box.EMPTY);
     neighbours = Stream.<IntList>generate(IntArrayList::new).limit(size).toList();
-    tiesByTile = Stream.<List<Tie>>generate(ArrayList::new).limit(size).toList();
     Object2DoubleMap<IntList> borders = borders();
     for (IntList pair : borders.keySet()) {
       neighbours.get(pair.getInt(0)).add(pair.getInt(1));
@@ -67,6 +52,21 @@ final class TileGraph {
     }
     tie(borders, BORDER_TIES / (1 + BORDER_TIES));
     tie(crossings(sample), 1 / (1 + BORDER_TIES));
+  }
+
+  static AffinityGraph of(Layout layout, Sample sample, int regions) {
+    TileGraph graph = new TileGraph(layout, sample, regions);
+    BitSet striped = StripedSlices.of(layout, regions);
+    double nominal = Math.max(1, layout.weight()) * NOMINAL_WEIGHT / graph.size();
+    List<AffinityGraph.Node> nodes = new ArrayList<>();
+    for (Tile tile : layout.tiles()) {
+      int at = nodes.size();
+      long stripeKeys = striped.get(at) ? tile.cell().endKey() - tile.cell().firstKey() : 0;
+      nodes.add(
+          new AffinityGraph.Node(
+              tile.weight() + nominal, graph.boxes[at], graph.cell(at).steps(), stripeKeys));
+    }
+    return new AffinityGraph(nodes, graph.neighbours, graph.ties);
   }
 
   private static Box boxOfRows(Cell cell, Sample sample) {
@@ -134,69 +134,16 @@ final class TileGraph {
     }
     for (Object2DoubleMap.Entry<IntList> group : groups.object2DoubleEntrySet()) {
       double weight = group.getDoubleValue() / total * size() * meanPerTile;
-      Tie tie = new Tie(group.getKey().toIntArray(), weight);
-      ties.add(tie);
-      group.getKey().forEach((int tile) -> tiesByTile.get(tile).add(tie));
+      ties.add(new Tie(group.getKey().toIntArray(), weight));
     }
   }
 
-  int size() {
-    return weights.length;
+  private int size() {
+    return anchors.length;
   }
 
   /** Where the tile counts as lying. */
-  Cell cell(int tile) {
+  private Cell cell(int tile) {
     return layout.tiles().get(anchors[tile]).cell();
-  }
-
-  /** Never zero. */
-  double weight(int tile) {
-    return weights[tile];
-  }
-
-  /** Of its rows alone, which is what storing it takes. */
-  double rowWeight(int tile) {
-    return weights[tile] / layout.tiles().get(tile).dearness();
-  }
-
-  double totalWeight() {
-    return Arrays.stream(weights).sum();
-  }
-
-  /** Around the sampled rows of the tile; empty if there are none. */
-  Box box(int tile) {
-    return boxes[tile];
-  }
-
-  IntList neighbours(int tile) {
-    return neighbours.get(tile);
-  }
-
-  /** For each worker, the work that the tile shares with other tiles whose reader it is. */
-  Int2DoubleMap shared(int tile, int[] readers) {
-    Int2DoubleOpenHashMap shared = new Int2DoubleOpenHashMap();
-    IntList counted = new IntArrayList();
-    for (Tie tie : tiesByTile.get(tile)) {
-      counted.clear();
-      for (int other : tie.tiles) {
-        if (other != tile && !counted.contains(readers[other])) {
-          counted.add(readers[other]);
-          shared.addTo(readers[other], tie.weight);
-        }
-      }
-    }
-    return shared;
-  }
-
-  /** The fraction of all tied work that has more than one reader. */
-  double cut(int[] readers) {
-    double cut = 0;
-    double total = Double.MIN_NORMAL;
-    for (Tie tie : ties) {
-      int first = readers[tie.tiles[0]];
-      cut += Arrays.stream(tie.tiles).allMatch(tile -> readers[tile] == first) ? 0 : tie.weight;
-      total += tie.weight;
-    }
-    return cut / total;
   }
 }

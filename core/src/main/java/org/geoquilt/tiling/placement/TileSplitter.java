@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Set;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
@@ -19,7 +18,7 @@ import org.geoquilt.tiling.sampling.Sample;
  */
 final class TileSplitter {
   /** A tile splits above this fraction of a worker's share. */
-  static final int TILES_PER_WORKER = 64;
+  static final int TILES_PER_WORKER = 32;
 
   /** Lighter tiles than this, in points, are not worth their place in the catalog. */
   static final double LEAST_TILE_WEIGHT = 64;
@@ -32,7 +31,7 @@ final class TileSplitter {
   /** Enough for every worker to have some, however little data there is. */
   private static final int LEAST_TILES_PER_WORKER = 4;
 
-  /** Tiles on different workers merge only this far below the limit, since their rows must move. */
+  /** Tiles of different shards merge only this far below the limit, since their rows must move. */
   private static final double COSTLY_MERGE = 0.25;
 
   private static final Box WORLD = new Box(-180, -90, 180, 90);
@@ -67,7 +66,10 @@ final class TileSplitter {
     return Math.min(balanced, total / Math.max(1, minTiles));
   }
 
-  /** The new tiles with their weights, on the workers that hold their first keys now. */
+  /**
+   * The new tiles with their weights, in the shards and on the workers that have their first keys
+   * now.
+   */
   static Layout cut(Layout current, Sample rows, int workers, int minTiles) {
     Sample sample = current.workOf(rows);
     double limit = limit(sample.weight(), workers, minTiles);
@@ -92,7 +94,7 @@ final class TileSplitter {
       Tile former = current.tiles().get(current.indexOf(cell.firstKey()));
       double weight = work[tiles.size()];
       double dearness = weight > 0 ? weight / rowWeights[tiles.size()] : former.dearness();
-      tiles.add(new Tile(cell, weight, dearness, former.replicas()));
+      tiles.add(new Tile(cell, weight, dearness, former.shard(), former.replicas()));
     }
     return new Layout(tiles);
   }
@@ -131,7 +133,10 @@ final class TileSplitter {
 
   private static boolean scattered(Layout current, Cell cell) {
     List<Tile> inside = current.touching(KeyRanges.of(cell));
-    Set<String> first = Set.copyOf(inside.getFirst().replicas());
-    return inside.stream().anyMatch(tile -> !first.containsAll(tile.replicas()));
+    Tile first = inside.getFirst();
+    return inside.stream()
+        .anyMatch(
+            tile ->
+                tile.shard() != first.shard() || !first.replicas().containsAll(tile.replicas()));
   }
 }

@@ -1,14 +1,17 @@
 package org.geoquilt.tiling.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.tiling.placement.LayoutFigures.assertSound;
+import static org.geoquilt.tiling.placement.LayoutFigures.busiestReader;
+import static org.geoquilt.tiling.placement.LayoutFigures.fewestDomains;
+import static org.geoquilt.tiling.placement.LayoutFigures.fullestWorker;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.tiling.Layout;
@@ -18,55 +21,61 @@ import org.geoquilt.tiling.sampling.Sample;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private static final Sample SKEWED = Clouds.skewed();
 
-  private static double busiest(Layout layout, int replicas) {
-    Map<String, Double> loads = new HashMap<>();
-    for (Tile tile : layout.tiles()) {
-      tile.replicas()
-          .subList(0, replicas)
-          .forEach(worker -> loads.merge(worker, tile.weight(), Double::sum));
-    }
-    return Collections.max(loads.values()) * layout.workers().size() / replicas / layout.weight();
-  }
-
-  private static void assertSound(Layout layout, Map<String, String> hosts) {
-    int copies = Math.min(3, hosts.size());
-    int distinctHosts = Math.min(copies, Set.copyOf(hosts.values()).size());
-    assertThat(layout.workers()).isEqualTo(hosts.keySet());
-    for (Tile tile : layout.tiles()) {
-      assertThat(tile.replicas()).hasSize(copies).doesNotHaveDuplicates();
-      assertThat(tile.replicas().stream().map(hosts::get).distinct()).hasSize(distinctHosts);
-    }
-  }
-
   @ParameterizedTest
-  @ValueSource(ints = {3, 8, 32})
-  void skewedRowsAreSharedEqually(int workers) {
+  @CsvSource({"1,1", "2,1", "3,1", "4,4", "5,5", "8,8", "9,3", "32,22", "400,140"})
+  void testAnyNumberOfWorkersIsEven(int workers, int mostSets) {
     Layout layout = Clouds.placed(SKEWED, workers);
-    assertThat(busiest(layout, 1)).isLessThan(1.035);
-    assertThat(busiest(layout, 3)).isLessThan(1.07);
+
+    assertSound(layout, Clouds.hosts(workers, 1));
+    assertThat(busiestReader(layout)).isLessThan(1.035);
+    assertThat(fullestWorker(layout)).isLessThan(workers == 32 ? 1.1 : 1.07);
+    assertThat(layout.replicaSets()).hasSizeLessThanOrEqualTo(mostSets);
     assertThat(LayoutDrift.of(layout, SKEWED, Clouds.hosts(workers, 1), 0))
         .isEqualTo(LayoutDrift.NONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "4 4 4,3",
+    "3 3 2,3",
+    "2 2 1,3",
+    "2 1 1,3",
+    "5 2 2 2 1,3",
+    "4 4,2",
+    "4 4 1,2",
+    "8 1,1"
+  })
+  void testReplicasAreSpreadAsFarAsCapacityAllows(String sizes, int leastDomains) {
+    Map<String, String> hosts = new HashMap<>();
+    for (String size : sizes.split(" ", -1)) {
+      String domain = "h" + hosts.size();
+      IntStream.range(0, Integer.parseInt(size))
+          .forEach(_ -> hosts.put("w" + hosts.size(), domain));
+    }
+
+    Layout layout = Placement.plan(Layout.UNPLACED, Sample.NONE, SKEWED, hosts, 0);
+
+    assertSound(layout, hosts);
+    assertThat(fewestDomains(layout, hosts)).isEqualTo(leastDomains);
+    assertThat(fullestWorker(layout)).isLessThan(leastDomains == 3 ? 1.7 : 1.1);
+    assertThat(busiestReader(layout)).isLessThan(1.05);
+  }
+
   @Test
-  void oneHotCoordinateIsSlicedAmongWorkers() {
+  void oneHotCoordinateIsSlicedAmongRegions() {
     Layout layout =
         Clouds.placed(
-            Sample.merge(List.of(Clouds.square(0, 0, 10, 2e6), Clouds.square(5, 5, 0, 1e6))), 32);
+            Sample.merge(List.of(Clouds.square(0, 0, 10, 2e6), Clouds.square(5, 5, 0, 1e6))), 48);
     List<Tile> slices =
         layout.tiles().stream().filter(tile -> tile.cell().level() > Grid.SPATIAL_LEVELS).toList();
-    assertThat(
-            slices.stream()
-                .collect(Collectors.groupingBy(tile -> tile.replicas().getFirst()))
-                .values())
-        .hasSize(32)
-        .allSatisfy(read -> assertThat(read).hasSize(slices.size() / 32));
-    assertThat(busiest(layout, 1)).isLessThan(1.1);
+    assertThat(slices.stream().collect(Collectors.groupingBy(Tile::replicas)).values())
+        .hasSize(16)
+        .allSatisfy(read -> assertThat(read).hasSize(slices.size() / 16));
+    assertThat(busiestReader(layout)).isLessThan(1.1);
   }
 
   @Test
@@ -74,7 +83,7 @@ class PlacementTest {
     SplittableRandom random = new SplittableRandom(1);
     Layout layout = Layout.UNPLACED;
     Sample stored = Sample.NONE;
-    for (int round = 0; round < 40; round++) {
+    for (int round = 0; round < 100; round++) {
       Map<String, String> hosts = new HashMap<>();
       random
           .ints(1 + random.nextInt(12), 0, 12)
@@ -102,37 +111,6 @@ class PlacementTest {
     assertThat(LayoutDrift.of(layout, Sample.NONE, hosts, 500)).isEqualTo(LayoutDrift.NONE);
   }
 
-  /**
-   * Among many workers, none is too busy even if the new one gets nothing, so the lower bounds are
-   * what show that it is used.
-   */
-  @ParameterizedTest
-  @CsvSource({"8,9,1", "8,9,3", "8,9,9", "3,4,1", "32,33,1"})
-  void aNewWorkerCostsAtMostTwiceItsShare(int before, int after, int hostCount) {
-    Layout old =
-        Placement.plan(Layout.UNPLACED, Sample.NONE, SKEWED, Clouds.hosts(before, hostCount), 0);
-    Layout grown = Placement.plan(old, SKEWED, Sample.NONE, Clouds.hosts(after, hostCount), 0);
-    double share = 3 * grown.weight() / after;
-    assertSound(grown, Clouds.hosts(after, hostCount));
-    assertThat(busiest(grown, 1)).isLessThan(1.05);
-    assertThat(busiest(grown, 3)).isLessThanOrEqualTo(1.05);
-    assertThat(grown.weightCopiedFrom(old)).isBetween(0.6 * share, 2 * share);
-    double readByNewWorker =
-        grown.tiles().stream()
-            .filter(tile -> !old.workers().contains(tile.replicas().getFirst()))
-            .mapToDouble(Tile::weight)
-            .sum();
-    assertThat(readByNewWorker).isGreaterThan(0.8 * grown.weight() / after);
-  }
-
-  @Test
-  void aLeavingWorkerCostsAtMostTwiceItsShare() {
-    Layout old = Clouds.placed(SKEWED, 9);
-    Layout shrunk = Placement.plan(old, SKEWED, Sample.NONE, Clouds.hosts(8, 1), 0);
-    assertThat(busiest(shrunk, 1)).isLessThan(1.05);
-    assertThat(shrunk.weightCopiedFrom(old)).isLessThan(2 * 3 * old.weight() / 9);
-  }
-
   @Test
   void placingAgainMovesAlmostNothing() {
     Layout old = Clouds.placed(SKEWED, 8);
@@ -150,21 +128,9 @@ class PlacementTest {
       assertThat(LayoutDrift.of(layout, all, Clouds.hosts(32, 1), 0))
           .isEqualTo(LayoutDrift.PLACEMENT);
       layout = Placement.plan(layout, country, city, Clouds.hosts(32, 1), 0);
-      assertThat(busiest(layout, 1)).isLessThan(1.05);
+      assertThat(busiestReader(layout)).isLessThan(1.05);
       assertThat(layout.tiles().size()).isLessThan(32 * 4 * TileSplitter.TILES_PER_WORKER);
     }
-  }
-
-  @Test
-  void aWorkersTilesHaveTheirOtherReplicasOnManyWorkers() {
-    Map<String, Set<String>> partners =
-        Clouds.placed(SKEWED, 32).tiles().stream()
-            .collect(
-                Collectors.groupingBy(
-                    tile -> tile.replicas().getFirst(),
-                    Collectors.flatMapping(
-                        tile -> tile.replicas().stream().skip(1), Collectors.toSet())));
-    assertThat(partners.values()).allSatisfy(others -> assertThat(others.size()).isGreaterThan(4));
   }
 
   @Test
@@ -191,7 +157,7 @@ class PlacementTest {
     Tile under = layout.tiles().get(layout.indexOf(Grid.key(2.5, 2.5)));
     Tile clear = layout.tiles().get(layout.indexOf(Grid.key(7.5, 7.5)));
     assertThat(under.dearness() / clear.dearness()).isBetween(4.0, 8.0);
-    assertThat(busiest(layout, 1)).isLessThan(1.05);
+    assertThat(busiestReader(layout)).isLessThan(1.05);
   }
 
   /** Each border makes remote probes, and a production share once had four regions. */

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load;
@@ -230,11 +230,10 @@ class ControllerTest {
   }
 
   private static double busiest(Layout layout) {
-    Map<String, Double> loads =
-        layout.tiles().stream()
-            .collect(
-                Collectors.groupingBy(
-                    tile -> tile.replicas().getFirst(), Collectors.summingDouble(Tile::weight)));
+    Map<String, Double> loads = new HashMap<>();
+    for (Tile tile : layout.tiles()) {
+      tile.replicas().forEach(mirror -> loads.merge(mirror, tile.weight() / 3, Double::sum));
+    }
     return loads.values().stream().reduce(0.0, Math::max) * 5 / layout.weight();
   }
 

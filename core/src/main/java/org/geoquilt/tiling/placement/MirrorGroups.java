@@ -1,0 +1,208 @@
+package org.geoquilt.tiling.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
+
+/**
+ * Divides the workers into groups of three <em>mirrors</em>, each of which holds one region, and
+ * the <em>spares</em> that are left over.
+ *
+ * <p>Groups are not stored. They are read from a layout as its heaviest disjoint sets of replicas,
+ * and are kept as far as their workers remain. A group that has lost a mirror takes a spare, a new
+ * worker or a survivor of another such group. If there is none it is dissolved, and its survivors
+ * become spares. So a cluster always has as many groups as a fresh one with the same workers.
+ */
+final class MirrorGroups {
+  static final int NONE = -1;
+
+  /** However much the spares could read of a shard, its group is charged with this part. */
+  private static final double LEAST_MIRRORS_PART = 0.1;
+
+  /**
+   * The same for a shard on the spares of two zones. The mirror in the third zone must hold all
+   * such shards, and would be given nearly two regions if they counted only for their reads.
+   */
+  private static final double LEAST_LONE_MIRRORS_PART = 0.7;
+
+  private final FailureDomains domains;
+  private final List<List<String>> groups = new ArrayList<>();
+  private final Set<String> spares;
+
+  /** The group of each mirror that already holds that group's region. */
+  private final Map<String, Integer> incumbents = new HashMap<>();
+
+  MirrorGroups(Layout current, FailureDomains domains) {
+    this.domains = domains;
+    spares = new TreeSet<>(domains.workers());
+    formerGroups(current).stream()
+        .map(this::survivors)
+        .sorted(Comparator.comparingInt(group -> -group.size()))
+        .limit(domains.possibleGroups())
+        .forEach(groups::add);
+    Map<String, List<String>> formerGroupOf = new HashMap<>();
+    for (List<String> group : groups) {
+      group.forEach(spares::remove);
+      group.forEach(mirror -> formerGroupOf.put(mirror, group));
+    }
+    while (groups.size() < domains.possibleGroups()) {
+      groups.add(new ArrayList<>());
+    }
+    groups.forEach(this::fill);
+    groups.removeIf(List::isEmpty);
+    groups.forEach(Collections::sort);
+    groups.sort(Comparator.comparing(List::getFirst));
+    formerGroupOf.forEach(
+        (mirror, group) -> {
+          if (group.contains(mirror)) {
+            incumbents.put(mirror, groups.indexOf(group));
+          }
+        });
+  }
+
+  /** Whole sets of replicas first, and then pairs, such as an {@link UrgentRepair} leaves. */
+  private static List<List<String>> formerGroups(Layout current) {
+    List<ReplicaSet> sets = new ArrayList<>(current.replicaSets());
+    sets.sort(
+        Comparator.comparingDouble(ReplicaSet::weight)
+            .thenComparingInt(set -> current.countTouching(set.keys()))
+            .reversed());
+    List<List<String>> former = new ArrayList<>();
+    Set<String> claimed = new HashSet<>();
+    for (int mostClaimed = 0; mostClaimed <= 1; mostClaimed++) {
+      for (ReplicaSet set : sets) {
+        List<String> free =
+            set.replicas().stream().filter(name -> !claimed.contains(name)).toList();
+        if (set.replicas().size() - free.size() <= mostClaimed) {
+          former.add(free);
+          claimed.addAll(free);
+        }
+      }
+    }
+    return former;
+  }
+
+  private List<String> survivors(List<String> former) {
+    List<String> group = new ArrayList<>();
+    for (String worker : former) {
+      if (domains.workers().contains(worker) && domains.canJoin(group, worker)) {
+        group.add(worker);
+      }
+    }
+    return group;
+  }
+
+  /** Completes a group, or else empties it. */
+  private void fill(List<String> group) {
+    while (group.size() < domains.copies()) {
+      if (!addSpare(group) && !addMirrorOfAnother(group)) {
+        spares.addAll(group);
+        group.clear();
+        return;
+      }
+    }
+  }
+
+  /** Prefers a domain that the group lacks, and then the one with the most workers left. */
+  private boolean addSpare(List<String> group) {
+    Map<String, Long> left =
+        spares.stream().collect(Collectors.groupingBy(domains::of, Collectors.counting()));
+    Optional<String> best =
+        spares.stream()
+            .filter(spare -> domains.canJoin(group, spare))
+            .min(
+                Comparator.comparingInt((String spare) -> domains.repeats(group, spare))
+                    .thenComparingLong(spare -> -left.get(domains.of(spare))));
+    best.ifPresent(spares::remove);
+    best.ifPresent(group::add);
+    return best.isPresent();
+  }
+
+  /** When all spares are in the wrong domain, one of them releases a mirror of another group. */
+  private boolean addMirrorOfAnother(List<String> group) {
+    for (List<String> other : groups.reversed()) {
+      for (String mirror : List.copyOf(other)) {
+        if (domains.canJoin(group, mirror)) {
+          other.remove(mirror);
+          if (addSpare(other)) {
+            group.add(mirror);
+            return true;
+          }
+          other.add(mirror);
+        }
+      }
+    }
+    return false;
+  }
+
+  FailureDomains domains() {
+    return domains;
+  }
+
+  int size() {
+    return groups.size();
+  }
+
+  List<String> mirrors(int group) {
+    return groups.get(group);
+  }
+
+  /** In the order of their names. */
+  Set<String> spares() {
+    return spares;
+  }
+
+  /** The group in whose region a shard with these replicas lies, or {@link #NONE}. */
+  int holding(List<String> replicas) {
+    List<Integer> votes =
+        replicas.stream().filter(incumbents::containsKey).map(incumbents::get).toList();
+    return votes.stream()
+        .max(Comparator.comparingInt(group -> Collections.frequency(votes, group)))
+        .orElse(NONE);
+  }
+
+  /** Whether these replicas are mirrors of one group, apart from any spares. */
+  boolean areOneGroup(List<String> replicas) {
+    int group = holding(replicas);
+    return group != NONE
+        && replicas.stream()
+            .allMatch(name -> spares.contains(name) || mirrors(group).contains(name));
+  }
+
+  /**
+   * The work that is left to the mirrors, if each spare reads one worker's share of the map from
+   * what it holds.
+   *
+   * @param replicas of each of some pieces that make up the map
+   * @param weights of the same pieces
+   */
+  double[] workOfMirrors(List<List<String>> replicas, double[] weights) {
+    double share = Arrays.stream(weights).sum() / domains.workers().size();
+    double[] work = weights.clone();
+    for (String spare : spares) {
+      int[] held =
+          IntStream.range(0, work.length).filter(at -> replicas.get(at).contains(spare)).toArray();
+      double heldWeight = Arrays.stream(held).mapToDouble(at -> weights[at]).sum();
+      double read = heldWeight > share ? share / heldWeight : 1;
+      for (int at : held) {
+        boolean lone =
+            domains.areZones() && replicas.get(at).stream().filter(spares::contains).count() > 1;
+        double least = lone ? LEAST_LONE_MIRRORS_PART : LEAST_MIRRORS_PART;
+        work[at] = Math.max(work[at] - read * weights[at], least * weights[at]);
+      }
+    }
+    return work;
+  }
+}
