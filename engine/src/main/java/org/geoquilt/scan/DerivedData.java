@@ -178,22 +178,32 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
 
   /** The rows that are present at none of these keys. */
   BitSet absentFrom(KeyRanges keys) {
-    Supplier<BitSet> make =
-        () ->
-            IntStream.range(0, segment.rows())
-                .filter(row -> !isPresent(row, keys))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
-    return cache.value(segment, keys, make, set -> set.size() / Byte.SIZE);
+    return cache.value(
+        segment, keys, () -> findAbsentFrom(keys), set -> bytesOf(keys) + set.size() / Byte.SIZE);
   }
 
-  private boolean isPresent(int row, KeyRanges keys) {
+  /** Rows are in the order of their homes, so only shapes with a home elsewhere need be read. */
+  private BitSet findAbsentFrom(KeyRanges keys) {
+    KeyRanges others = KeyRanges.ALL.minus(keys);
+    BitSet absent = new BitSet(0);
+    for (int range = 0; range < others.size(); range++) {
+      absent.set(
+          segment.firstRowFrom(others.firstKey(range)), segment.firstRowFrom(others.endKey(range)));
+    }
+    if (!segment.onlyPoints()) {
+      for (int row = absent.nextSetBit(0); row >= 0; row = absent.nextSetBit(row + 1)) {
+        absent.set(row, !reaches(row, keys));
+      }
+    }
+    return absent;
+  }
+
+  private boolean reaches(int row, KeyRanges keys) {
     Checkpoint.poll();
-    return keys.contains(segment.homeKey(row))
-        || switch (segment.form(row)) {
-          case PLACELESS, POINT -> false;
-          case ORDINARY -> keys.intersects(SegmentIndex.box(segment, row));
-          case GIANT ->
-              segment.fragments(row).stream().anyMatch(each -> keys.intersects(each.cell()));
-        };
+    return switch (segment.form(row)) {
+      case PLACELESS, POINT -> false;
+      case ORDINARY -> keys.intersects(SegmentIndex.box(segment, row));
+      case GIANT -> segment.fragments(row).stream().anyMatch(each -> keys.intersects(each.cell()));
+    };
   }
 }
