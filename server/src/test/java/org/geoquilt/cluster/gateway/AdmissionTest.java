@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +28,7 @@ class AdmissionTest {
   private Admission admission = new Admission(1);
   private final Dispatcher dispatcher =
       new Dispatcher("gateway", null, null, () -> WorkerLoad.NONE);
+  private final AtomicLong now = new AtomicLong();
   private MemoryBudget memory;
 
   @BeforeEach
@@ -72,6 +76,61 @@ class AdmissionTest {
     assertThat(thirdEntry).isNotDone();
     second.leaveAdmission();
     thirdEntry.get();
+  }
+
+  /** Stops the clock, and gives every place to one user. */
+  private List<GatewayScope> fillPlaces(int mostOfOneUser) {
+    admission =
+        new Admission(
+            mostOfOneUser,
+            new Ticker() {
+              @Override
+              public long read() {
+                return now.get();
+              }
+            });
+    return Stream.generate(() -> running("ann")).limit(AdmissionQueue.PLACES).toList();
+  }
+
+  @Test
+  void testFreePlaceGoesToTheUserWithFewest() throws ExecutionException, InterruptedException {
+    List<GatewayScope> ofAnn = fillPlaces(Admission.MOST_RUNNING);
+    GatewayScope earlier = query("ann");
+    Future<?> earlierEntry = queued(earlier);
+    query("ann").awaitAdmission(true);
+    running("bob");
+    Future<?> laterEntry = queued(query("bob"));
+
+    // Bob was let in beyond the limit, so two must leave before a place is free.
+    ofAnn.subList(0, 2).forEach(GatewayScope::leaveAdmission);
+    assertThat(earlier.isQueued()).isTrue();
+    laterEntry.get();
+    ofAnn.getLast().leaveAdmission();
+    earlierEntry.get();
+  }
+
+  @Test
+  void testLongQueriesFreeTheirPlaces() throws ExecutionException, InterruptedException {
+    fillPlaces(Admission.MOST_RUNNING);
+    Future<?> entry = queued(query("ann"));
+    now.set(AdmissionQueue.PLACE_LEASE.toNanos() + 1);
+    entry.get();
+  }
+
+  @Test
+  void testQueriesThatWouldStartTooLateAreRefused() {
+    fillPlaces(AdmissionQueue.PLACES);
+    Future<?> first = queued(query("ann"));
+    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() * 3 / 4);
+    GatewayScope second = query("ann");
+    var _ = queued(second);
+
+    assertThatThrownBy(() -> running("ann")).hasMessageContaining("overloaded");
+    running("bob");
+    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() + 1);
+    assertThatThrownBy(first::get).hasMessageContaining("overloaded");
+    assertThat(second.isQueued()).isTrue();
+    second.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended"));
   }
 
   @Test

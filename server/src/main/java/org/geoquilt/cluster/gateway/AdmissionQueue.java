@@ -1,0 +1,168 @@
+package org.geoquilt.cluster.gateway;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * A concurrency limit with fair queueing and load shedding, for one kind of query. A free place
+ * goes to the user who has the fewest queries running, and a user's own queries go in order of
+ * arrival. {@link Admission} guards it, and gives it the time in nanoseconds.
+ */
+final class AdmissionQueue {
+
+  /** So many short queries keep the workers busy. More would only compete for their memory. */
+  static final int PLACES = 32;
+
+  /** A query that has run this long frees its place, so that long ones hold up no short ones. */
+  static final Duration PLACE_LEASE = Duration.ofSeconds(2);
+
+  /** This leaves a query 10 s to run, of the 90 s within which it should be answered. */
+  static final Duration LONGEST_WAIT = Duration.ofSeconds(80);
+
+  /** A shorter wait may be a passing stall, and says too little about a queue's pace. */
+  private static final Duration LEAST_EVIDENCE = Duration.ofSeconds(10);
+
+  /** While memory is tight, a user with so many queries that hold much of it starts no more. */
+  private static final int MOST_LARGE = 8;
+
+  private static final int LARGE_PER_BUDGET = 128;
+
+  private record Waiter(Thread thread, long arrived, long admittedBefore) {}
+
+  private static final class UserQueue {
+    final Set<GatewayScope> running = new HashSet<>();
+    final SequencedMap<GatewayScope, Waiter> queued = new LinkedHashMap<>();
+    long admitted;
+    long lastTurn;
+  }
+
+  private static final Comparator<UserQueue> NEEDIEST_FIRST =
+      Comparator.<UserQueue>comparingInt(user -> user.running.size())
+          .thenComparingLong(user -> user.lastTurn);
+
+  private final int mostOfOneUser;
+  private final Map<String, UserQueue> users = new HashMap<>();
+
+  /** When each query that holds a place got it, oldest first. */
+  private final SequencedMap<GatewayScope, Long> places = new LinkedHashMap<>();
+
+  private long turns;
+
+  AdmissionQueue(int mostOfOneUser) {
+    this.mostOfOneUser = mostOfOneUser;
+  }
+
+  boolean isRunning(GatewayScope query) {
+    UserQueue user = users.get(query.principal().user());
+    return user != null && user.running.contains(query);
+  }
+
+  boolean isQueued(GatewayScope query) {
+    UserQueue user = users.get(query.principal().user());
+    return user != null && user.queued.containsKey(query);
+  }
+
+  /** Admits, queues or refuses the current thread's query. The thread is unparked at its turn. */
+  void add(GatewayScope query, long now) {
+    UserQueue user = users.computeIfAbsent(query.principal().user(), _ -> new UserQueue());
+    if (expectedWait(user, now) > LONGEST_WAIT.toNanos()) {
+      throw overloaded(query, user);
+    }
+    user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted));
+    admitAll(now);
+  }
+
+  /** Looks for a free place on behalf of a queued query, and throws if it has waited too long. */
+  void recheck(GatewayScope query, long now) {
+    if (!isQueued(query)) {
+      return;
+    }
+    UserQueue user = users.get(query.principal().user());
+    if (now - user.queued.get(query).arrived > LONGEST_WAIT.toNanos()) {
+      throw overloaded(query, user);
+    } else if (user.queued.firstEntry().getKey().equals(query)) {
+      admitAll(now);
+    }
+  }
+
+  void remove(GatewayScope query, long now) {
+    UserQueue user = users.get(query.principal().user());
+    places.remove(query);
+    if (user != null && (user.running.remove(query) || user.queued.remove(query) != null)) {
+      if (user.running.isEmpty() && user.queued.isEmpty()) {
+        users.remove(query.principal().user());
+      }
+      admitAll(now);
+    }
+  }
+
+  /** The queue's length over the pace at which it has moved since its first query arrived. */
+  private static double expectedWait(UserQueue user, long now) {
+    if (user.queued.isEmpty()) {
+      return 0;
+    }
+    Waiter first = user.queued.firstEntry().getValue();
+    double waited = (double) (now - first.arrived);
+    return waited < LEAST_EVIDENCE.toNanos()
+        ? 0
+        : waited * user.queued.size() / (user.admitted - first.admittedBefore + 1);
+  }
+
+  private void admitAll(long now) {
+    while (!places.isEmpty() && now - places.firstEntry().getValue() > PLACE_LEASE.toNanos()) {
+      places.pollFirstEntry();
+    }
+    for (Optional<UserQueue> next = next(); next.isPresent(); next = next()) {
+      UserQueue user = next.get();
+      Map.Entry<GatewayScope, Waiter> first = user.queued.pollFirstEntry();
+      user.running.add(first.getKey());
+      user.admitted++;
+      user.lastTurn = ++turns;
+      places.put(first.getKey(), now);
+      if (!first.getValue().thread.equals(Thread.currentThread())) {
+        LockSupport.unpark(first.getValue().thread);
+      }
+    }
+  }
+
+  /** A user who has nothing running needs no free place, and so never waits for other users. */
+  private Optional<UserQueue> next() {
+    return users.values().stream()
+        .filter(user -> !user.queued.isEmpty())
+        .filter(user -> (places.size() < PLACES || user.running.isEmpty()) && hasRoom(user))
+        .min(NEEDIEST_FIRST);
+  }
+
+  private boolean hasRoom(UserQueue user) {
+    boolean tight = user.queued.firstEntry().getKey().memory().isTight();
+    if (!tight && user.running.size() < mostOfOneUser) {
+      return true;
+    }
+    user.running.removeIf(GatewayScope::isUnattended);
+    long large =
+        user.running.stream()
+            .map(GatewayScope::memory)
+            .filter(each -> each.reserved() > each.limit() / LARGE_PER_BUDGET)
+            .count();
+    return user.running.size() < mostOfOneUser && !(tight && large >= MOST_LARGE);
+  }
+
+  private static SqlException overloaded(GatewayScope query, UserQueue user) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the cluster is overloaded: user \"%s\" has %d queries queued, and this one cannot start within %d s"
+            .formatted(query.principal().user(), user.queued.size(), LONGEST_WAIT.toSeconds()),
+        "Send fewer queries at once, or try again later.",
+        null);
+  }
+}
