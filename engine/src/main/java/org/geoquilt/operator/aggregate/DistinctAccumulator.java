@@ -1,5 +1,6 @@
 package org.geoquilt.operator.aggregate;
 
+import org.geoquilt.data.vector.LongVector;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.geoquilt.data.order.Spelling;
@@ -83,7 +84,12 @@ final class DistinctAccumulator implements Accumulator {
     IntFunction<Object> state =
         group -> {
           int[] numbers = byGroup.rowsOf(group);
-          return PackedValues.pack(type, valuesOf(numbers, RowNumbers.take(codes, numbers)));
+          Vector distinct = valuesOf(numbers, RowNumbers.take(codes, numbers));
+          return inner instanceof CountAccumulator
+                  && distinct instanceof LongVector integers
+                  && AccumulatorInput.notNull(integers) == null
+              ? PackedValues.packSet(integers.values().clone())
+              : PackedValues.pack(type, distinct);
         };
     return List.of(Accumulator.tabulate(Type.BYTEA, from, to, state));
   }

@@ -115,7 +115,7 @@ final class MergedDistinctCount implements Accumulator {
 
   private byte[] state(int group) {
     int size = dropRepeats(group);
-    return PackedValues.pack(type, new LongVector(Arrays.copyOf(values[group], size)));
+    return PackedValues.packSet(Arrays.copyOf(values[group], size));
   }
 
   @Override

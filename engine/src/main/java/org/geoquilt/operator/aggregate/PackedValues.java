@@ -19,7 +19,8 @@ import org.geoquilt.data.vector.Vector;
  * Many values of one type as one bytea, for a state that is a collection.
  *
  * <pre>
- * packed  = varint(count) (integer* | double* | value*) | varint(1) bitmap
+ * packed  = varint(count) (integer* | double* | value*) | varint(1) bitmap | varint(0) gaps
+ * gaps    = varint(count) varint(gap)+          a sparse set of integers, each less the one before it
  * bitmap  = first:i64 word:i64+                  integers that lie close together; see {@link Bitmap}
  * integer = varint(zigzag)                      the whole of a vector of longs without NULL
  * double  = 8 bytes                             likewise
@@ -69,11 +70,37 @@ final class PackedValues {
     }
   }
 
-  /** Packs it as a list if that is smaller, at about two bytes a value. */
+  /**
+   * Delta encoding, for integers whose order does not matter. The ids in one region tend to lie
+   * close together, so most take one byte however large they are. It sorts the array.
+   */
+  static byte[] packSet(long[] values) {
+    Arrays.sort(values);
+    ByteBuffer out = ByteBuffer.allocate(MAX_VARINT_BYTES * (values.length + 1)).put((byte) 0);
+    writeVarint(out, values.length);
+    long previous = 0;
+    for (long value : values) {
+      writeVarint(out, value - previous);
+      previous = value;
+    }
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  private static long[] readGaps(ByteBuffer in) {
+    long[] values = new long[(int) readVarint(in)];
+    long previous = 0;
+    for (int row = 0; row < values.length; row++) {
+      previous += readVarint(in);
+      values[row] = previous;
+    }
+    return values;
+  }
+
+  /** Packs it as gaps if those are smaller, at about a byte each. */
   static byte[] pack(Bitmap set) {
     int bytes = 1 + Long.BYTES * (1 + set.words.length);
-    if (2 * set.count() < bytes) {
-      return pack(Type.BIGINT, new LongVector(set.values()));
+    if (set.count() < bytes) {
+      return packSet(set.values());
     }
     ByteBuffer out = ByteBuffer.allocate(bytes).put((byte) 1).putLong(set.firstWord);
     out.asLongBuffer().put(set.words);
@@ -147,7 +174,9 @@ final class PackedValues {
     ByteBuffer in = ByteBuffer.wrap(packed);
     long header = readVarint(in);
     int count = (int) (header / 2);
-    if (header % 2 == 1 && type.storage() == Type.Storage.DOUBLE) {
+    if (header == 0 && in.hasRemaining()) {
+      return new LongVector(readGaps(in));
+    } else if (header % 2 == 1 && type.storage() == Type.Storage.DOUBLE) {
       double[] values = new double[count];
       in.asDoubleBuffer().get(values);
       return new DoubleVector(values);
