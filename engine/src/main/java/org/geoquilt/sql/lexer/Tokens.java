@@ -1,7 +1,6 @@
 package org.geoquilt.sql.lexer;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -59,7 +58,13 @@ public final class Tokens {
   }
 
   public boolean atAny(String... spellings) {
-    return Arrays.stream(spellings).anyMatch(peek()::is);
+    Token next = peek();
+    for (String spelling : spellings) {
+      if (next.is(spelling)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Consumes all of them, or none. */

@@ -71,7 +71,7 @@ final class ExpressionGrammar {
       return nodes.function("not", above(Precedence.NOT));
     }
     if (tokens.at("-") && tokens.peek(1).kind() == Kind.NUMBER && !tokens.peek(2).is("::")) {
-      return nodes.number(tokens.setting());
+      return nodes.literal(tokens);
     }
     if (tokens.atAny("-", "+")) {
       return nodes.function(symbol(), above(Precedence.SIGN));

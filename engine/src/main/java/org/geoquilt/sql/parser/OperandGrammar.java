@@ -63,8 +63,7 @@ final class OperandGrammar {
 
   private SqlNode bare() {
     return switch (tokens.peek().kind()) {
-      case NUMBER -> nodes.number(tokens.next().text());
-      case STRING -> nodes.untyped(tokens.next().text());
+      case NUMBER, STRING -> nodes.literal(tokens);
       case PARAMETER -> nodes.parameter(Integer.parseInt(tokens.next().text()));
       case WORD -> keyword();
       case QUOTED_NAME -> named();
@@ -150,16 +149,19 @@ final class OperandGrammar {
 
   private SqlNode typedLiteral() {
     TypeName type = TypeName.parse(tokens);
+    // In this form alone, char has no length.
+    TypeName unmodified = new TypeName(type.name(), List.of(), false);
+    if (!type.name().equals("interval") && tokens.peek().kind() == Kind.STRING) {
+      return nodes.cast(nodes.literal(tokens), unmodified);
+    }
     String text = tokens.expect(Kind.STRING);
-    if (type.name().equals("interval")
-        && tokens.atAny("year", "month", "day", "hour", "minute", "second")) {
+    if (tokens.atAny("year", "month", "day", "hour", "minute", "second")) {
       if (!text.matches("[-+]?[0-9]+") || tokens.peek(1).is("to")) {
         throw SqlException.unsupported("an interval that is cut to a field");
       }
       text += " " + tokens.next().text();
     }
-    // In this form alone, char has no length.
-    return nodes.cast(nodes.untyped(text), new TypeName(type.name(), List.of(), false));
+    return nodes.cast(nodes.untyped(text), unmodified);
   }
 
   private SqlNode bracketed() {

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,13 +72,17 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   private RelationalAlgebra algebra(Statement.Query query, boolean updates) {
-    NodeFactory nodes = new NodeFactory();
-    SqlNode tree =
-        new QueryGrammar(new Tokens(RecursiveQuery.resolve(query, this).tokens()), nodes).query();
+    List<Token> tokens = RecursiveQuery.resolve(query, this).tokens();
     bindings.parameters().beginQuery();
-    if (updates) {
-      nodes.parameters().postponeOutermostList();
+    RelationalAlgebra algebra = AlgebraCache.SHARED.algebra(tokens, updates, bindings, this::tablesOf);
+    bindings.access().begin(algebra.root());
+    if (bindings.parameters().infers() && tokens.stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)) {
+      algebra.unread().forEach(this::inferFrom);
     }
+    return algebra;
+  }
+
+  private Map<TableName, SourceTable> tablesOf(NodeFactory nodes) {
     Map<TableName, SourceTable> tables = new HashMap<>();
     for (TableName table : nodes.tables()) {
       if (bindings.find(table)) {
@@ -88,12 +93,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
       }
     }
     bindings.checkQualifiers(nodes);
-    RelationalAlgebra algebra = RelationalAlgebra.of(tree, nodes, tables);
-    bindings.access().begin(algebra.root());
-    if (bindings.parameters().infers() && nodes.parameters().count() > 0) {
-      algebra.unread().forEach(this::inferFrom);
-    }
-    return algebra;
+    return tables;
   }
 
   /** A WITH query that nothing reads gives its parameters their types all the same. */

@@ -1,5 +1,7 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.Literals;
+import org.geoquilt.sql.tree.CallMeaning;
 import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,6 +61,13 @@ final class StatementBindings implements Bindings {
   private final Map<TableName, BoundTable> stored = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
   private final Map<TableName, String> schemas = new HashMap<>();
+  private final Map<CallMeaning.Literal, Expr.Constant> literals = new HashMap<>();
+
+  /**
+   * The queries of this statement and of its views. Translation knows operators by their identity,
+   * so no two of them may share a cached algebra.
+   */
+  private Set<Literals> boundQueries = new HashSet<>();
 
   /** What the names mean in the text of the view that is being planned. */
   private List<ViewSource> sources = List.of();
@@ -256,6 +265,7 @@ final class StatementBindings implements Bindings {
     StatementBindings inner =
         new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
     inner.access = reader;
+    inner.boundQueries = boundQueries;
     inner.clock = clock;
     inner.ignoresSearchPath = true;
     inner.sources = read;
@@ -346,6 +356,20 @@ final class StatementBindings implements Bindings {
   @Override
   public Supplier<Barrier> enterView(TableName view, TableScan mention) {
     return access.enterView(stored.get(view).table(), views.get(view), mention);
+  }
+
+  /** Returns false, and changes nothing, if another query of this statement has these literals. */
+  boolean bindLiterals(Literals ofQuery, Map<CallMeaning.Literal, Expr.Constant> values) {
+    if (!boundQueries.add(ofQuery)) {
+      return false;
+    }
+    literals.putAll(values);
+    return true;
+  }
+
+  @Override
+  public Expr.Constant literal(CallMeaning.Literal literal) {
+    return literal.valueAmong(literals);
   }
 
   @Override

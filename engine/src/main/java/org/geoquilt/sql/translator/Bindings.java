@@ -1,5 +1,6 @@
 package org.geoquilt.sql.translator;
 
+import org.geoquilt.sql.tree.CallMeaning;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,9 @@ public interface Bindings {
 
   /** Whether it has a recursive query, each of whose steps runs the other WITH queries again. */
   boolean iterates();
+
+  /** The value in this statement of a literal whose algebra may come from an earlier one. */
+  Expr.Constant literal(CallMeaning.Literal literal);
 
   /** A constant; or a placeholder, if the statement is only being described. */
   Expr parameter(int number, int rank);

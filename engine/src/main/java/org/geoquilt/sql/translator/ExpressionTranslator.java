@@ -102,7 +102,7 @@ record ExpressionTranslator(
   private Expr translateCall(RexNode node) {
     List<RexNode> operands = OpaqueCalls.operands(node);
     return switch (OpaqueCalls.meaning(node)) {
-      case CallMeaning.Literal literal -> literal.value();
+      case CallMeaning.Literal literal -> bindings().literal(literal);
       case CallMeaning.Parameter parameter ->
           bindings().parameter(parameter.number(), parameter.rank().getAsInt());
       case CallMeaning.Captured captured -> row.captured(captured.index());

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.translator;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
@@ -46,7 +47,13 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
         ? join
         : join.copy(
             join.getTraitSet(),
-            List.of(LogicalFilter.create(left, conjunction(early, join)), join.getRight()));
+            List.of(filter(left, conjunction(early, join)), join.getRight()));
+  }
+
+  /** Threads share the algebra, so this avoids {@code create}, which fills Calcite's caches. */
+  private static RelNode filter(RelNode input, RexNode condition) {
+    return new LogicalFilter(
+        input.getCluster(), input.getTraitSet(), input, condition, ImmutableSet.of());
   }
 
   private static RexNode conjunction(List<RexNode> terms, RelNode owner) {

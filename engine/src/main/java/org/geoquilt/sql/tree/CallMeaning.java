@@ -1,5 +1,6 @@
 package org.geoquilt.sql.tree;
 
+import java.util.Map;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -16,7 +17,34 @@ public sealed interface CallMeaning {
   /** The function that numbers the values of the set-returning functions beside it. */
   String ORDINALITY = "with ordinality";
 
-  record Literal(Expr.Constant value) implements CallMeaning {}
+  /** A constant. It is compared by identity, and {@link Literals} makes one for each value. */
+  final class Literal implements CallMeaning {
+    private final Expr.Constant value;
+    private boolean fixed;
+
+    Literal(Expr.Constant value) {
+      this.value = value;
+    }
+
+    /** For the parser and the analyser, whose result then holds for this value alone. */
+    public Expr.Constant value() {
+      fix();
+      return value;
+    }
+
+    /** For the translator, given the values of the statement at hand. */
+    public Expr.Constant valueAmong(Map<Literal, Expr.Constant> replacements) {
+      return replacements.getOrDefault(this, value);
+    }
+
+    void fix() {
+      fixed = true;
+    }
+
+    boolean mayBecome(Expr.Constant other) {
+      return !fixed || value.equals(other);
+    }
+  }
 
   record Parameter(int number, IntSupplier rank) implements CallMeaning {}
 

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.tree;
 
+import org.geoquilt.sql.lexer.Tokens;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,6 +45,7 @@ public final class NodeFactory {
   private final List<String> withNames = new ArrayList<>();
   private final Collations collations = new Collations();
   private final ParameterOrder parameters = new ParameterOrder();
+  private final Literals literals = new Literals();
   private int aliases;
   private boolean takesAllColumns;
 
@@ -94,7 +96,18 @@ public final class NodeFactory {
   }
 
   SqlNode literal(Expr.Constant value) {
-    return call(new CallMeaning.Literal(value), List.of());
+    return call(literals.fixed(value), List.of());
+  }
+
+  /** Consumes a string, or a number with its minus sign if it has one. */
+  public SqlNode literal(Tokens tokens) {
+    boolean negated = tokens.accept("-");
+    int position = tokens.position();
+    return call(literals.written(tokens.next(), position, negated), List.of());
+  }
+
+  public Literals literals() {
+    return literals;
   }
 
   public SqlNode row(List<SqlNode> fields) {
