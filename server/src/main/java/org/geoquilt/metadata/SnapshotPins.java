@@ -14,10 +14,12 @@ import org.geoquilt.metadata.proto.CatalogProto;
  * versions that are held, and one from which on any may be. So an old pin keeps its own snapshot,
  * and not all that came after it.
  *
- * <p>Pinning writes the entry and then reads the head. The write makes the read linearizable, and
- * the order makes garbage collection safe: whoever reads the head and then the entries either sees
- * this entry, or saw a head no newer than the one pinned. All who arrive during one such round
- * share the next.
+ * <p>The entry is written before the head is read. That order makes garbage collection safe:
+ * whoever reads the head and then the entries either sees this entry, or saw a head no newer than
+ * the one pinned. A busy gateway leaves the open end in place as a low-water mark, and advances it
+ * in the background. Its pins then write nothing: the store catches up, which makes the read of the
+ * head linearizable. If it cannot, writing the entry does the same. All who arrive during one such
+ * round share the next.
  */
 final class SnapshotPins {
   private static final long NONE = Long.MAX_VALUE;
@@ -35,6 +37,11 @@ final class SnapshotPins {
   private final TreeMultiset<Long> held = TreeMultiset.create();
   private Round next = new Round();
   private Published published = new Published(entry(NONE), 0);
+
+  private final PositionedRead<CatalogProto.Root> latestRoot;
+
+  /** Whether the store has caught up without a write since the entry was last maintained. */
+  private boolean keepsOpenEnd;
 
   private record Published(CatalogProto.Pins entry, long session) {}
 
@@ -58,6 +65,7 @@ final class SnapshotPins {
   SnapshotPins(CatalogEntries entries, VersionReader versions) {
     this.entries = entries;
     this.versions = versions;
+    latestRoot = new PositionedRead<>(entries.store());
   }
 
   SnapshotPin pin() {
@@ -111,14 +119,25 @@ final class SnapshotPins {
       next = new Round();
     }
     try {
-      publish(entry(versions.highestSeen()));
-      round.snapshot = versions.load(versions.head().value()).snapshot();
+      boolean caughtUp = entries.store().tryCatchUp();
+      keepsOpenEnd |= caughtUp;
+      if (!caughtUp || !coversAllFrom(versions.highestSeen())) {
+        publish(entry(versions.highestSeen()));
+      }
+      round.snapshot = versions.load(latestRoot.get(() -> versions.head().value())).snapshot();
       synchronized (this) {
         held.add(round.snapshot.version(), round.waiting);
       }
     } catch (RuntimeException e) {
       round.failure = e;
     }
+  }
+
+  private boolean coversAllFrom(long version) {
+    return published != null
+        && published.entry.getAllFrom() <= version
+        && published.session != 0
+        && published.session == entries.store().session();
   }
 
   private synchronized void release(long version) {
@@ -144,13 +163,14 @@ final class SnapshotPins {
     published = new Published(entry, entries.putEphemeral(path, entry, owner));
   }
 
-  /** Narrows the entry to what is held, and restores it after a session was lost. */
+  /** Narrows the entry to what is or will soon be held, and restores it after a session was lost. */
   void maintain() {
     if (!writing.tryLock()) {
       return;
     }
     try {
-      CatalogProto.Pins entry = entry(NONE);
+      CatalogProto.Pins entry = entry(keepsOpenEnd ? versions.highestSeen() : NONE);
+      keepsOpenEnd = false;
       if (published == null
           || !published.entry.equals(entry)
           || (entry.getFloor() != NONE && published.session != entries.store().session())) {

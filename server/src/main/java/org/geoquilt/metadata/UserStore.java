@@ -38,6 +38,7 @@ public final class UserStore {
 
   private final CatalogEntries entries;
   private final VersionReader versions;
+  private final PositionedRead<Optional<String>> lastStamp;
   private final ReentrantLock catchingUp = new ReentrantLock(true);
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
@@ -49,6 +50,7 @@ public final class UserStore {
   UserStore(CatalogEntries entries, VersionReader versions) {
     this.entries = entries;
     this.versions = versions;
+    lastStamp = new PositionedRead<>(entries.store());
   }
 
   /** As this node last read them. It never waits. */
@@ -59,6 +61,13 @@ public final class UserStore {
   /** Returns the memberships among those. It is another object whenever they have changed. */
   public RoleGraph roles() {
     return copy.roles;
+  }
+
+  /** Like {@link #refresh} after a pin, but it reads nothing if the catalog has not changed. */
+  public void refreshAfterPin() {
+    if (!lastStamp.get(this::stamp).equals(Optional.of(copy.stamp))) {
+      refresh();
+    }
   }
 
   /** Reads them again. After a pin, that shows every change that ended before the pin began. */

@@ -43,8 +43,7 @@ public final class Gateway {
   public static void start(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     GatewayWarmUp.begin();
-    node.connect();
-    join(node, clients, console);
+    join(node, false, clients, console);
   }
 
   /** The same, beside a coordinator whose ZooKeeper server is the first of the node's list. */
@@ -54,15 +53,17 @@ public final class Gateway {
     NodeOptions options = node.options();
     // Until then the others may have another history, which this machine must not remember.
     Coordinator.awaitVote(node, options.catalog().split(",", 2)[0]);
-    node.connect(
-        new ZooKeeperStore(
-            options.catalog(), true, ZooKeeperStore.USUAL_TIMEOUT, options.certificates()),
-        _ -> {});
-    join(node, clients, console);
+    join(node, true, clients, console);
   }
 
   private static void join(
-      Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+      Node node, boolean besideFirstServer, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+    NodeOptions options = node.options();
+    ZooKeeperStore store =
+        new ZooKeeperStore(
+            options.catalog(), besideFirstServer, ZooKeeperStore.USUAL_TIMEOUT, options.certificates());
+    node.connect(store, _ -> {});
+    store.useReadIndex(ReadIndex.start(node)::read);
     Membership membership = new Membership(node);
     node.leaveRoomForCatalog();
     node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));

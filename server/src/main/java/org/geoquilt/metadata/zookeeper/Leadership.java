@@ -14,8 +14,16 @@ import org.apache.zookeeper.server.quorum.StateSummary;
 public final class Leadership extends Leader {
   private final Set<Integer> joined = ConcurrentHashMap.newKeySet();
 
+  private final LeaderZooKeeperServer server;
+
   Leadership(QuorumPeer self, LeaderZooKeeperServer server) throws IOException {
     super(self, server);
+    this.server = server;
+  }
+
+  /** The last transaction that it has numbered. None that it has committed comes after that. */
+  public long lastAssigned() {
+    return server.getZxid();
   }
 
   /** Every follower passes here before it is sent anything. */

@@ -20,6 +20,9 @@ public interface MetadataStore extends AutoCloseable {
    */
   record Entry(byte[] data, int revision, long owner) {}
 
+  /** A place in the order of transactions. A recovery may reuse one, but never in one session. */
+  record Position(long session, long transaction) {}
+
   enum Outcome {
     APPLIED,
     REFUSED,
@@ -38,6 +41,22 @@ public interface MetadataStore extends AutoCloseable {
   List<String> list(String path);
 
   Outcome apply(List<StoreOperation> operations);
+
+  /**
+   * Tries, without a write, to make later reads see every transaction that ended before this call.
+   * If it returns false, only a transaction does that.
+   */
+  default boolean tryCatchUp() {
+    return false;
+  }
+
+  /**
+   * How far in the order of transactions this client has seen, or nothing if that is not known.
+   * Reads that follow see at least as far. It does not wait.
+   */
+  default Optional<Position> position() {
+    return Optional.empty();
+  }
 
   /**
    * Reports the name of each entry directly under the path that changes from now on, or runs {@code

@@ -1,5 +1,7 @@
 package org.geoquilt.metadata.zookeeper;
 
+import java.util.function.Supplier;
+import java.util.OptionalLong;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -67,7 +69,8 @@ public final class ZooKeeperStore implements MetadataStore {
   private volatile boolean stalled;
 
   private final AtomicBoolean probing = new AtomicBoolean();
-  private ZooKeeper handle;
+  private volatile Supplier<OptionalLong> readIndex = OptionalLong::empty;
+  private ZooKeeperHandle handle;
   private boolean closed;
 
   private record Watch(String path, Consumer<String> changed, Runnable missed) {}
@@ -92,7 +95,7 @@ public final class ZooKeeperStore implements MetadataStore {
     handle();
   }
 
-  private synchronized ZooKeeper handle() {
+  private synchronized ZooKeeperHandle handle() {
     if (closed) {
       throw new SqlException(SqlState.UNAVAILABLE, "this node is stopping");
     }
@@ -102,8 +105,8 @@ public final class ZooKeeperStore implements MetadataStore {
       certificates.ifPresent(own -> ZooKeeperTls.secure(config, own));
       try {
         handle =
-            new ZooKeeper(
-                servers, (int) SESSION_TIMEOUT.toMillis(), this::observe, false, choice, config);
+            new ZooKeeperHandle(
+                servers, (int) SESSION_TIMEOUT.toMillis(), this::observe, choice, config);
         superviseThreads();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -143,6 +146,24 @@ public final class ZooKeeperStore implements MetadataStore {
   public long session() {
     ZooKeeper current = handle();
     return isOnline(current) ? current.getSessionId() : 0;
+  }
+
+  /** Gives {@link #tryCatchUp} a way to learn a transaction that no commit so far has passed. */
+  public void useReadIndex(Supplier<OptionalLong> source) {
+    readIndex = source;
+  }
+
+  @Override
+  public boolean tryCatchUp() {
+    ZooKeeperHandle current = handle();
+    return isOnline(current) && current.catchUp(readIndex);
+  }
+
+  @Override
+  public Optional<Position> position() {
+    ZooKeeperHandle current = handle();
+    return Optional.of(new Position(current.getSessionId(), current.lastSeen()))
+        .filter(_ -> isOnline(current));
   }
 
   /** It does not wait. */

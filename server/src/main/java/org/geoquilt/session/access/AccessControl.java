@@ -227,7 +227,7 @@ public final class AccessControl {
   public SnapshotPin pin() {
     SnapshotPin pin = catalog.pin();
     try {
-      catalog.users().refresh();
+      catalog.users().refreshAfterPin();
       check();
       return pin;
     } catch (RuntimeException refused) {

@@ -108,6 +108,18 @@ public final class MemoryEnsemble {
     private volatile long session = ++sessions;
     private volatile Supplier<Fault> faults = () -> Fault.NONE;
 
+    private volatile boolean hasReadIndex;
+
+    public void setHasReadIndex(boolean available) {
+      hasReadIndex = available;
+    }
+
+    /** Reads in memory never lag. */
+    @Override
+    public boolean tryCatchUp() {
+      return hasReadIndex;
+    }
+
     /** Asked before each transaction; it may also run another node's work just then. */
     public void setFaults(Supplier<Fault> next) {
       faults = next;

@@ -1,0 +1,83 @@
+package org.geoquilt.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The pins of a gateway whose store can catch up by a read index. */
+class PinsWithoutWritesTest {
+
+  private final MemoryEnsemble ensemble = new MemoryEnsemble();
+  private final MemoryEnsemble.Client connection = ensemble.connect();
+  private final Catalog gateway = new Catalog(connection);
+  private final Catalog other = new Catalog(ensemble.connect());
+  private int writes;
+
+  @BeforeEach
+  void countWrites() {
+    connection.setHasReadIndex(true);
+    connection.setFaults(
+        () -> {
+          writes++;
+          return MemoryEnsemble.Fault.NONE;
+        });
+    gateway.pin().close();
+    writes = 0;
+  }
+
+  @Test
+  void testPinsAreFreshAndRetainedWithoutAWrite() {
+    for (int round = 0; round < 10; round++) {
+      long version = commit();
+      try (SnapshotPin pin = gateway.pin()) {
+        commit();
+        assertThat(pin.snapshot().version()).isEqualTo(version);
+        assertThat(pinned().includes(version)).isTrue();
+      }
+    }
+    assertThat(writes).isZero();
+  }
+
+  @Test
+  void testLowWaterMarkAdvancesAndEndsWhenIdle() {
+    long version = commit();
+    gateway.pin().close();
+    long head = commit();
+
+    gateway.maintain();
+    assertThat(pinned().oldest()).isEqualTo(version);
+    gateway.maintain();
+    assertThat(pinned().oldest()).isEqualTo(head);
+  }
+
+  @Test
+  void testPinWritesWithoutAReadIndex() {
+    connection.setHasReadIndex(false);
+    gateway.pin().close();
+    assertThat(writes).isEqualTo(1);
+  }
+
+  @Test
+  void testPinRestoresTheMarkOfALostSession() {
+    connection.expire();
+    try (SnapshotPin pin = gateway.pin()) {
+      commit();
+      assertThat(pinned().includes(pin.snapshot().version())).isTrue();
+    }
+  }
+
+  private SnapshotPins.Pinned pinned() {
+    CatalogEntries entries = new CatalogEntries(ensemble.connect());
+    return new SnapshotPins(entries, new VersionReader(entries)).anywhere(other.latest().version());
+  }
+
+  private long commit() {
+    try (Lease write = other.openWrite()) {
+      return other
+          .update(write, base -> new CatalogChange(CatalogTest.withPart(base, write.id())))
+          .version();
+    }
+  }
+}
