@@ -12,6 +12,7 @@ import org.geoquilt.optimizer.adaptive.EagerErrors;
 import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.cost.PointLookups;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.optimizer.explain.PlanPrinter;
@@ -63,6 +64,11 @@ public final class Optimizer {
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {
     return PartitionPruning.apply(ExchangePlanner.plan(plan), snapshot);
+  }
+
+  /** Whether a distributed plan only finds a few rows by their ids. */
+  public static boolean isPointLookup(Plan plan, Snapshot snapshot) {
+    return PointLookups.isOne(plan, Concealment.forPlanning(plan, snapshot));
   }
 
   /** The lines of EXPLAIN, for what {@link #plan} returned. */

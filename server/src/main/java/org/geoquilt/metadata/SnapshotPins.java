@@ -163,7 +163,9 @@ final class SnapshotPins {
     published = new Published(entry, entries.putEphemeral(path, entry, owner));
   }
 
-  /** Narrows the entry to what is or will soon be held, and restores it after a session was lost. */
+  /**
+   * Narrows the entry to what is or will soon be held, and restores it after a session was lost.
+   */
   void maintain() {
     if (!writing.tryLock()) {
       return;

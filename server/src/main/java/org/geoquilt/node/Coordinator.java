@@ -99,7 +99,8 @@ public final class Coordinator {
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
     own.filter(_ -> options.ensemble.get().size() > 1)
         .ifPresent(copy -> CopyPinKeeper.start(node, copy));
-    own.ifPresent(copy -> ReadIndex.serve(node, copy, options.number, options.ensemble.get().size()));
+    own.ifPresent(
+        copy -> ReadIndex.serve(node, copy, options.number, options.ensemble.get().size()));
     Optional<CopyMonitor> monitor = own.map(copy -> CopyMonitor.start(node, copy));
     CoordinatorHealth.serve(
         node.server(),

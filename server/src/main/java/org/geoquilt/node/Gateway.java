@@ -57,11 +57,17 @@ public final class Gateway {
   }
 
   private static void join(
-      Node node, boolean besideFirstServer, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+      Node node,
+      boolean besideFirstServer,
+      InetSocketAddress clients,
+      Optional<InetSocketAddress> console) {
     NodeOptions options = node.options();
     ZooKeeperStore store =
         new ZooKeeperStore(
-            options.catalog(), besideFirstServer, ZooKeeperStore.USUAL_TIMEOUT, options.certificates());
+            options.catalog(),
+            besideFirstServer,
+            ZooKeeperStore.USUAL_TIMEOUT,
+            options.certificates());
     node.connect(store, _ -> {});
     store.useReadIndex(ReadIndex.start(node)::read);
     Membership membership = new Membership(node);

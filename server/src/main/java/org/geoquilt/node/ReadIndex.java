@@ -64,7 +64,8 @@ final class ReadIndex {
             ASK,
             _ -> {
               // In this order: epochs only grow, so it had accepted no later one while in a quorum.
-              long epoch = own.isInQuorum() ? own.read(copy -> copy.position().epoch()).orElse(0L) : 0;
+              long epoch =
+                  own.isInQuorum() ? own.read(copy -> copy.position().epoch()).orElse(0L) : 0;
               long proposed = own.leadership().map(Leadership::lastAssigned).orElse(0L);
               return new Standing(number, ensembleSize, epoch, proposed);
             });

@@ -1,11 +1,11 @@
 package org.geoquilt.operator.aggregate;
 
-import org.geoquilt.data.vector.LongVector;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.ColumnCoder;

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -24,8 +22,7 @@ import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.analyzer.SourceTable;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.ColumnLineage;
@@ -74,9 +71,11 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   private RelationalAlgebra algebra(Statement.Query query, boolean updates) {
     List<Token> tokens = RecursiveQuery.resolve(query, this).tokens();
     bindings.parameters().beginQuery();
-    RelationalAlgebra algebra = AlgebraCache.SHARED.algebra(tokens, updates, bindings, this::tablesOf);
+    RelationalAlgebra algebra =
+        AlgebraCache.SHARED.algebra(tokens, updates, bindings, this::tablesOf);
     bindings.access().begin(algebra.root());
-    if (bindings.parameters().infers() && tokens.stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)) {
+    if (bindings.parameters().infers()
+        && tokens.stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)) {
       algebra.unread().forEach(this::inferFrom);
     }
     return algebra;

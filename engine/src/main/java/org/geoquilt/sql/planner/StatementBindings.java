@@ -1,7 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.Literals;
-import org.geoquilt.sql.tree.CallMeaning;
 import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +36,9 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.Bindings;
 import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.ViewQuery;
+import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.Literals;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 

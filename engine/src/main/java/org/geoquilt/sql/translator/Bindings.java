@@ -1,6 +1,5 @@
 package org.geoquilt.sql.translator;
 
-import org.geoquilt.sql.tree.CallMeaning;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
 
 /** What the tables, parameters and session's functions of one statement stand for. */

@@ -46,8 +46,7 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
     return early.isEmpty()
         ? join
         : join.copy(
-            join.getTraitSet(),
-            List.of(filter(left, conjunction(early, join)), join.getRight()));
+            join.getTraitSet(), List.of(filter(left, conjunction(early, join)), join.getRight()));
   }
 
   /** Threads share the algebra, so this avoids {@code create}, which fills Calcite's caches. */

@@ -1,7 +1,7 @@
 package org.geoquilt.sql.tree;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.tree;
 
-import org.geoquilt.sql.lexer.Tokens;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +23,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.lexer.Tokens;
 
 /**
  * The factory of one query's syntax tree. It interns operators, so that equal meanings get the same

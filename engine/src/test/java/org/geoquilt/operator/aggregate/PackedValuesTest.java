@@ -18,7 +18,8 @@ class PackedValuesTest {
             new long[] {0},
             new long[] {Long.MAX_VALUE, Long.MIN_VALUE},
             new Random(1).longs(1000).toArray())) {
-      var unpacked = (LongVector) PackedValues.unpack(Type.BIGINT, PackedValues.packSet(set.clone()));
+      var unpacked =
+          (LongVector) PackedValues.unpack(Type.BIGINT, PackedValues.packSet(set.clone()));
       assertThat(unpacked.values()).containsExactlyInAnyOrder(set);
     }
   }

@@ -7,6 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.geoquilt.catalog.CommittedRows;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.StatisticsCollector;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
@@ -15,6 +19,8 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +86,25 @@ class SelectivityTest {
             .mapToInt(batch -> ExpressionCompiler.compile(condition).select(batch).length)
             .sum()
         / (double) statistics.rows();
+  }
+
+  @Test
+  void testOnlyEqualityOnAnIdIsAPointLookup() {
+    CommittedRows none = CommittedRows.none(1);
+    Table table =
+        new Table(1, "t", List.of(), List.of())
+            .withCommitted(
+                new CommittedRows(
+                    none.log(), statistics.rows(), statistics.rows(), none.geometry()))
+            .withStatistics(statistics);
+    Snapshot snapshot = new Snapshot(1, List.of(table), Layout.UNPLACED);
+    Predicate<Expr> isLookup =
+        filter ->
+            PointLookups.isOne(new Scan(1, "t", List.of(0, 1, 2, 3, 4), TYPES, filter), snapshot);
+
+    assertThat(isLookup)
+        .accepts(test("=", ID, 7L), test("in", ID, 7L, 8L))
+        .rejects(test("=", SPECIES, 1L), test("<", ID, 7L), Expr.TRUE);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
@@ -12,12 +11,13 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +127,8 @@ class AlgebraCacheTest {
 
   private static NameEnvironment table(String columns) {
     var create =
-        (Statement.CreateTable) StatementParser.parse("CREATE TABLE t (" + columns + ")").getFirst();
+        (Statement.CreateTable)
+            StatementParser.parse("CREATE TABLE t (" + columns + ")").getFirst();
     Table table = new Table(1, "t", create.columns(), List.of()).withRules(create.rules());
     return new PlannerWarmUp(new Snapshot(0, List.of(table), Layout.UNPLACED));
   }

@@ -34,7 +34,7 @@ import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /** A query at its gateway, which holds no rows and so delegates whatever needs them. */
 public final class GatewayScope extends QueryScope {
-  /** A query is narrow if it reads at most one tile in this many. */
+  /** A query is narrow if it reads at most one tile in this many, or is a point lookup. */
   private static final int NARROW = 4;
 
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
@@ -54,6 +54,7 @@ public final class GatewayScope extends QueryScope {
 
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private StageProfile profile;
+  private boolean pointLookup;
   private boolean shuffles;
   private boolean finished;
 
@@ -156,7 +157,7 @@ public final class GatewayScope extends QueryScope {
 
   @Override
   public boolean isNarrow(KeyRanges ranges) {
-    return layout().countTouching(ranges) * NARROW <= layout().tiles().size();
+    return pointLookup || layout().countTouching(ranges) * NARROW <= layout().tiles().size();
   }
 
   @Override
@@ -185,6 +186,11 @@ public final class GatewayScope extends QueryScope {
   @Override
   public synchronized void unpacked(long rows) {
     receivedRows += rows - 1;
+  }
+
+  /** Says which distributed plan it runs, before that sends any task. */
+  void classify(Plan plan) {
+    pointLookup = Optimizer.isPointLookup(plan, snapshot);
   }
 
   void limitExchanges(ExchangeLimits others) {

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ public final class SystemCatalog {
   private final Supplier<Map<Long, CatalogObject>> objects = Suppliers.memoize(this::listObjects);
   private final Supplier<Snapshot> snapshot;
   private final NameResolver names;
-  private final List<SystemView> views = new ArrayList<>();
+  private final Supplier<List<SystemView>> allViews;
 
   /** The session adds the views that only it can fill. */
   public SystemCatalog(
@@ -62,7 +63,11 @@ public final class SystemCatalog {
     this.roles = Suppliers.memoize(roles::get);
     this.snapshot = snapshot;
     this.names = names;
-    views.addAll(ownViews);
+    this.allViews = Suppliers.memoize(() -> listViews(counters, ownViews));
+  }
+
+  private List<SystemView> listViews(SequenceCounters counters, List<SystemView> ownViews) {
+    List<SystemView> views = new ArrayList<>(ownViews);
     views.addAll(new PgCatalog(this).views());
     views.addAll(new PgConstraints(this).views());
     views.addAll(new PgIndexes(this).views());
@@ -72,10 +77,22 @@ public final class SystemCatalog {
     views.addAll(new PostgisViews(this).views());
     views.addAll(roleViews().views());
     views.addAll(new PrivilegeViews(this).views());
+    views.forEach(view -> Preconditions.checkState(mayHave(view.schema(), view.name())));
+    return views;
+  }
+
+  /**
+   * Every table's name is looked for in pg_catalog first, which must not cost listing the views.
+   */
+  private static boolean mayHave(String schema, String view) {
+    return !schema.equals(Schema.PG_CATALOG) || view.startsWith("pg_");
   }
 
   public Optional<VirtualTable> view(String schema, String view) {
-    return views.stream()
+    if (!mayHave(schema, view)) {
+      return Optional.empty();
+    }
+    return allViews.get().stream()
         .filter(each -> each.name().equals(view) && each.schema().equals(schema))
         .findAny()
         .map(SystemView::table);
@@ -149,7 +166,7 @@ public final class SystemCatalog {
 
   List<PgRelation> relations() {
     List<PgRelation> relations = new ArrayList<>();
-    for (SystemView view : views) {
+    for (SystemView view : allViews.get()) {
       long oid = FIRST_VIEW_OID + relations.size();
       relations.add(
           new PgRelation(oid, view.schema(), view.name(), "v", view.columns(), -1, List.of()));
@@ -169,7 +186,7 @@ public final class SystemCatalog {
   /** That of {@code pg_class} itself. */
   long classesOid() {
     return FIRST_VIEW_OID
-        + views.stream().takeWhile(view -> !view.name().equals("pg_class")).count();
+        + allViews.get().stream().takeWhile(view -> !view.name().equals("pg_class")).count();
   }
 
   /** The stored tables and views, but for the temporary ones of other sessions. */

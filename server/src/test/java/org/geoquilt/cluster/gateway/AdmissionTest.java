@@ -1,16 +1,16 @@
 package org.geoquilt.cluster.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.Principal;
