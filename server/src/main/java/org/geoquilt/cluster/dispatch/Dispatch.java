@@ -29,11 +29,13 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Division;
  * stops its rivals. If it is not accepted in the end, the {@link ResultStream} makes up for it.
  */
 final class Dispatch implements BatchSource {
-  /** It looks for stragglers this often at first, and less often the longer it has run. */
+  /**
+   * It looks for stragglers this often at first, and less often the longer it or its like have run.
+   */
   private static final long LEAST_TICK_NANOS = Duration.ofMillis(25).toNanos();
 
-  private static final long MOST_TICK_NANOS = Duration.ofMillis(100).toNanos();
-  private static final int TICKS_PER_AGE = 40;
+  private static final long MOST_TICK_NANOS = Duration.ofMillis(150).toNanos();
+  private static final int TICKS_PER_AGE = 10;
 
   /** How often all replicas of a key are tried again, after a pause, before the query fails. */
   private static final int SECOND_CHANCES = 2;
@@ -147,7 +149,8 @@ final class Dispatch implements BatchSource {
   }
 
   private void awaitNews() {
-    long tick = Math.clamp((lastTick - started) / TICKS_PER_AGE, LEAST_TICK_NANOS, MOST_TICK_NANOS);
+    long relaxed = Math.max(lastTick - started, hedger.usualNanos()) / TICKS_PER_AGE;
+    long tick = Math.clamp(relaxed, LEAST_TICK_NANOS, MOST_TICK_NANOS);
     backpressure.readerWaits(true);
     TaskAttempt attempt = scope.await(() -> news.poll(tick, TimeUnit.NANOSECONDS));
     backpressure.readerWaits(false);

@@ -20,28 +20,39 @@ public final class HedgeBudget {
 
   private static final double FIRST_GUESS_NANOS = (double) Duration.ofSeconds(5).toNanos();
 
-  private double narrowNanos = FIRST_GUESS_NANOS;
-  private double wideNanos = FIRST_GUESS_NANOS;
+  /** Stochastic approximation: the steps cancel out where the estimate is the quantile. */
+  private static final class Estimate {
+    double nanos = FIRST_GUESS_NANOS;
+    boolean wasExceeded;
+
+    void add(long sample) {
+      wasExceeded |= sample > nanos;
+      nanos *= 1 + STEP * (sample > nanos ? QUANTILE : QUANTILE - 1);
+    }
+  }
+
+  private final Estimate narrowTasks = new Estimate();
+  private final Estimate wideTasks = new Estimate();
   private int savedTasks;
 
   /** Counts a task that has completed. */
   synchronized void record(boolean narrow, long elapsedNanos) {
     savedTasks = Math.min(savedTasks + 1, MOST_SAVED * TASKS_PER_HEDGE);
-    if (narrow) {
-      narrowNanos = nudge(narrowNanos, elapsedNanos);
-    } else {
-      wideNanos = nudge(wideNanos, elapsedNanos);
-    }
+    (narrow ? narrowTasks : wideTasks).add(elapsedNanos);
   }
 
-  /** Stochastic approximation: the steps cancel out where the estimate is the quantile. */
-  private static double nudge(double estimate, long sample) {
-    return estimate * (1 + STEP * (sample > estimate ? QUANTILE : QUANTILE - 1));
+  /** Whether {@link #usualNanos} has come down from its cautious first guess to the real times. */
+  synchronized boolean hasLearnt(boolean narrow) {
+    return (narrow ? narrowTasks : wideTasks).wasExceeded;
   }
 
   /** The time within which 19 of 20 recent tasks of this kind completed. */
   synchronized long usualNanos(boolean narrow) {
-    return (long) (narrow ? narrowNanos : wideNanos);
+    return (long) (narrow ? narrowTasks : wideTasks).nanos;
+  }
+
+  synchronized boolean isSpent() {
+    return savedTasks < TASKS_PER_HEDGE;
   }
 
   /** Pays for so many hedges, if it can. */

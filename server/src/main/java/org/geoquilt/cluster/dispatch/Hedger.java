@@ -26,10 +26,12 @@ final class Hedger {
   private final HedgeBudget budget;
   private final KeyRouting routing;
   private final boolean narrow;
+  private final long usualNanos;
   private final Set<TaskAttempt> running;
   private final Consumer<Division> launcher;
 
   private boolean readsMemo;
+  private boolean hasHedged;
   private int completed;
   private long slowestAcceptedNanos;
 
@@ -44,6 +46,7 @@ final class Hedger {
     this.budget = dispatcher.hedges();
     this.routing = routing;
     this.narrow = narrow;
+    this.usualNanos = budget.hasLearnt(narrow) ? budget.usualNanos(narrow) : 0;
     this.running = running;
     this.launcher = launcher;
   }
@@ -51,6 +54,11 @@ final class Hedger {
   /** Says that any other worker would have to compute again what the first one has stored. */
   void readsMemo() {
     readsMemo = true;
+  }
+
+  /** What tasks of this kind usually took when the dispatch began, or 0 if that is not known. */
+  long usualNanos() {
+    return usualNanos;
   }
 
   void accepted(TaskAttempt attempt) {
@@ -61,13 +69,31 @@ final class Hedger {
     }
   }
 
+  /**
+   * Under overload every waiting query calls this, so the usual case is one pass that builds
+   * nothing.
+   */
   void hedgeStragglers() {
+    ClusterHealth health = peers.health();
+    long lateAfter =
+        routing.choosesFreely() && !budget.isSpent()
+            ? HedgingPolicy.lateAfterNanos(
+                Math.max(budget.usualNanos(narrow), slowestAcceptedNanos))
+            : Long.MAX_VALUE;
+    // After a hedge, a worker may have several of the attempts.
+    boolean doubtful = HedgingPolicy.areLastFew(hasHedged ? 1 : running.size(), completed);
     for (TaskAttempt attempt : running) {
       if (attempt.quietNanos() > UNREMARKABLE_NANOS) {
         peers.watch(attempt.worker);
       }
+      doubtful |= !health.isHealthy(attempt.worker) || attempt.elapsedNanos() > lateAfter;
     }
-    ClusterHealth health = peers.health();
+    if (doubtful) {
+      judge(health, lateAfter);
+    }
+  }
+
+  private void judge(ClusterHealth health, long lateAfter) {
     if (readsMemo
         && running.stream()
             .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
@@ -83,7 +109,7 @@ final class Hedger {
             slowestAcceptedNanos);
     List<TaskAttempt> overdue =
         select(each -> policy.isOverdue(each.worker, each.elapsedNanos(), each.quietNanos()));
-    List<TaskAttempt> late = routing.choosesFreely() ? select(isLate(policy)) : List.of();
+    List<TaskAttempt> late = select(isLate(policy, lateAfter));
     // A hedge avoids all of them, or two that share a tile would each count on the other.
     Set<String> timely = Sets.difference(health.usable(), workersOf(overdue.stream()));
     replace(overdue, timely, policy);
@@ -93,8 +119,7 @@ final class Hedger {
   }
 
   /** A task that reports is at work, and as large elsewhere, unless its worker is slow or cold. */
-  private Predicate<TaskAttempt> isLate(HedgingPolicy policy) {
-    long limit = policy.lateAfterNanos(budget.usualNanos(narrow));
+  private static Predicate<TaskAttempt> isLate(HedgingPolicy policy, long limit) {
     return each ->
         each.elapsedNanos() > limit
             && (!each.hasReported()
@@ -151,6 +176,7 @@ final class Hedger {
     Division division = routing.divideAmong(better, uncovered);
     boolean covered = division.stranded().isEmpty();
     if (covered && !uncovered.isEmpty() && affordable.test(division.shares().size())) {
+      hasHedged = true;
       launcher.accept(division);
     }
     return covered;

@@ -36,6 +36,11 @@ record HedgingPolicy(
     return !health.usable().contains(worker) && quietNanos > MEMO_GRACE_NANOS;
   }
 
+  /** Whether so few workers are left that even a healthy one may be overdue. */
+  static boolean areLastFew(int awaited, int completed) {
+    return awaited * FEW <= completed;
+  }
+
   /** A worker that looks well from here may yet be waiting for peers that it alone cannot reach. */
   boolean isOverdue(String worker, long elapsedNanos, long quietNanos) {
     if (!health.usable().contains(worker) || health.isolated().contains(worker)) {
@@ -43,13 +48,12 @@ record HedgingPolicy(
     }
     long patience = BEHIND_GRACE_NANOS + 2 * slowestAcceptedNanos;
     return (healthyAreDone && elapsedNanos > patience)
-        || (awaited * FEW <= completed && quietNanos > patience);
+        || (areLastFew(awaited, completed) && quietNanos > patience);
   }
 
   /** When an attempt is late, given the time within which most tasks of its kind complete. */
-  long lateAfterNanos(long usualNanos) {
-    long expected = Math.max(usualNanos, slowestAcceptedNanos);
-    return expected + Math.max(LATE_GRACE_NANOS, expected / 2);
+  static long lateAfterNanos(long usualNanos) {
+    return usualNanos + Math.max(LATE_GRACE_NANOS, usualNanos / 2);
   }
 
   /** Whether even a replica that is not usable, as one with a full disk, had better be asked. */

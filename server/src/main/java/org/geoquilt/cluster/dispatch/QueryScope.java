@@ -32,6 +32,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.plan.SpatialExchange;
+import org.geoquilt.scan.LookupPlans;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
@@ -165,7 +166,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > MAX_DEPTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "tasks are nested too deeply");
     }
-    boolean narrow = isNarrow(ranges);
+    boolean narrow = isNarrow(ranges) || (origin.depth == 0 && LookupPlans.isLookup(plan));
     awaitAdmission(narrow);
     Map<Long, byte[]> tables = new HashMap<>();
     ReferencedTables.of(plan).forEach(id -> tables.put(id, encodedTable(id)));

@@ -1,0 +1,31 @@
+package org.geoquilt.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Union;
+import org.junit.jupiter.api.Test;
+
+class LookupPlansTest {
+  private static Scan whereId(String comparison) {
+    List<Expr> operands =
+        List.of(new Expr.Input(0, Type.BIGINT), new Expr.Constant(7L, Type.BIGINT));
+    return new Scan(
+        1,
+        "t",
+        List.of(0),
+        List.of(Type.BIGINT),
+        new Expr.Call(comparison, operands, Type.BOOLEAN));
+  }
+
+  @Test
+  void testEveryScanOfALookupNamesItsValues() {
+    assertThat(LookupPlans.isLookup(new Limit(whereId("="), 0, 1))).isTrue();
+    assertThat(LookupPlans.isLookup(whereId("<"))).isFalse();
+    assertThat(LookupPlans.isLookup(new Union(List.of(whereId("="), whereId("<"))))).isFalse();
+  }
+}
