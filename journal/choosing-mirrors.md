@@ -47,4 +47,19 @@ The client then sleeps for up to a second before it connects again, which cannot
 ## Cold workers
 
 A worker's handicap starts at 16, and halves every 7.5 s. Warmth by tasks done was rejected: after a restart of all, the first worker to get ahead would draw all its mirrors' work.
-The clock starts when the store has grown by half, which covers restarts, new workers and bulk loads with one rule. A gateway has no slow start, since clients choose it.
+The clock starts when the store has grown by half, which covers restarts, new workers and bulk loads with one rule. A gateway has no slow start, since clients choose it. It only warms its planner up before it listens.
+
+**A rolling restart under 40 analysts still misses its limit**, which is five times the usual longest wait. All nodes shared four cores with builds and tests, on a layout with halos. No answer was wrong.
+
+| longest wait in seconds, one run each | usual | while workers and coordinators restart | while gateways do |
+|---|--:|--:|--:|
+| a gateway listens at once | 1.25 | 4.9 | 13.3 |
+| it warms up first (load average 100) | 1.18 | 7.4 | 4.9 |
+
+The rate stayed above a fifth of the usual, where it used to fall to a tenth. A gateway's start took 25 to 30 s there, in place of 9. The 7.4 s came just after the last worker's return, when no worker
+had run for more than two minutes, so there was hardly a warm mirror to go to. A cache of compiled profiles that survives restarts is the next thing to try.
+
+## The cost of looking
+
+Under overload, looking for stragglers took an eighth of a gateway, since each waiting query built several sets every 25 ms. The usual look is now one pass, and it is made less often when tasks take long.
+Neither this nor the two changes for sick workers has been measured since.
