@@ -21,6 +21,8 @@ number says who wrote it. Only if no quorum returns does the client get 08007.
 
 ## A pin is a write
 
+Gateways now use a [read index](gateway-cost.md#fresh-snapshots-without-a-write), and fall back on this.
+
 ZooKeeper's `sync` then read is not linearizable, so every query pays for a quorum write. Queries that arrive
 at a gateway during one write share the next. 40 threads pinning without pause, 8 s a run, load about 50:
 
