@@ -1,6 +1,6 @@
 # Replica groups: three workers mirror one region
 
-*This is a design. The counts come from the real placement code, and the waits from a queueing model. No cluster has run it.*
+*The first sections are the design, in which "today" means halos. Their counts come from the placement code, and their waits from a queueing model. [What was built](#what-was-built) follows them.*
 
 **Problem.** Today each of 400 workers reads one share, and holds two more as a halo. A wide query therefore makes 400 calls. On 400 machines
 a call cost a worker about 7 ms and a gateway 0.4 ms, whatever its task did. Four hundred queries a second leave a worker 3.5 ms for a wide query in all.
@@ -101,3 +101,53 @@ Rims come first, on today's layout, where they can be checked by the count of ta
 
 Measure mirrors against halos on one machine, with a production share, by CPU for a query and tasks for a worker. Keep halos if a task's fixed cost is by then
 under a fifth of its work, or if three hot shares do not fit. Take six shards if twelve cost a task over a tenth more than one.
+
+
+## What was built
+
+Mirrors replaced halos in 22e3b3d1, whose parent has `ReplicaPlacer`. [The manual](../docs/placement.md) has the rules. Four things differ from the design.
+
+- **Spares, not groups of four or five.** On paper, a worker that leaves a group of four to fill a hole costs three shares: its own copy, its old shards, and the shrinking of its old region.
+  So all regions are equal, and a worker that is left over stands in for mirrors of several groups. With a full share it would still cost exactly twice the lost weight. In a large cluster it
+  holds half a share and reads two thirds of that. The price is more sets of replicas: 21 for 32 workers, where 30 have 10.
+- **Groups are not stored.** They are the heaviest disjoint sets of replicas, which also works for a layout with halos, after an urgent repair, and after half a move. Two spares can outweigh
+  the mirrors beside them and be taken for mirrors. One more small move then follows; in the tests it never took two.
+- **Files are not cut at shards.** A taker fetches the moved keys, so a task does not pay for twelve segments of each table.
+- **A shard is also halved** when whole ones cannot bring its region under 1.07 of the mean.
+
+### Counts
+
+These are plans for one sample of Atlas (scale 0.08, seed 7). *Copied* is weight, over the least that the change needs. *Cut* is the shapes of a second sample that a worker at their start
+does not hold whole, over those of a fresh layout. Losses are ten random pairs. The rows with three zones predate the floor of 0.7 that is described below.
+
+| change | copied: mean (worst) | cut |
+|---|--:|--:|
+| lose 2 of 32, one domain | 1.43 (1.50) | the regions stay |
+| drain 2 of 32, one after the other | 1.45 (1.48) | the regions stay |
+| lose 2 of 32, three zones | 1.57 (2.04) | |
+| lose 2 of 31; of 33 | 1.73 (2.07); 1.82 (2.17) | |
+| grow 24 to 30; 36 to 45; 48 to 60, three zones | 1.20; 1.15; 1.09 | 1.08; 1.24; 1.17 |
+| grow 32 to 40, one domain; three zones | 1.37; 1.32 | 1.25; 1.35 |
+| 60 random single steps near 33, three zones, by twenties | 1.59, 1.41, 1.38 (running mean) | 1.23, 1.16, 1.39 |
+
+So **a changed cluster is not quite as compact as a fresh one.** It has as many groups, but a border of whole shards is a staircase. Only the fresh placement at 1.5 times the cut bounds that.
+
+| tried | result |
+|---|---|
+| Choosing a new region's place with three times the price on its inner ties | Kept. On the seen sample the cut of five growths fell from 1.20 to 1.64 to 1.10 to 1.48, at about the same copying |
+| A price of 0.2 for moving a shard, in place of 0.5 | Dropped. I expected tidier regions. The 60 steps copied 1.85 in place of 1.44, and cut no less |
+| Reinserting single tiles after the shards have moved | Dropped. The cut was 1.13 to 1.29 for the growths and 1.14 to 1.38 for the steps, which is too little gain for shards that do not last |
+| Half the price on the giver's load while a region is carved | Dropped. Growth from 32 to 40 copied 1.6 |
+| Counting a shard on two spares for a third of its weight | With three zones the remaining mirror came to hold 1.8 regions. It now counts for 0.7 there, and the busiest reader reached 1.13 with uneven zones |
+
+The step that completes a group is dear: 32 to 33 workers copied 6.8 shares on the tests' data, since three workers start afresh and the neighbours are levelled.
+
+### The last replica
+
+Two dead workers that shared a tile stopped all loads for 97 s. With `UrgentRepair` the longest gap was 4.4 s with halos and 4.7 s with mirrors, in one run each of six workers with little data.
+It copies before it changes the layout, because an acknowledged load may lie on the two dead workers alone. A large cluster will take longer: the controller asks 400 workers only every 10 s,
+and each taker then copies a few shards.
+
+### Not measured
+
+Mirrors and halos were not timed against each other on one build, by CPU for a query. Nor were the bytes that a repair writes on a cluster, or the waits during one. The rebuild's 64 MiB a second is half a gigabit link, and not a tuned figure.

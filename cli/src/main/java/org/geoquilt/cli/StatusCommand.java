@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cli.local.ClusterOption;
@@ -19,6 +20,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.node.NodeStatus;
+import org.geoquilt.tiling.ReplicaSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -26,6 +28,7 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Show the nodes of the cluster in --dir, or of the one that the PG variables name.",
+      "Says which single loss would cost data or stop loads.",
       "Exits with 1 unless all serve."
     })
 final class StatusCommand implements Callable<Integer> {
@@ -54,11 +57,23 @@ final class StatusCommand implements Callable<Integer> {
     try (Connection connection = server.open("geoquilt status")) {
       TextResults.rows(connection, MEMBERS)
           .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
+      showSingleLosses(connection);
     }
     List<String> troubles = new Settling(server).troubles();
     System.out.println(
         troubles.isEmpty() ? "All replicas are up to date." : String.join("\n", troubles));
     return troubles.isEmpty();
+  }
+
+  private static void showSingleLosses(Connection connection) throws SQLException {
+    List<List<String>> sets =
+        TextResults.values(connection, "SELECT DISTINCT replicas FROM system.tiles").stream()
+            .map(replicas -> List.of(replicas.split(",", -1)))
+            .toList();
+    Map<String, String> labels = new HashMap<>();
+    TextResults.rows(connection, "SELECT name, host FROM system.workers WHERE state <> 'down'")
+        .forEach(row -> labels.put(row.get(0), row.get(1)));
+    SingleLosses.describe(sets, labels).forEach(System.out::println);
   }
 
   private static boolean showProcesses(ClusterOption target) throws IOException {
@@ -103,6 +118,12 @@ final class StatusCommand implements Callable<Integer> {
           latest.layout().tiles().size(),
           catalog.controller().orElse("being elected"));
       catalog.members().all().forEach(member -> members.put(member.name(), member));
+      SingleLosses.describe(
+              latest.layout().replicaSets().stream().map(ReplicaSet::replicas).toList(),
+              members.values().stream()
+                  .filter(Member::up)
+                  .collect(Collectors.toMap(Member::name, Member::host)))
+          .forEach(System.out::println);
     } catch (SqlException e) {
       System.out.println(e.getMessage());
     }

@@ -9,8 +9,11 @@ import org.geoquilt.metadata.Catalog;
  * @param bytesPerSecond what each of them may fetch
  */
 record CopyRate(int workers, long bytesPerSecond) {
-  /** For repairs, and whatever else a load or a cutover is waiting for. */
+  /** For a tile on its last replica, and whatever else a load or a cutover is waiting for. */
   static final CopyRate UNLIMITED = new CopyRate(Integer.MAX_VALUE, Long.MAX_VALUE);
+
+  /** For the tiles of a worker that has been given up. It leaves half a gigabit link to queries. */
+  static final CopyRate REBUILD = new CopyRate(Integer.MAX_VALUE, 64 << 20);
 
   private static final String NOTE = "throttle";
 

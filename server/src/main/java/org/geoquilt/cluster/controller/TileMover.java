@@ -63,8 +63,8 @@ final class TileMover {
   /**
    * Moves every tile that can be moved safely, and says whether that was all of them.
    *
-   * @param rate of the bulk. The tiles of workers that have been given up go first, and they and
-   *     what is loaded meanwhile are fetched at full speed
+   * @param rate of the bulk. The tiles of workers that have been given up go first, at a rate of
+   *     their own. What is loaded meanwhile is fetched at full speed
    */
   boolean move(Layout target, CopyRate rate) {
     unshare();
@@ -72,7 +72,11 @@ final class TileMover {
     Layout repaired = Cutover.without(detector.givenUp(current), current, target);
     if (!repaired.equals(current)) {
       Snapshot before = begin(repaired);
-      fill(repaired, before.version(), before.logs(), CopyRate.UNLIMITED);
+      fill(
+          repaired,
+          before.version(),
+          before.logs(),
+          rate.equals(CopyRate.UNLIMITED) ? rate : CopyRate.REBUILD);
       catchUp(repaired);
     }
     Snapshot start = begin(target);

@@ -399,7 +399,7 @@ class HealingTest implements Replicas {
                   .forEach(
                       part -> disks.get(worker).merge(part.id(), copy.ranges(), KeyRanges::union)));
     }
-    if (bytesPerSecond < Long.MAX_VALUE) {
+    if (bytesPerSecond < CopyRate.REBUILD.bytesPerSecond()) {
       throttled.add(worker);
       Uninterruptibles.awaitUninterruptibly(throttledCopiesMayEnd);
     }
