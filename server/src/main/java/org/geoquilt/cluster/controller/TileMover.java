@@ -1,9 +1,11 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Snapshot;
@@ -15,6 +17,7 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -137,24 +140,37 @@ final class TileMover {
       }
       boolean isClose =
           round > 1 || committed.version() - copied.version() <= MOST_COMMITS_TO_SHARE;
-      if (isClose && (cutOverJointly(ready).equals(target) || round == ROUNDS)) {
+      if (isClose && (cutOverJointly(ready, reports).equals(target) || round == ROUNDS)) {
         return catalog.latest().layout().equals(target);
       }
     }
   }
 
-  private Layout cutOverJointly(Layout next) {
+  private Layout cutOverJointly(Layout next, ReplicaReports earlier) {
     Layout before = catalog.latest().layout();
     Layout shared = Cutover.shared(before, next);
     Snapshot joined =
         CutoverPriority.update(catalog, term, base -> new CatalogChange(base.withLayout(shared)));
-    ReplicaReports reports = fill(next, joined.version(), joined.logs(), CopyRate.UNLIMITED);
+    ReplicaReports reports =
+        withoutRestarted(fill(next, joined.version(), joined.logs(), CopyRate.UNLIMITED), earlier);
     // A quorum of the new replicas has synced each later change, unless one of them has restarted.
     return CutoverPriority.update(
             catalog,
             term,
             base -> cutOver(base, before, next, logsToProve(base, joined.version()), reports))
         .layout();
+  }
+
+  /** A worker that has restarted since the earlier reports may have lost what it synced since. */
+  private static ReplicaReports withoutRestarted(ReplicaReports reports, ReplicaReports earlier) {
+    Map<String, Long> incarnations =
+        Maps.transformValues(earlier.inventories(), Inventory::incarnation);
+    return new ReplicaReports(
+        Maps.filterEntries(
+            reports.inventories(),
+            report ->
+                Objects.equals(
+                    report.getValue().incarnation(), incarnations.get(report.getKey()))));
   }
 
   /** An append writes nothing, so its rows must have been copied like the older ones. */

@@ -152,20 +152,27 @@ final class Referee {
     valuesAt.put(load.version(), values);
   }
 
-  /** A part that is new, or a tile that has new replicas, is on two of them. */
+  /**
+   * A part that is new, or a tile that has new replicas, is on two of them. A tile that is shared
+   * for a cutover still belongs to its old replicas, and moves when those are dropped.
+   */
   private void checkQuorums(Snapshot before) {
     for (PartRef part : parts.keySet()) {
       for (Tile tile : head.layout().touching(part.footprint())) {
         KeyRanges keys = KeyRanges.of(tile.cell()).intersection(part.footprint());
         boolean moved =
             before.layout().touching(keys).stream()
-                .anyMatch(old -> !old.replicas().containsAll(tile.replicas()));
+                .anyMatch(old -> !owners(old).containsAll(owners(tile)));
         if (moved || parts.get(part) > before.version()) {
           long copies = copies(part, tile, SimulatedWorker::promised);
           require(copies >= 2, "a tile was entrusted to fewer than two replicas");
         }
       }
     }
+  }
+
+  private static List<String> owners(Tile tile) {
+    return tile.replicas().stream().limit(3).toList();
   }
 
   /** How many of a tile's replicas have its share of the part; one without a disk counts. */
