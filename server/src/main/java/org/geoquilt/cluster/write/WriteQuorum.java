@@ -1,9 +1,11 @@
 package org.geoquilt.cluster.write;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -21,22 +23,32 @@ final class WriteQuorum {
     return Math.clamp(workers, 1, WRITE_QUORUM);
   }
 
-  /** The first tile where fewer than {@code needed} of its replicas have its share of the keys. */
+  /** A tile where fewer than {@code needed} of its replicas have its share of the keys. */
   static Optional<Tile> shortfall(
       Layout layout, KeyRanges keys, int needed, Function<String, KeyRanges> has) {
     Map<String, KeyRanges> lacking = new HashMap<>();
-    for (Tile tile : layout.touching(keys)) {
-      int complete = 0;
-      for (String worker : tile.replicas()) {
-        KeyRanges lacked = lacking.computeIfAbsent(worker, name -> keys.minus(has.apply(name)));
-        complete += lacked.intersects(tile.cell()) ? 0 : 1;
-      }
-      // A tile that is changing hands lists both sets of replicas, and needs a quorum of each.
-      boolean isShared = needed > 1 && tile.replicas().size() > Placement.REPLICAS;
-      if (complete < (isShared ? tile.replicas().size() - 1 : needed)) {
-        return Optional.of(tile);
-      }
-    }
-    return Optional.empty();
+    Function<String, KeyRanges> lacks =
+        worker -> lacking.computeIfAbsent(worker, _ -> keys.minus(has.apply(worker)));
+    // A set of replicas is mostly complete as a whole, and then none of its tiles is looked at.
+    return layout.replicaSets(keys).stream()
+        .filter(
+            set ->
+                !isMet(
+                    set.replicas(), needed, worker -> !lacks.apply(worker).intersects(set.keys())))
+        .flatMap(set -> layout.touching(set.keys()).stream())
+        .filter(
+            tile ->
+                !isMet(
+                    tile.replicas(),
+                    needed,
+                    worker -> !lacks.apply(worker).intersects(tile.cell())))
+        .findFirst();
+  }
+
+  private static boolean isMet(List<String> replicas, int needed, Predicate<String> isComplete) {
+    // A tile that is changing hands lists both sets of replicas, and needs a quorum of each.
+    boolean isShared = needed > 1 && replicas.size() > Placement.REPLICAS;
+    return replicas.stream().filter(isComplete).count()
+        >= (isShared ? replicas.size() - 1 : needed);
   }
 }

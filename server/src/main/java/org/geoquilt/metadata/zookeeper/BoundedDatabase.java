@@ -23,6 +23,9 @@ class BoundedDatabase extends ZKDatabase {
    */
   static final Duration MOST_RECENT_AGE = Duration.ofSeconds(3);
 
+  /** The size of the kept transactions. It is guarded by the log's lock. */
+  private long bytes;
+
   BoundedDatabase(FileTxnSnapLog files) {
     super(files);
   }
@@ -36,13 +39,20 @@ class BoundedDatabase extends ZKDatabase {
   public void addCommittedProposal(Request request) {
     logLock.writeLock().lock();
     try {
+      Leader.Proposal first = committedLog.peek();
+      int count = committedLog.size();
       super.addCommittedProposal(asLogged(request));
-      long bytes = committedLog.stream().mapToLong(BoundedDatabase::bytesOf).sum();
+      // ZooKeeper empties the log when it loads a tree, and drops the first of too many.
+      bytes =
+          first == null
+              ? 0
+              : bytes - (committedLog.size() == count ? bytesOf(first.getRequest()) : 0);
+      bytes += bytesOf(request);
       long oldest = request.getHdr().getTime() - MOST_RECENT_AGE.toMillis();
       while (committedLog.size() > 1
           && (bytes > MOST_RECENT_BYTES
               || committedLog.element().getRequest().getHdr().getTime() < oldest)) {
-        bytes -= bytesOf(committedLog.remove());
+        bytes -= bytesOf(committedLog.remove().getRequest());
         minCommittedLog = committedLog.element().getZxid();
       }
     } finally {
@@ -62,8 +72,8 @@ class BoundedDatabase extends ZKDatabase {
   }
 
   /** All of the catalog's writes are of this kind. */
-  private static long bytesOf(Leader.Proposal proposal) {
-    return proposal.getRequest().getTxn() instanceof MultiTxn multi
+  private static long bytesOf(Request request) {
+    return request.getTxn() instanceof MultiTxn multi
         ? multi.getTxns().stream().mapToLong(step -> step.getData().length).sum()
         : 0;
   }
