@@ -39,6 +39,7 @@ public final class Catalog implements AutoCloseable {
   private final Leases leases;
   private final LoadRecords loads;
   private final CommitFence fence;
+  private final SequenceCounters sequences;
   private final Members members;
   private final UserStore users;
   private final AuditLog audit;
@@ -54,6 +55,7 @@ public final class Catalog implements AutoCloseable {
     leases = new Leases(entries);
     copyPins = new CopyPins(entries, versions, leases);
     loads = new LoadRecords(entries, leases);
+    sequences = new SequenceCounters(entries);
     fence = new CommitFence(entries, versions, loads);
     members = new Members(entries);
     users = new UserStore(entries, versions);
@@ -242,7 +244,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   public SequenceCounters sequences() {
-    return new SequenceCounters(entries);
+    return sequences;
   }
 
   /**

@@ -36,6 +36,7 @@ public final class SequenceCounters {
   public record Draw(NumberRun numbers, boolean fresh) {}
 
   private final CatalogEntries entries;
+  private final CombinedDraws<Sequence> combined = new CombinedDraws<>();
 
   SequenceCounters(CatalogEntries entries) {
     this.entries = entries;
@@ -47,6 +48,12 @@ public final class SequenceCounters {
    * @param given the values that the caller's transaction has put in the sequence's columns
    */
   public Draw draw(Sequence sequence, long wanted, GivenValues given) {
+    return given.equals(GivenValues.NONE)
+        ? combined.draw(sequence, wanted, total -> drawAlone(sequence, total, given))
+        : drawAlone(sequence, wanted, given);
+  }
+
+  private Draw drawAlone(Sequence sequence, long wanted, GivenValues given) {
     SequenceOptions options = sequence.options();
     return CatalogEntries.retry(
         () -> {
