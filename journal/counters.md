@@ -38,8 +38,8 @@ A conditional replacement at -2 is sent twice in one transaction, and leaves 0. 
 - **Blocks of 2^28 for the first 2^33 ids, and of 2^22 after them.** Chosen. Nothing changes for a cluster younger than 8.6 billion ids, and none of release 0.2 can be older.
   After that, a gateway's part has at most 4.2 million rows, and a write on the workers takes its ids in two steps.
 
-**What is left.** A write on the workers reserves 2^30 row ids for each worker, whatever it writes. So a cluster can make 2^33 / workers of them: a billion with 8 workers,
-and 21 million with 400, which is one every 15 s for ten years. Small writes do not take that path. The end is a clear 54000, and a restore starts afresh. To lift it, size the reservation by the estimate, and run the statement again if it is too small.
+**Writes on the workers** reserved 2^30 row ids for each worker, whatever they wrote, so 400 workers could make only 21 million of them. Now each worker gets four times its expected share, and at least 2^22.
+A worker that runs out fails the attempt, and the next one gets 2^30. So 400 workers can make 5 billion writes of up to 400 million rows, or half as many sorted ones. The end is a clear 54000, and a restore starts afresh.
 
 ## Those that last
 

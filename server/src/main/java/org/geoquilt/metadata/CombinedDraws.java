@@ -73,7 +73,8 @@ final class CombinedDraws<S> {
         if (count > 0) {
           each.draw =
               new SequenceCounters.Draw(
-                  new NumberRun(all.numbers().get(used), all.numbers().increment(), count), all.fresh());
+                  new NumberRun(all.numbers().get(used), all.numbers().increment(), count),
+                  all.fresh());
           used += count;
         }
       }
