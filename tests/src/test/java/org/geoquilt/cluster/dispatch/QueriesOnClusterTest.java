@@ -61,6 +61,14 @@ class QueriesOnClusterTest {
   }
 
   @Test
+  void testPreAggregatedWindowIsPruned() throws SQLException {
+    String sql =
+        "EXPLAIN SELECT z.name, count(*) FROM spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)"
+            + " WHERE ST_Intersects(s.geom, ST_MakeEnvelope(-50, -50, -49, -49)) GROUP BY z.name";
+    assertThat(String.join("\n", analyst.run(sql))).contains("Pre-aggregate", "Tiles: 0 of");
+  }
+
+  @Test
   void aQueryIsListedWithWhatItUsedOfTheGatewayAndOfMemory() throws SQLException {
     String sql = "SELECT count(*) FROM (SELECT id, count(*) FROM spots GROUP BY id) ids";
     assertThat(analyst.run(sql)).containsExactly("100000");

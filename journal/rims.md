@@ -1,0 +1,42 @@
+# Rims: a worker answers its own remote probes
+
+**Problem.** [Mirrors](replica-groups.md) have no halos, so a join of shapes asks about three neighbours at each of its levels. On 15 workers `exposed_parcels` made 38 tasks.
+Each is a call, a place in another worker's queue and a round trip. The shapes beyond a border that matter are a few percent of a region's own.
+
+## The options
+
+Only the last was built.
+
+| option | against |
+|---|---|
+| store the rim with every load, as a fourth and partial replica | the commit, repair and garbage collection must all know of it, and its width depends on the other table |
+| copy it into the store as an ordinary layer | what the store holds counts towards quorums, and the controller would delete it |
+| add a copy to every task's view, so that its pairs enter the join index | joins of points need no rim, yet would pay for more segments and for a test of each pair's owner |
+| keep the answers of remote probes | they depend on the filters, so that is a cache of results |
+| **keep a copy apart, and run the neighbour's task on it** | the pairs across a border are still found by geometry, as the neighbour found them |
+
+**Wrong guess.** I expected to change the join. But a remote probe is a plan and some keys, and whoever holds those keys can run it. So `WorkerScope.delegate` runs the part that has copies
+in a `RimScope`, and sends the rest as before. No operator changed, and the halo of a distance join is served in the same way.
+
+## What keeps it right
+
+A `Rim` is all that a table had at some keys, at one version. Each later change takes its footprint from those keys, and so do a transaction's own pending parts.
+A snapshot that is older than the copy does not use it, nor does one beyond a change that the worker has not heard of. In each of these cases the neighbour is asked, so a rim can only save calls.
+
+Keys are copied in the background once they have been missed twice. Tables of points have no rims. A copy has at most 4 MiB, and all together a thirty-second of the heap.
+
+`RimsTest` compares three joins with plain lists before and after commits, and in older snapshots. It failed as it should when footprints were ignored on purpose.
+
+## What it gains
+
+Tasks for a query on 15 workers in three zones, at scale 0.004 with no loads. That is a tenth of a production share, so these are counts only. Time and CPU were not measured.
+
+| | before any copy | with copies |
+|---|--:|--:|
+| `exposed_parcels` | 38 | 15 |
+| `reburns` | 22 | 15 |
+| `burned_reserves` | 28 | 18 to 20 |
+| `near_fires` | 17 | 17 |
+
+**What is left.** `burned_reserves` first asks the homes of the widest giants, in a round of its own. `near_fires` asks whether a burn on the border has any point next door.
+Under a feed of shapes, one that falls in a rim has that neighbour's whole copy made again, at most twice a second.
