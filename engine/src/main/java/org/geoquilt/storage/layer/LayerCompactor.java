@@ -116,7 +116,7 @@ public final class LayerCompactor {
               table.synced.stream()
                   .mapToLong(Layer::through)
                   .reduce(table.absorbingThrough, Math::max));
-      if (recent.size() < 2) {
+      if (recent.size() < 2 || !files.hasRoomInMemory()) {
         return false;
       }
       long from = recent.getFirst().previous();

@@ -25,6 +25,9 @@ public interface LayerFiles {
 
   Size size(Piece piece);
 
+  /** Whether merged segments take little enough of the heap for another to be kept there. */
+  boolean hasRoomInMemory();
+
   /**
    * Writes a layer as at most one part of rows and one of tombstones, without the rows that were
    * deleted at or before its oldest version, and returns those parts. They are synced unless they

@@ -1,5 +1,7 @@
 package org.geoquilt.storage.store;
 
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +32,11 @@ final class SegmentLayerFiles implements LayerFiles {
   /** A merge needs this many times the bytes that it keeps, for its file and its scratch file. */
   private static final double ROOM = 1.5;
 
-  private final SegmentStore store;
+  /** Checkpoints empty the heap of merged segments, but none come during a bulk load or an election. */
+  private static final long MOST_BYTES_IN_MEMORY = Runtime.getRuntime().maxMemory() / 32;
+
+  private final AtomicLong bytesInMemory = new AtomicLong();
+ private final SegmentStore store;
   private final SegmentDirectory directory;
   private final ManifestFiles manifests;
   private final AtomicInteger serials = new AtomicInteger(new SecureRandom().nextInt());
@@ -151,7 +157,7 @@ final class SegmentLayerFiles implements LayerFiles {
         SegmentStore.Content content = out -> merger.write(tombstones, part.id(), out, pause);
         written.add(part);
         if (inMemory) {
-          store.addInMemory(content);
+          addInMemory(content);
         } else {
           store.add(part.id(), content);
         }
@@ -170,6 +176,23 @@ final class SegmentLayerFiles implements LayerFiles {
       written.forEach(part -> delete(part.id()));
       throw e;
     }
+  }
+
+  private void addInMemory(SegmentStore.Content content) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      content.writeTo(bytes);
+    } catch (IOException e) {
+      throw DiskErrors.of("merge segments", directory.scratch().path(), e);
+    }
+    int size = bytes.size();
+    store.publish(new StoredSegment(bytes.toByteArray(), () -> bytesInMemory.addAndGet(-size)));
+    bytesInMemory.addAndGet(size);
+  }
+
+  @Override
+  public boolean hasRoomInMemory() {
+    return bytesInMemory.get() < MOST_BYTES_IN_MEMORY;
   }
 
   /** A merge that filled the disk before it failed would make loads fail too. */

@@ -1,6 +1,5 @@
 package org.geoquilt.storage.store;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -273,22 +272,14 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-  void addInMemory(Content content) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try {
-      content.writeTo(bytes);
-    } catch (IOException e) {
-      throw DiskErrors.of("merge segments", directory.scratch().path(), e);
-    }
-    publish(new StoredSegment(bytes.toByteArray(), () -> {}));
-  }
+
 
   /** Whether a segment is being received or merged. */
   public boolean isWriting() {
     return writing.get() > 0;
   }
 
-  private void publish(StoredSegment added) {
+  void publish(StoredSegment added) {
     KeyRanges coverage = added.segment().coverage();
     List<StoredSegment> replaced = new ArrayList<>();
     List<StoredSegment> strays;

@@ -184,7 +184,11 @@ public final class Disk implements LayerFiles, LayerMap.Holdings {
   }
 
   @Override
-  public List<Layer> layers(long storage) {
+ public boolean hasRoomInMemory() {
+ return true;
+}
+
+ @Override public List<Layer> layers(long storage) {
     return manifests.stream()
         .filter(manifest -> manifest.storage() == storage)
         .flatMap(manifest -> manifest.layers().stream())
