@@ -1,7 +1,6 @@
 package org.geoquilt.storage.store;
 
 import java.io.ByteArrayOutputStream;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -32,11 +32,13 @@ final class SegmentLayerFiles implements LayerFiles {
   /** A merge needs this many times the bytes that it keeps, for its file and its scratch file. */
   private static final double ROOM = 1.5;
 
-  /** Checkpoints empty the heap of merged segments, but none come during a bulk load or an election. */
+  /**
+   * Checkpoints empty the heap of merged segments, but none come during a bulk load or an election.
+   */
   private static final long MOST_BYTES_IN_MEMORY = Runtime.getRuntime().maxMemory() / 32;
 
   private final AtomicLong bytesInMemory = new AtomicLong();
- private final SegmentStore store;
+  private final SegmentStore store;
   private final SegmentDirectory directory;
   private final ManifestFiles manifests;
   private final AtomicInteger serials = new AtomicInteger(new SecureRandom().nextInt());

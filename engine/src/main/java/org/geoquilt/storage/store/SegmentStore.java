@@ -272,8 +272,6 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-
-
   /** Whether a segment is being received or merged. */
   public boolean isWriting() {
     return writing.get() > 0;

@@ -1,13 +1,13 @@
 package org.geoquilt.cluster.controller;
 
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.error.SqlException;
@@ -17,7 +17,6 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.layer.ChangeLog;
-import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -132,45 +131,43 @@ final class TileMover {
       Snapshot copied = catalog.latest();
       ReplicaReports reports = fill(target, copied.version(), copied.logs(), CopyRate.UNLIMITED);
       Snapshot committed =
-          CutoverPriority.update(
-              catalog, term, base -> cutOver(base, base.layout(), target, base.logs(), reports));
+          CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports));
       Layout ready = Cutover.towards(committed.layout(), target, copied.logs(), reports);
       if (ready.equals(committed.layout())) {
         return ready.equals(target);
       }
       boolean isClose =
           round > 1 || committed.version() - copied.version() <= MOST_COMMITS_TO_SHARE;
-      if (isClose && (cutOverJointly(ready, reports).equals(target) || round == ROUNDS)) {
+      if (isClose && (cutOverJointly(ready).equals(target) || round == ROUNDS)) {
         return catalog.latest().layout().equals(target);
       }
     }
   }
 
-  private Layout cutOverJointly(Layout next, ReplicaReports earlier) {
+  private Layout cutOverJointly(Layout next) {
     Layout before = catalog.latest().layout();
     Layout shared = Cutover.shared(before, next);
+    Map<String, Long> incarnations = incarnations(catalog.members().workers());
     Snapshot joined =
         CutoverPriority.update(catalog, term, base -> new CatalogChange(base.withLayout(shared)));
-    ReplicaReports reports =
-        withoutRestarted(fill(next, joined.version(), joined.logs(), CopyRate.UNLIMITED), earlier);
-    // A quorum of the new replicas has synced each later change, unless one of them has restarted.
-    return CutoverPriority.update(
-            catalog,
-            term,
-            base -> cutOver(base, before, next, logsToProve(base, joined.version()), reports))
-        .layout();
+    ReplicaReports reports = fill(next, joined.version(), joined.logs(), CopyRate.UNLIMITED);
+    Function<Snapshot, CatalogChange> decide =
+        base -> {
+          // A quorum of the new replicas has synced each later change. That holds only while no
+          // worker restarts, whether it has reported or not, since it may come back without its
+          // disk.
+          List<Member> workers = catalog.members().workers();
+          boolean noneRestarted =
+              incarnations(workers).entrySet().containsAll(incarnations.entrySet());
+          List<ChangeLog> logs = noneRestarted ? logsToProve(base, joined.version()) : base.logs();
+          Layout safe = Cutover.towards(before, next, logs, reports.of(reports.reporters(workers)));
+          return new CatalogChange(base.withLayout(safe), workers);
+        };
+    return CutoverPriority.update(catalog, term, decide).layout();
   }
 
-  /** A worker that has restarted since the earlier reports may have lost what it synced since. */
-  private static ReplicaReports withoutRestarted(ReplicaReports reports, ReplicaReports earlier) {
-    Map<String, Long> incarnations =
-        Maps.transformValues(earlier.inventories(), Inventory::incarnation);
-    return new ReplicaReports(
-        Maps.filterEntries(
-            reports.inventories(),
-            report ->
-                Objects.equals(
-                    report.getValue().incarnation(), incarnations.get(report.getKey()))));
+  private static Map<String, Long> incarnations(List<Member> workers) {
+    return workers.stream().collect(Collectors.toMap(Member::name, Member::incarnation));
   }
 
   /** An append writes nothing, so its rows must have been copied like the older ones. */
@@ -237,10 +234,10 @@ final class TileMover {
         });
   }
 
-  private CatalogChange cutOver(
-      Snapshot base, Layout from, Layout target, List<ChangeLog> logs, ReplicaReports reports) {
+  private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports) {
     List<Member> reporters = reports.reporters(catalog.members().workers());
     return new CatalogChange(
-        base.withLayout(Cutover.towards(from, target, logs, reports.of(reporters))), reporters);
+        base.withLayout(Cutover.towards(base.layout(), target, base.logs(), reports.of(reporters))),
+        reporters);
   }
 }

@@ -51,6 +51,7 @@ class SlowWorkersTest {
     final Map<String, Map<Long, KeyRanges>> coverage = new ConcurrentHashMap<>();
     final CountDownLatch discardsMayEnd = new CountDownLatch(1);
     volatile Duration fetchTime = Duration.ZERO;
+    volatile Runnable beforeReportOfA = () -> {};
 
     void add(String worker, long part, KeyRanges ranges) {
       coverage.get(worker).merge(part, ranges, KeyRanges::union);
@@ -58,6 +59,9 @@ class SlowWorkersTest {
 
     @Override
     public Inventory inventory(String worker, long version) {
+      if (worker.equals("a")) {
+        beforeReportOfA.run();
+      }
       return new Inventory(1, 0, coverage.get(worker));
     }
 
@@ -137,6 +141,37 @@ class SlowWorkersTest {
 
     assertThat(reconciler.rebalance()).isTrue();
     assertThat(catalog.latest().layout().weight()).isEqualTo(500);
+  }
+
+  @Test
+  void testCutoverDoesNotCountOnALoadThatARestartedReplicaHasLost() {
+    restart("c");
+    AtomicBoolean struck = new AtomicBoolean();
+    disks.beforeReportOfA =
+        () -> {
+          if (!struck.get()) {
+            load();
+          }
+          if (catalog.latest().layout().workers().size() == 5 && !struck.getAndSet(true)) {
+            // All but e have synced that load, and then d loses its disk.
+            disks.coverage.get("e").remove(catalog.latest().listedParts().getLast().id());
+            disks.coverage.get("d").clear();
+            restart("d");
+          }
+        };
+
+    reconciler((_, _) -> Sample.NONE).mover().move(on(List.of("a", "d", "e")), CopyRate.UNLIMITED);
+
+    assertThat(struck).isTrue();
+    long last = catalog.latest().listedParts().getLast().id();
+    assertThat(catalog.latest().layout().workers())
+        .filteredOn(worker -> disks.coverage.get(worker).containsKey(last))
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  /** Its reports, which still name the first incarnation, no longer count. */
+  private void restart(String worker) {
+    catalog.members().join(new Registration(worker, Member.Role.WORKER, worker, worker, 2));
   }
 
   private Reconciler reconciler(BiFunction<String, WeightSurvey.Request, Sample> surveys) {

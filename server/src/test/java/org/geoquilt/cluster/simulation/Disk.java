@@ -184,11 +184,12 @@ public final class Disk implements LayerFiles, LayerMap.Holdings {
   }
 
   @Override
- public boolean hasRoomInMemory() {
- return true;
-}
+  public boolean hasRoomInMemory() {
+    return true;
+  }
 
- @Override public List<Layer> layers(long storage) {
+  @Override
+  public List<Layer> layers(long storage) {
     return manifests.stream()
         .filter(manifest -> manifest.storage() == storage)
         .flatMap(manifest -> manifest.layers().stream())
