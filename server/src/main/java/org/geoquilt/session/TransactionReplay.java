@@ -25,7 +25,7 @@ import org.geoquilt.sql.statement.Statement;
  *
  * <p>A transaction can be replayed only if, from its first write on, it has run nothing but INSERT,
  * UPDATE, DELETE and MERGE, and not too many of them. It may have set and released savepoints.
- * Unless a DELETE is the whole transaction, it must name its rows by a key.
+ * Unless an UPDATE or DELETE is the whole transaction, it must name its rows by a key.
  */
 final class TransactionReplay implements AutoCloseable {
   private static final int MAX_REPLAYS = 100;
@@ -43,11 +43,11 @@ final class TransactionReplay implements AutoCloseable {
   private final SessionListener client;
   private final List<Step> steps = new ArrayList<>();
 
-  /** Discards the changes of all the steps. */
+  /** Discards the changes of all the steps, and their effect on currval and lastval. */
   private Runnable undo;
 
   private boolean hasUpsert;
-  private boolean deletesByCondition;
+  private boolean changesByCondition;
 
   TransactionReplay(Transaction transaction, SessionMemory memory, SessionListener client) {
     this.transaction = transaction;
@@ -69,13 +69,14 @@ final class TransactionReplay implements AutoCloseable {
       Function<StatementContext, ChangeResult> execution) {
     if (!transaction.hasChanges()) {
       close();
-      undo = transaction.savepoint();
+      List<Runnable> parts = List.of(transaction.savepoint(), context.sequences().savepoint());
+      undo = () -> parts.forEach(Runnable::run);
     }
     hasUpsert |= statement.withoutReturning() instanceof Statement.Upsert;
     ChangeResult result = execution.apply(context);
-    // Once the client has seen a DELETE end, it must spare the rows that others load later.
-    deletesByCondition |= result.deletesByCondition() && result.count() > 0;
-    if (deletesByCondition && (inBlock || !steps.isEmpty())) {
+    // Once the client has seen a change end, it must spare the rows that others load later.
+    changesByCondition |= result.changesByCondition() && result.count() > 0;
+    if (changesByCondition && (inBlock || !steps.isEmpty())) {
       close();
     }
     long bytes =

@@ -80,8 +80,9 @@ class MessageOrderTest {
 
   @Test
   void testPipelineRunsAgainAfterConflict() throws Exception {
+    client.query("ALTER TABLE nests ADD UNIQUE (note); UPDATE nests SET note = 'oak'");
     client.open("", "INSERT INTO nests VALUES (-1)").execute("").flush();
-    assertThat(raceWithUpdate("UPDATE nests SET id = id * 2 WHERE id > 0")).isEmpty();
+    assertThat(raceWithUpdate("UPDATE nests SET id = id * 2 WHERE note = 'oak'")).isEmpty();
     assertThat(client.query(IDS)).containsExactly("-1", "22", "SELECT 2");
   }
 

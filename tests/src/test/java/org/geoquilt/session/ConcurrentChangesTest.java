@@ -115,6 +115,30 @@ class ConcurrentChangesTest {
     assertThat(bob.run("TABLE counts")).containsExactly("1|1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE counts SET n = 50 WHERE n = 0",
+        "MERGE INTO counts USING (VALUES (0)) v (m) ON n = m WHEN MATCHED THEN UPDATE SET n = 50"
+      })
+  void testUpdateByConditionSparesLaterRows(String update) throws SQLException {
+    ann.run("BEGIN; " + update);
+    bob.run(INCREMENT + "; INSERT INTO counts VALUES (2, 0)");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    assertThat(bob.run("TABLE counts ORDER BY id")).containsExactly("1|1", "2|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lastval()", "currval('notes_id_seq')"})
+  void testReplayBeginsWithTheSameCurrentValues(String parent) throws SQLException {
+    ann.run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id serial, parent bigint)");
+    ann.run("INSERT INTO notes DEFAULT VALUES");
+    ann.run("BEGIN; INSERT INTO notes (parent) VALUES (" + parent + "); " + INCREMENT);
+    bob.run(INCREMENT);
+    ann.run("COMMIT");
+    assertThat(bob.run("SELECT parent FROM notes WHERE id > 1")).containsExactly("1");
+  }
+
   @Test
   void testDeleteByKeyIsReplayed() throws SQLException {
     ann.run("BEGIN; DELETE FROM counts WHERE id = 1");

@@ -254,12 +254,12 @@ class TransactionsTest {
   }
 
   @Test
-  void testTwoConcurrentUpdatesBothTakeEffect() throws SQLException {
+  void testSecondOfTwoUpdatesWithoutKeyFails() throws SQLException {
     ann.run("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)");
     ann.run("BEGIN; UPDATE counter SET n = n + 1");
     bob.run("UPDATE counter SET n = n + 10");
-    ann.run("COMMIT");
-    assertThat(ann.run("TABLE counter")).containsExactly("11");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    assertThat(ann.run("TABLE counter")).containsExactly("10");
   }
 
   @Test

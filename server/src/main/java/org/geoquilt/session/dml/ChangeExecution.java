@@ -30,7 +30,7 @@ public final class ChangeExecution {
   private final Runnable checkpoint;
   private final Load load;
   private final Table table;
-  private boolean deletesByCondition;
+  private boolean changesByCondition;
 
   public ChangeExecution(
       StatementContext context, Statement.Change statement, Runnable checkpoint) {
@@ -55,11 +55,11 @@ public final class ChangeExecution {
     String command = verb(statement).equals("INSERT") ? "INSERT 0" : verb(statement);
     if (!(statement instanceof Statement.Returning clause)) {
       long count = write(statement, Optional.empty());
-      return new ChangeResult(command, count, List.of(), List.of(), List.of(), deletesByCondition);
+      return new ChangeResult(command, count, List.of(), List.of(), List.of(), changesByCondition);
     }
     Returning returning = new Returning(context, clause.outputs(), table);
     long count = write(clause.change(), Optional.of(returning::keep));
-    return returning.result(command, count, deletesByCondition, checkpoint);
+    return returning.result(command, count, changesByCondition, checkpoint);
   }
 
   private long write(Statement.Change change, Optional<Consumer<Batch>> changedRows) {
@@ -96,8 +96,8 @@ public final class ChangeExecution {
   private Supplier<Long> prepareWrite(
       Statement.Change change, RowChanges.Kind kind, Optional<Consumer<Batch>> changedRows) {
     RowChanges changes = RowChanges.of(table, kind, context.plan(change).plan());
-    deletesByCondition |=
-        kind == RowChanges.Kind.DELETE && !KeyedRows.areSelectedBy(changes.plan(), table);
+    changesByCondition |=
+        kind != RowChanges.Kind.INSERT && !KeyedRows.areSelectedBy(changes.plan(), table);
     WriteExecution execution = new WriteExecution(context, load, changes, checkpoint);
     return changedRows.isEmpty()
         ? execution::run

@@ -18,7 +18,7 @@ import org.geoquilt.sql.planner.ColumnOrigin;
  * @param command its tag without the number of rows
  * @param columns those of RETURNING, or none
  * @param rows those of RETURNING, in flat vectors
- * @param deletesByCondition whether it may delete other rows if it is run on a later snapshot
+ * @param changesByCondition whether it may change other rows if it is run on a later snapshot
  */
 public record ChangeResult(
     String command,
@@ -26,7 +26,7 @@ public record ChangeResult(
     List<Column> columns,
     List<ColumnOrigin> origins,
     List<Batch> rows,
-    boolean deletesByCondition) {
+    boolean changesByCondition) {
   public String tag() {
     return command + " " + count;
   }

@@ -96,13 +96,13 @@ final class Returning {
     }
   }
 
-  ChangeResult result(String command, long count, boolean deletesByCondition, Runnable checkpoint) {
+  ChangeResult result(String command, long count, boolean changesByCondition, Runnable checkpoint) {
     List<Batch> rows =
         plainColumns()
             .map(positions -> changed.stream().map(batch -> batch.select(positions)).toList())
             .orElseGet(() -> evaluate(checkpoint));
     return new ChangeResult(
-        command, count, ofTable.columns(), ofTable.origins(), rows, deletesByCondition);
+        command, count, ofTable.columns(), ofTable.origins(), rows, changesByCondition);
   }
 
   /** Returns the positions of the listed columns, if nothing else is listed. */

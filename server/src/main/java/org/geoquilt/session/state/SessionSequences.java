@@ -229,6 +229,19 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
             call.type());
   }
 
+  /** Returns what makes {@code currval} and {@code lastval} answer as they do now. */
+  public synchronized Runnable savepoint() {
+    Map<Long, Long> valuesThen = Map.copyOf(currentValues);
+    Long lastDrawnThen = lastDrawn;
+    return () -> restore(valuesThen, lastDrawnThen);
+  }
+
+  private synchronized void restore(Map<Long, Long> values, Long last) {
+    currentValues.clear();
+    currentValues.putAll(values);
+    lastDrawn = last;
+  }
+
   /** DISCARD SEQUENCES. */
   public synchronized void discard() {
     currentValues.clear();
