@@ -139,6 +139,19 @@ class ConcurrentChangesTest {
     assertThat(bob.run("SELECT parent FROM notes WHERE id > 1")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE counts",
+        "DROP TABLE counts; CREATE TABLE counts (id int PRIMARY KEY, n int)"
+      })
+  void testReplaySparesReloadedTable(String emptying) throws SQLException {
+    ann.run("BEGIN; DELETE FROM counts WHERE id = 1");
+    bob.run(emptying + "; INSERT INTO counts VALUES (1, 7)");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    assertThat(bob.run("TABLE counts")).containsExactly("1|7");
+  }
+
   @Test
   void testDeleteByKeyIsReplayed() throws SQLException {
     ann.run("BEGIN; DELETE FROM counts WHERE id = 1");

@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
@@ -26,7 +27,15 @@ public record ChangeResult(
     List<Column> columns,
     List<ColumnOrigin> origins,
     List<Batch> rows,
-    boolean changesByCondition) {
+    boolean changesByCondition,
+    Generation target) {
+  /** A table gets a new generation whenever it is truncated, rewritten or replaced. */
+  public record Generation(long storage, long truncatedAt) {
+    static Generation of(Table table) {
+      return new Generation(table.id(), table.committed().log().floor());
+    }
+  }
+
   public String tag() {
     return command + " " + count;
   }
@@ -41,10 +50,10 @@ public record ChangeResult(
         columns, origins, memory.holding(rows), false, sent -> prefix + sent);
   }
 
-  /** Returns a hash that two results share only if a client can tell them apart by order alone. */
+  /** Returns a hash that two results share only if a client can tell them apart by order alone. It covers the generation, so that a replay spares a table that was loaded anew. */
   public HashCode digest() {
     List<HashCode> parts = new ArrayList<>();
-    parts.add(Hashing.sha256().hashUnencodedChars(tag() + columns));
+    parts.add(Hashing.sha256().hashUnencodedChars(tag() + columns + target));
     for (Batch batch : rows) {
       for (int row = 0; row < batch.size(); row++) {
         Hasher hasher = Hashing.sha256().newHasher();
