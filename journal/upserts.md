@@ -26,7 +26,7 @@ But outside a block the result is still in the gateway's write buffer when the c
 We first planned to commit before writing the result. An error in printing a value would then have reported a committed change as failed.
 
 An old test showed what equal counts do not prove. A block ran `DELETE FROM incoming`, another client replaced the row, and the replay deleted the new one with the same count.
-The manual promises that rows which are loaded after a `DELETE` stay. So in a block, a `DELETE` is replayed only if it names its rows by a key.
+The manual promises that rows which are loaded after a `DELETE` stay. So in a block, a `DELETE` is replayed only if it names its rows by a key. [The same goes for `UPDATE`](attack-on-feeds-and-rights.md).
 
 **What still fails with 40001** is a block whose client has seen a value that the replay would change, or may have: it has read after writing, or returned the contested value. Only locks would mend that.
 

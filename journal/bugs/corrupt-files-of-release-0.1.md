@@ -8,6 +8,6 @@
 
 **Fix** The upgrade also copies corrupt and damaged files into the present version, as corrupt files with the same bad blocks. The originals stay. Like any other, a copy must agree with what the catalog knows of its part. At first none was made if its bounds were in a bad block, as those of any small damaged file are. Now the boxes of the rows in its good blocks are checked instead; without any, only its types and its number of rows are.
 
-**Test** `UpgradeTest.filesThatTheFirstReleaseSetAsideComeBack`, `damagedFilesOfTheFirstReleaseMendEachOther`.
+**Test** `UpgradeTest.filesThatTheFirstReleaseSetAsideComeBack`. A second test, in which every copy had another wrong byte in the same block, went when damaged bytes stopped voting.
 
 **Cost** Room for those copies, until their parts have all their replicas.

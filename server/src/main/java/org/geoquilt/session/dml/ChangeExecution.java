@@ -55,7 +55,14 @@ public final class ChangeExecution {
     String command = verb(statement).equals("INSERT") ? "INSERT 0" : verb(statement);
     if (!(statement instanceof Statement.Returning clause)) {
       long count = write(statement, Optional.empty());
-      return new ChangeResult(command, count, List.of(), List.of(), List.of(), changesByCondition, ChangeResult.Generation.of(table));
+      return new ChangeResult(
+          command,
+          count,
+          List.of(),
+          List.of(),
+          List.of(),
+          changesByCondition,
+          ChangeResult.Generation.of(table));
     }
     Returning returning = new Returning(context, clause.outputs(), table);
     long count = write(clause.change(), Optional.of(returning::keep));

@@ -50,7 +50,10 @@ public record ChangeResult(
         columns, origins, memory.holding(rows), false, sent -> prefix + sent);
   }
 
-  /** Returns a hash that two results share only if a client can tell them apart by order alone. It covers the generation, so that a replay spares a table that was loaded anew. */
+  /**
+   * Returns a hash that two results share only if a client can tell them apart by order alone. It
+   * covers the generation, so that a replay spares a table that was loaded anew.
+   */
   public HashCode digest() {
     List<HashCode> parts = new ArrayList<>();
     parts.add(Hashing.sha256().hashUnencodedChars(tag() + columns + target));

@@ -102,7 +102,13 @@ final class Returning {
             .map(positions -> changed.stream().map(batch -> batch.select(positions)).toList())
             .orElseGet(() -> evaluate(checkpoint));
     return new ChangeResult(
-        command, count, ofTable.columns(), ofTable.origins(), rows, changesByCondition, ChangeResult.Generation.of(table));
+        command,
+        count,
+        ofTable.columns(),
+        ofTable.origins(),
+        rows,
+        changesByCondition,
+        ChangeResult.Generation.of(table));
   }
 
   /** Returns the positions of the listed columns, if nothing else is listed. */
