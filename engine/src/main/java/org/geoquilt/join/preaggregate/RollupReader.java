@@ -75,7 +75,7 @@ public final class RollupReader {
    */
   public Optional<List<Batch>> read(
       SegmentScan scan, PreAggregation.Joins joins, Supplier<RowRanges> rows) {
-    if (!context.takesFastPath(scan.segment.rows() >= BlockRows.SIZE) || !suits(scan, joins)) {
+    if (!suits(scan, joins) || !context.takesFastPath(mayPay(scan, joins))) {
       return Optional.empty();
     }
     PackedTuples dimensions =
@@ -91,6 +91,12 @@ public final class RollupReader {
     int[] passing = rollup == null ? null : passing(rollup.tupleValues());
     long[][] byClass = passing == null ? null : rollup.totals(passing, deletedAtHome(scan), input);
     return Optional.ofNullable(byClass).map(_ -> batches(scan, rollup.classes, byClass, totals));
+  }
+
+  /** One join of unfiltered points reads its blocks' kept totals, which is nearly as quick. */
+  private boolean mayPay(SegmentScan scan, PreAggregation.Joins joins) {
+    return scan.segment.rows() >= BlockRows.SIZE
+        && (!filteredColumns.isEmpty() || !plan.keys().isEmpty() || joins.edges().size() > 1);
   }
 
   private static boolean suits(SegmentScan scan, PreAggregation.Joins joins) {
