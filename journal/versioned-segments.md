@@ -87,13 +87,31 @@ A move used to win a race against loads, and paused them all for up to 16 s when
 
 The third is two lines in `WriteQuorum`. A tile is shared only if a plain cutover was overtaken, and a new controller gives shared tiles back first.
 
+**I first trusted that quorum until the cutover,** and thought a lost disk before it no worse than one after it. But the cutover itself then takes a load from its sound copies and leaves it on one.
+Ignoring the restarted worker's report was the next attempt, and was not enough, since the other two can pass for all the older changes. Now any restart during the sharing makes the cutover prove every change.
+
+**The first trimmer knew only the last checkpoint that it had ordered.** A replica that was always one step behind would have stopped it for good. It now tries the last five.
+
 ## The tests
 
 - The cluster's simulation runs the real `LayerStore`, `LayerCompactor`, `LogTrimmer` and garbage collection on disks that are sets of rows. Processes also die between two writes.
   It found two bugs of mine. A `DELETE` overlooked a `TRUNCATE` that had spared later loads, and a damaged layer at keys that had moved away was never discarded.
-  It also showed that an overlapped layer was never shrunk. `faults/planted/simulation` has a patch for most rows of the table above.
+  It also showed that an overlapped layer was never shrunk. Of the bugs in `faults/planted/simulation`, these were each caught within 14 seeds: trimming early, vouching for trimmed keys,
+  purging under a snapshot, reading later versions, deleting sources without a manifest, and taking a missing part for empty.
+  Taking an *unknown* change for empty was not caught, because a simulated task always fetches the changes before it reads.
 - `LayersTest` runs three real stores against plain lists. It has what the simulation lacks: shapes and giants, appends, arbitrary overlaps, and a catalog that goes back.
 - `RandomJoinsTest` runs joins on layers whose borders differ from key to key, and whose files also hold truncated and later rows.
+
+## Measured
+
+Each was run once, on four cores of an overloaded machine, so only the counts mean much.
+
+| what | result |
+|---|---|
+| 300 open snapshots beside 44 to 69 writes a second, on four workers that still wrote a file for each epoch | a worker had 155, 160 and 288 files after 20, 40 and 60 s |
+| a tenth of Peak on three workers with production shares, 497 loads and 3 late ones | the bulk segments of 883, 93, 30 and 19 MiB were never rewritten. A worker had at most 39 segment files for four tables, and 9 once the feed had ended |
+
+The 39 are more than the policy allows. I guess that the merges on disk, which give way to queries and carry join indexes over, fell behind on saturated cores; I did not profile it.
 
 ## What is left
 
