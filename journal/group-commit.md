@@ -76,7 +76,7 @@ Recovery syncs a file before it serves from it, and a file whose sync has failed
 ## Checks
 
 Every seed of the simulation now runs a second time with four writers and two committers, which lose loads, verdicts and their memory. Seven of eight planted bugs were caught within 100 seeds.
-"An overtaken epoch is not checked again" survived 2,000, because the label's own entry and the old check of rows each stop it too. Half of the simulated loads now come from producers, which have no such second guard.
+"An overtaken epoch is not checked again" survived 2,000, because the label's own entry and the old check of rows each stop it too. Half of the simulated loads now come from producers, which have no such second guard, and the first seed catches it.
 The simulation has no keys; `GroupCommitTest` races those on a cluster.
 
 ## Left

@@ -129,7 +129,7 @@ final class StoreRecovery {
    */
   private static void requireKnown(Node node, SegmentStore store, boolean remembers) {
     OptionalLong newestPart = store.newestPart();
-    if (newestPart.isEmpty()) {
+    if (store.bytes() == 0) {
       checkState(
           remembers || !store.hasForeignSegments(),
           "this worker holds the rows of another cluster, and has never joined this one.%s",
@@ -141,7 +141,7 @@ final class StoreRecovery {
         "this worker holds rows, but has never joined this cluster.%s",
         OR_DELETE);
     checkState(
-        node.catalog().hasIssued(newestPart.getAsLong()),
+        newestPart.isEmpty() || node.catalog().hasIssued(newestPart.getAsLong()),
         "the catalog went back to before this worker's newest rows. %s",
         Lineage.REMEDY);
   }

@@ -1,9 +1,7 @@
 package org.geoquilt.storage.store;
 
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
-import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.log.WriteAheadLog;
 
 /**
@@ -14,7 +12,7 @@ final class LoggedSegments implements AutoCloseable {
   /** While merges lag so far behind, new segments become files, which slows their writers. */
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final UUID cluster;
+  private final SegmentDirectory directory;
   private final WriteAheadLog log;
   private volatile Consumer<StoredSegment> receiver;
 
@@ -25,19 +23,19 @@ final class LoggedSegments implements AutoCloseable {
    * @param added is given each segment that is appended later, once it is synced
    */
   LoggedSegments(
-      Volume directory,
-      UUID cluster,
+      SegmentDirectory directory,
       Consumer<StoredSegment> recovered,
       Consumer<StoredSegment> added) {
-    this.cluster = cluster;
+    this.directory = directory;
     receiver = recovered;
-    log = WriteAheadLog.recover(directory, this::open);
+    log = WriteAheadLog.recover(directory.scratch(), this::open);
     receiver = added;
   }
 
   private void open(byte[] bytes, Runnable release) {
     StoredSegment stored = new StoredSegment(bytes, release);
-    if (!stored.segment().identity().cluster().equals(cluster)) {
+    if (!stored.segment().identity().cluster().equals(directory.cluster())) {
+      directory.noteForeign();
       throw stored.segment().blocks().corruption("it belongs to another cluster");
     }
     stored.verifyAll(() -> {});

@@ -127,12 +127,17 @@ final class SegmentDirectory {
     if (owner.equals(cluster)) {
       return Optional.of(stored);
     }
-    hasForeign = true;
-    unreadable.incrementAndGet();
+    noteForeign();
     LOG.error(
         "{} belongs to the cluster {}. It is left as it is, and not served", stored.path(), owner);
     stored.release();
     return Optional.empty();
+  }
+
+  /** Notes that recovery has met a segment of another cluster, in a file or in the log. */
+  void noteForeign() {
+    hasForeign = true;
+    unreadable.incrementAndGet();
   }
 
   /** Whether recovery met a segment of another cluster. */

@@ -68,9 +68,7 @@ public final class SegmentStore implements AutoCloseable {
     spools = new Spools(directory.scratch());
     salvage = new Salvage(directory, this);
     directory.recover().forEach(segmentSet::add);
-    logged =
-        new LoggedSegments(
-            directory.scratch(), directory.cluster(), segmentSet::add, this::publish);
+    logged = new LoggedSegments(directory, segmentSet::add, this::publish);
     manifests = new ManifestFiles(directory.scratch(), directory.cluster());
     layerFiles = new SegmentLayerFiles(this, directory, manifests);
     layers = new LayerStore(layerFiles, manifests.readAll(), System::nanoTime);
