@@ -226,3 +226,38 @@ The rule for cuts, the dropping of rows with their tombstones, and the change of
 - A worker whose timelines are older than a fork takes its old layers for the new versions. Timelines must say through which version they are known.
 - Nothing checked that a layer's keys lie within the coverage of its files, so missing rows would look like none.
 - A tombstone stays for ever if an older layer, whose top was cut, has already dropped its row. So rows less tombstones is not a layer's count.
+
+## Layers, epochs and joint cutovers
+
+A reviewer who wrote none of Geoquilt read the changes to the tests below between d9f37060 and 7441dfb4. Every verdict comes from reading; no test and no planted bug was run.
+The gaps that are marked **less strict** are still open.
+
+### The simulation
+
+- **`checkQuorums` is less strict while a tile is shared.** It takes the first three replicas for the owners, but it counts a new part's two copies among all four to six.
+  So a load that reached only one owner passes. A completed move is checked when the old replicas are dropped, but a move that is given up is not, because its owners never change.
+  `checkNothingIsLost` catches only some of these cases, since it counts the victim as a copy. The referee should ask for two copies among the owners. For other tiles the check is as strict as before.
+- **The tidy rule is stricter about repair, and less strict about garbage.** Every assigned key must now be in layers, no file may reach beyond those keys, and the limit is still 120 seconds.
+  But a file passes if the head reads any piece of it, so truncated rows may stay in a merged file for ever. A truncation used to have to free all its parts.
+  The rule also asks the product's `LayerMap` what is missing, where it used to compare coverage itself. The rows are still compared with the independent model.
+- Naming attempts by their digest is as strict. The referee gives each attempt a number of its own, so an acknowledged retry, a label that loads twice and a failed load that commits are all still caught.
+  Every load of an epoch is applied to the model.
+- The simulated disk is stricter. It runs the real `LayerStore`, loses its memory in a crash, can die between two writes, and shows a row that is read twice, which the old set hid.
+- The workload is stricter. Each seed runs a second time with a feed, and there is a new kind of crash. No fault was removed, though each old one is drawn a twelfth less often, and an old seed gives another schedule.
+  The count of compactions now counts merges that began, since a merge no longer commits.
+
+### Other tests
+
+| test | verdict |
+|---|---|
+| `HealingTest`, garbage during a move | **Less strict.** Its fake workers report no layers and ignore orders to trim, and the fetcher keeps the part for its own tiles anyway. So the last assertion holds even if the collector forgets the move's target. `DecisionsTest` never passes a target either. |
+| `HealingTest`, the rest | The test of an overtaken merge went with the `Compactor`. A rebuild may now be held to 64 MiB a second, where it had to be unlimited; that follows from `CopyRate.REBUILD`, and the rate of a move still fails the test. Four tests are new. |
+| `SalvageTest`, corrupt files are kept | **Less strict.** The call of `trim` was deleted, and its successor `keepOnly` did not take its place. The test no longer shows that a corrupt file outlives a trim. |
+| `SalvageTest`, unequal files | **Not shown to be as strict.** The bad byte moved from 80,000 before the end to the middle, and the commit gives no reason. The old place may have needed the mending of sectors, but I could not confirm that by reading. The test of replicas that merged differently is new. |
+| `RandomSalvageTest`, `LongValueSalvageTest`, `SoundSectorsTest` | The deletions follow from the removal of sector mending and voting, with one exception that is **less strict**. `whateverLongValuesLoseWhatComesBackIsRight` asked only that salvaged long values be right, which must still hold. The tests that remain have no such values. |
+| `UpgradeTest` | The deleted test of damaged files needed voting, since each file was one block. The comparison now leaves out every line about rights, which the old releases did not have; so it is as strict as before, but would not see a wrong grant. |
+| `DamageTest` | It is stricter. The outdated order now both deletes the parts and trims the layers. |
+| `LoadLabelsTest` | **Less strict, with the product.** Another gateway had to list an open load at once, and the test now waits for it. `docs/feeds.md` and the changelog state the delay. The other assertions are unchanged. |
+| `DeleteVectorsTest` | It is as strict. A read spins for the same 5 ms that it slept, because the watchdog ignores a sleeping thread, and the assertion is the same. |
+| `faults/blackbox` | It is stricter. It adds a client and checks for policies, and changes no limit or allowed error of an older check. |
+| `faults/planted` | Every patch applies, and each rewritten one plants the same kind of bug. `compact-gone-parts` went with the `Compactor`. |
