@@ -1,0 +1,1 @@
+"""A dense feed under faults. See `faults/feed`."""

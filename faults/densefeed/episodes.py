@@ -1,0 +1,193 @@
+"""The faults. Each episode starts from a healthy cluster, and ends when it has healed."""
+
+import contextlib
+import os
+import random
+import signal
+import time
+from collections.abc import Callable
+from typing import Any
+
+from blackbox.cluster import GATEWAYS
+from blackbox.wire import PATIENCE_SECONDS
+
+from .clients import Client, Feed
+
+COMMITTER = GATEWAYS[0]
+ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
+    disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
+    committer_is_unheard disk_hangs""".split()
+
+
+class Episodes:
+    def __init__(self, cluster: Any, feed: Feed) -> None:
+        self.cluster, self.history = cluster, feed.history
+        self.client = Client(feed, "operator")
+        self.draw = random.Random(f"{feed.seed} faults")
+
+    def play(self, name: str) -> None:
+        time.sleep(4)
+        begin = self.history.now()
+        self.history.tell("episode", name=name)
+        spared = getattr(self, name)()  # An episode returns the gateways at which nothing may fail.
+        self.heal()
+        self.history.add("played", name=name, begin=begin, spared=spared or [])
+
+    def heal(self) -> None:
+        self._await("three healthy replicas of every tile, at every gateway", self._is_healthy)
+
+    def committer_is_killed(self) -> list[str]:
+        self.history.tell("fault", what="kill the gateway", nodes=[COMMITTER])
+        os.kill(self.cluster.pids(COMMITTER)[1], signal.SIGKILL)
+        time.sleep(5)
+        return GATEWAYS[1:]
+
+    def committer_is_paused(self) -> list[str]:
+        pid = self.cluster.pids(COMMITTER)[1]
+        for seconds in (2.9, 3.3, 7):  # The senders fence it off after 3 s.
+            self.history.tell("fault", what="pause the gateway", nodes=[COMMITTER])
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(seconds)
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(3)
+        return GATEWAYS[1:]
+
+    def committer_is_cut_off(self) -> None:
+        self.history.tell("fault", what="isolate", nodes=[COMMITTER])
+        self.cluster.network("isolate", COMMITTER)
+        time.sleep(10)
+        self.cluster.network("heal")
+
+    def committer_is_unheard(self) -> None:
+        """It goes on committing, and the lone gateway hears none of its answers."""
+        for _ in range(2):
+            self.history.tell("fault", what="cut one way", nodes=[COMMITTER, GATEWAYS[-1]])
+            self.cluster.network("cut", COMMITTER, GATEWAYS[-1])
+            time.sleep(7)
+            self.cluster.network("heal")
+            time.sleep(3)
+
+    def worker_is_killed(self) -> list[str]:
+        self._kill(*self._workers(1))
+        time.sleep(self.draw.choice([3, 25]))
+        return GATEWAYS
+
+    def worker_is_paused(self) -> list[str]:
+        self._pause(*self._workers(1))
+        return GATEWAYS
+
+    def two_workers_fail(self) -> None:
+        first, second = self._workers(2)
+        self._kill(first)
+        self.draw.choice([self._kill, self._pause])(second)
+        time.sleep(8)
+
+    def all_workers_die(self) -> None:
+        """On block devices this is a power loss, which drops all that was not synced."""
+        for worker in self.cluster.workers:
+            self.cluster.signal(worker, signal.SIGSTOP)
+        for disk in self.cluster.block_disks.values():
+            disk.abort()
+        self._kill(*self.cluster.workers)
+        for disk in self.cluster.block_disks.values():
+            disk.remount()
+
+    def disk_hangs(self) -> list[str]:
+        (worker,) = self._workers(1)
+        if worker not in self.cluster.block_disks:
+            self.history.tell("skipped", why="disk_hangs needs --block-disks")
+            return GATEWAYS
+        self.history.tell("fault", what="hang the disk", nodes=[worker])
+        with self.cluster.block_disks[worker].frozen():
+            time.sleep(12)
+        return GATEWAYS
+
+    def all_die(self) -> None:
+        self._kill(*self.cluster.hosts)
+
+    def disk_is_wiped(self) -> None:
+        (worker,) = self._workers(1)
+        self._kill(worker)
+        self.cluster.empty_disk(worker)
+
+    def disk_is_old(self) -> None:
+        (worker,) = self._workers(1)
+        self.cluster.copy_disk(worker)
+        time.sleep(8)
+        self._kill(worker)
+        self.cluster.restore_disk(worker)
+
+    def log_is_torn(self) -> None:
+        (worker,) = self._workers(1)
+        self._kill(worker)
+        for path in self.cluster.disk(worker).glob("segments/*.wal"):
+            if data := bytearray(path.read_bytes().rstrip(b"\0")):
+                data[self.draw.randrange(len(data))] ^= 16
+                path.write_bytes(data[: len(data) * 9 // 10])
+                self.history.tell("fault", what="tear a log", nodes=[worker])
+
+    def leader_is_killed(self) -> None:
+        self._kill(self._leader())
+        time.sleep(5)
+
+    def leader_is_paused(self) -> None:
+        self._pause(self._leader())
+
+    def worker_is_drained(self) -> list[str]:
+        (worker,) = self._workers(1)
+        for call in (f"drain('{worker}')", f"undrain('{worker}')", "rebalance()"):
+            self._ask(GATEWAYS[-1], f"CALL system.{call}")
+        return GATEWAYS
+
+    def worker_joins(self) -> list[str]:
+        worker = self.cluster.add_worker()
+        self.cluster.start(worker)
+        self._await(worker, lambda: bool(self._ask(GATEWAYS[-1], f"SELECT 1 FROM system.workers WHERE name = '{worker}' AND state = 'up'")))
+        self._ask(GATEWAYS[-1], "CALL system.rebalance()")
+        return GATEWAYS
+
+    def _workers(self, count: int) -> list[str]:
+        """Workers that share a tile."""
+        sets = self._ask(GATEWAYS[-1], "SELECT DISTINCT replicas FROM system.tiles ORDER BY 1")
+        return self.draw.sample(self.draw.choice(sets)[0].split(","), count)
+
+    def _leader(self) -> str:
+        return self._ask(GATEWAYS[-1], "SELECT name FROM system.coordinators WHERE leader")[0][0]
+
+    def _kill(self, *nodes: str) -> None:
+        self.history.tell("fault", what="kill", nodes=nodes)
+        for node in nodes:
+            self.cluster.signal(node, signal.SIGKILL)
+        for node in nodes:
+            with contextlib.suppress(OSError):  # The log on an aborted disk cannot be saved.
+                self.cluster.kill(node)
+
+    def _pause(self, *nodes: str) -> None:
+        self.history.tell("fault", what="pause", nodes=nodes)
+        for number, seconds in ((signal.SIGSTOP, self.draw.uniform(5, 14)), (signal.SIGCONT, 0)):
+            for node in nodes:
+                self.cluster.signal(node, number)
+            time.sleep(seconds)
+
+    def _ask(self, gateway: str, sql: str) -> list[list[str]]:
+        answers = self.client.send("operator", gateway, [(sql, None)], sql=sql)["answers"]
+        return list(answers[0]) if answers else []
+
+    def _is_healthy(self) -> bool:
+        for node in self.cluster.hosts:
+            if not self.cluster.running(node):
+                if node in self.cluster.processes:
+                    self.history.tell("exited", node=node)
+                self.cluster.start(node)
+        if any(self.cluster.readiness(worker) != 200 for worker in self.cluster.workers):
+            return False
+        least = (self._ask(gateway, "SELECT min(healthy_replicas) FROM system.tiles") for gateway in GATEWAYS)
+        return all(rows and int(rows[0][0] or 0) >= 3 for rows in least)
+
+    def _await(self, what: str, condition: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not condition():
+            if time.monotonic() > deadline:
+                self.history.tell("stuck", what=what)
+                raise TimeoutError(what)
+            time.sleep(1)
