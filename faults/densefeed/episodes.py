@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -16,7 +17,7 @@ from .clients import Client, Feed
 COMMITTER = GATEWAYS[0]
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
     disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
-    committer_is_unheard disk_hangs""".split()
+    committer_is_unheard disk_hangs move_is_interrupted""".split()
 
 
 class Episodes:
@@ -139,6 +140,19 @@ class Episodes:
             self._ask(GATEWAYS[-1], f"CALL system.{call}")
         return GATEWAYS
 
+    def move_is_interrupted(self) -> None:
+        """Two workers restart, one after the other, while a third is drained."""
+        drained, *victims = self.draw.sample(self.cluster.workers, 3)
+        arguments = ["operator", GATEWAYS[-1], [(f"CALL system.drain('{drained}')", None)]]
+        drain = threading.Thread(target=Client(self.client.feed, "drainer").send, args=arguments)
+        drain.start()
+        for victim in victims:
+            time.sleep(self.draw.uniform(1, 6))
+            self._kill(victim)
+            self.cluster.start(victim)
+        drain.join()
+        self._await("an undrain", lambda: self._undrain(drained))
+
     def worker_joins(self) -> list[str]:
         worker = self.cluster.add_worker()
         self.cluster.start(worker)
@@ -150,6 +164,9 @@ class Episodes:
         """Workers that share a tile."""
         sets = self._ask(GATEWAYS[-1], "SELECT DISTINCT replicas FROM system.tiles ORDER BY 1")
         return self.draw.sample(self.draw.choice(sets)[0].split(","), count)
+
+    def _undrain(self, worker: str) -> bool:
+        return not self.client.send("operator", GATEWAYS[-1], [(f"CALL system.undrain('{worker}')", None)])["error"]
 
     def _leader(self) -> str:
         return self._ask(GATEWAYS[-1], "SELECT name FROM system.coordinators WHERE leader")[0][0]
