@@ -14,10 +14,10 @@ from blackbox.wire import PATIENCE_SECONDS
 
 from .clients import Client, Feed
 
-COMMITTER = GATEWAYS[0]
+SENDER, COMMITTER = GATEWAYS[0], GATEWAYS[-1]  # A gateway without a coordinator commits, if one is up.
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
     disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
-    committer_is_unheard disk_hangs move_is_interrupted""".split()
+    committer_is_unheard disk_hangs move_is_interrupted sender_is_killed sender_is_paused sender_is_cut_off sender_is_unheard""".split()
 
 
 class Episodes:
@@ -37,36 +37,50 @@ class Episodes:
     def heal(self) -> None:
         self._await("three healthy replicas of every tile, at every gateway", self._is_healthy)
 
-    def committer_is_killed(self) -> list[str]:
-        self.history.tell("fault", what="kill the gateway", nodes=[COMMITTER])
-        os.kill(self.cluster.pids(COMMITTER)[1], signal.SIGKILL)
+    def committer_is_killed(self, node: str = COMMITTER) -> list[str]:
+        self.history.tell("fault", what="kill the gateway", nodes=[node])
+        os.kill(self.cluster.pids(node)[-1], signal.SIGKILL)
+        if node == COMMITTER:  # A coordinator starts its gateway again by itself.
+            self.cluster.kill(node)
         time.sleep(5)
-        return GATEWAYS[1:]
+        return [gateway for gateway in GATEWAYS if gateway != node]
 
-    def committer_is_paused(self) -> list[str]:
-        pid = self.cluster.pids(COMMITTER)[1]
-        for seconds in (2.9, 3.3, 7):  # The senders fence it off after 3 s.
-            self.history.tell("fault", what="pause the gateway", nodes=[COMMITTER])
+    def committer_is_paused(self, node: str = COMMITTER) -> list[str]:
+        pid = self.cluster.pids(node)[-1]
+        for seconds in (2.9, 3.3, 7):  # The senders fence a committer off after 3 s.
+            self.history.tell("fault", what="pause the gateway", nodes=[node])
             os.kill(pid, signal.SIGSTOP)
             time.sleep(seconds)
             os.kill(pid, signal.SIGCONT)
             time.sleep(3)
-        return GATEWAYS[1:]
+        return [gateway for gateway in GATEWAYS if gateway != node]
 
-    def committer_is_cut_off(self) -> None:
-        self.history.tell("fault", what="isolate", nodes=[COMMITTER])
-        self.cluster.network("isolate", COMMITTER)
+    def committer_is_cut_off(self, node: str = COMMITTER) -> None:
+        self.history.tell("fault", what="isolate", nodes=[node])
+        self.cluster.network("isolate", node)
         time.sleep(10)
         self.cluster.network("heal")
 
-    def committer_is_unheard(self) -> None:
-        """It goes on committing, and the lone gateway hears none of its answers."""
+    def committer_is_unheard(self, link: tuple[str, str] = (COMMITTER, SENDER)) -> None:
+        """It goes on committing, and one gateway hears none of its answers."""
         for _ in range(2):
-            self.history.tell("fault", what="cut one way", nodes=[COMMITTER, GATEWAYS[-1]])
-            self.cluster.network("cut", COMMITTER, GATEWAYS[-1])
+            self.history.tell("fault", what="cut one way", nodes=link)
+            self.cluster.network("cut", *link)
             time.sleep(7)
             self.cluster.network("heal")
             time.sleep(3)
+
+    def sender_is_killed(self) -> list[str]:
+        return self.committer_is_killed(SENDER)
+
+    def sender_is_paused(self) -> list[str]:
+        return self.committer_is_paused(SENDER)
+
+    def sender_is_cut_off(self) -> None:
+        self.committer_is_cut_off(SENDER)
+
+    def sender_is_unheard(self) -> None:
+        self.committer_is_unheard((SENDER, COMMITTER))
 
     def worker_is_killed(self) -> list[str]:
         self._kill(*self._workers(1))

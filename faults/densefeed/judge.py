@@ -158,7 +158,7 @@ class Judge:
                 stored = [e for e in attempts if e["attempt"] == int(attempt) and may_be_stored(e)]
                 self._demand(stored, "a load that was refused is not stored", event, row=[table, key, attempt])
                 self._demand(all(e in stored for e in attempts if code(e) == "ok"), "the acknowledged attempt is the stored one", event)
-            lost = [row for row, _ in expected.values() if row.v is not None]
+            lost = [row for row, _ in expected.values() if row and row.v is not None]
             self._demand(not lost, "no row is lost", event, lost=lost[:4])
 
     def _increments(self) -> None:
