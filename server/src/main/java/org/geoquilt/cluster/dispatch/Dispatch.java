@@ -160,8 +160,15 @@ final class Dispatch implements BatchSource {
     long now = System.nanoTime();
     if (now - lastTick >= tick) {
       lastTick = now;
+      hedger.findRedundant().ifPresent(this::withdraw);
       hedger.hedgeStragglers();
     }
+  }
+
+  /** Stops an attempt all of whose keys are in other running attempts. */
+  private void withdraw(TaskAttempt attempt) {
+    running.remove(attempt);
+    giveUp(attempt);
   }
 
   private void settle(TaskAttempt attempt) {

@@ -3,6 +3,7 @@ package org.geoquilt.cluster.dispatch;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -16,11 +17,17 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 
 /**
  * Finds second workers for the attempts of one {@link Dispatch} that its {@link HedgingPolicy}
- * calls overdue or late. It belongs to the dispatch's thread.
+ * calls overdue or late, and finds the duplicates that are no longer needed. It belongs to the dispatch's thread.
  */
 final class Hedger {
   /** A worker is not asked for a sign of life on account of a task that is younger than this. */
   private static final long UNREMARKABLE_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** So many reports take about a second. Shorter tasks simply race to their end. */
+  private static final int REPORTS_OF_A_LONG_TASK = 4;
+
+  /** A task that has been quiet for longer than this may be stuck, and needs its rivals. */
+  private static final long AT_WORK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final PeerMonitor peers;
   private final HedgeBudget budget;
@@ -91,6 +98,43 @@ final class Hedger {
     if (doubtful) {
       judge(health, lateAfter);
     }
+  }
+
+  /**
+   * An attempt whose keys are all in the hands of others that are at work and further on. Most
+   * silences on a busy machine pass, and each would otherwise double a long task until its end.
+   */
+  Optional<TaskAttempt> findRedundant() {
+    // The reader of a stored file is nearer its end than a rival that has long been recomputing it.
+    if (!hasHedged || readsMemo) {
+      return Optional.empty();
+    }
+    ClusterHealth health = peers.health();
+    List<TaskAttempt> atWork =
+        select(
+            each ->
+                each.reports() >= REPORTS_OF_A_LONG_TASK
+                    && each.quietNanos() < AT_WORK_NANOS
+                    && health.isHealthy(each.worker));
+    // Among attempts that stream, the first to have rows stops the others.
+    return select(each -> !each.streams() && isOutrun(each, atWork)).stream().findAny();
+  }
+
+  /** A rival counts only if it has reported since the attempt began. */
+  private static boolean isOutrun(TaskAttempt attempt, List<TaskAttempt> rivals) {
+    KeyRanges needed = attempt.ranges;
+    for (TaskAttempt rival : rivals) {
+      if (!rival.equals(attempt)
+          && rival.reports() > attempt.reports()
+          && rival.ranges.intersects(needed)
+          && rival.quietNanos() < attempt.elapsedNanos()) {
+        needed = needed.minus(rival.ranges);
+        if (needed.isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void judge(ClusterHealth health, long lateAfter) {

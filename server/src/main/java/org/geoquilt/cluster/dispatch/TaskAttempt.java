@@ -150,6 +150,11 @@ final class TaskAttempt implements AutoCloseable {
     return arrivals.get() > 0;
   }
 
+  /** How many messages it has sent, which is a rough measure of how long it has worked. */
+  int reports() {
+    return arrivals.get();
+  }
+
   /** Whether its rows may be handed on before it has ended. */
   boolean streams() {
     return streams;

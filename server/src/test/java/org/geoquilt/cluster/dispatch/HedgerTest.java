@@ -5,16 +5,21 @@ import static org.geoquilt.cluster.dispatch.ScriptedWorkers.CELLS;
 import static org.geoquilt.cluster.dispatch.ScriptedWorkers.PLAN;
 import static org.geoquilt.cluster.dispatch.ScriptedWorkers.name;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.IncomingCall;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +74,46 @@ class HedgerTest {
     hangWithoutAWord(name(3));
     assertEveryTileOnce();
     assertThat(query.meter().read().retries()).isPositive();
+  }
+
+  /** Reports as a task at work does, until the latch opens or ten seconds have passed. */
+  private static boolean workUntil(CountDownLatch latch, IncomingCall<Task, TaskReply> call) {
+    for (int report = 0; report < 500; report++) {
+      ScriptedWorkers.send(new long[0], call);
+      if (Uninterruptibles.awaitUninterruptibly(latch, Duration.ofMillis(20))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Test
+  void testHedgeOfLongTaskIsCancelledWhenSilencePasses() {
+    CountDownLatch hedged = new CountDownLatch(1);
+    CountDownLatch withdrawn = new CountDownLatch(1);
+    AtomicBoolean withdrawnBeforeTheEnd = new AtomicBoolean();
+    for (int mirror = 1; mirror <= 2; mirror++) {
+      workers.scripts.put(
+          name(mirror),
+          (_, call) -> {
+            call.onCancel(withdrawn::countDown);
+            hedged.countDown();
+            Uninterruptibles.awaitUninterruptibly(withdrawn);
+          });
+    }
+    workers.scripts.put(
+        name(0),
+        (task, call) -> {
+          workers.silent.add(name(0));
+          Uninterruptibles.awaitUninterruptibly(hedged);
+          workers.silent.clear();
+          withdrawnBeforeTheEnd.set(workUntil(withdrawn, call));
+          workers.answer(task, call);
+        });
+
+    KeyRanges firstTile = KeyRanges.of(CELLS.get(0).firstKey(), CELLS.get(1).firstKey());
+    assertThat(DispatchTest.rows(query.delegate(firstTile, PLAN, name(0)))).containsExactly(0L);
+    assertThat(withdrawnBeforeTheEnd).isTrue();
   }
 
   @Test
