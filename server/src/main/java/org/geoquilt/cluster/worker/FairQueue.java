@@ -29,7 +29,8 @@ import org.geoquilt.runtime.AllocationMeter;
  *       back, with all that user's queries. The first milliseconds of a narrow query, such as a
  *       map's window, pass all others at once, in an express lane that gets at most half the time.
  *   <li>Among long queries, users get equal time, by start-time fair queueing. A user's time goes
- *       to each query in inverse proportion to what it has had.
+ *       to each query in inverse proportion to what it has had. But the query that has had most
+ *       gets at least a third, or a stream of newcomers would starve it.
  * </ul>
  *
  * <p>Admission is only a preference for work that is ready, never a wait for work that is not. So
@@ -61,6 +62,9 @@ final class FairQueue<T> {
 
   /** The time that short queries get for each unit that long ones get. */
   private static final int SHORT_PER_LONG = 3;
+
+  /** The time that a user's other long queries get for each unit reserved for the eldest. */
+  private static final int OTHERS_PER_ELDEST = 2;
 
   /** Long queries run in slices of this length, and can save up no more than one. */
   private static final long SLICE = Duration.ofMillis(5).toNanos();
@@ -103,6 +107,9 @@ final class FairQueue<T> {
     long pass;
 
     double queryClock;
+
+    /** The time that is owed to the user's eldest long query, the one that has had most. */
+    long eldestCredit;
   }
 
   private static final class Query {
@@ -135,6 +142,7 @@ final class FairQueue<T> {
     private boolean cancelled;
     private boolean isPaced;
     private boolean isExpress;
+    private boolean runsAsEldest;
 
     private Entry(T task, TaskClaim claim, User user, Query query, long now) {
       this.task = task;
@@ -254,7 +262,11 @@ final class FairQueue<T> {
       threads.forget(entry);
       longCredit = Math.max(-MOST_DEBT, longCredit - wallNanos);
       user.pass = Math.max(user.pass, userClock) + wallNanos;
-      query.pass = Math.max(query.pass, user.queryClock) + (double) wallNanos * query.cpuNanos;
+      long earned = entry.runsAsEldest ? -wallNanos : wallNanos / OTHERS_PER_ELDEST;
+      user.eldestCredit = Math.clamp(user.eldestCredit + earned, -MOST_LONG, MOST_DEBT);
+      if (!entry.runsAsEldest) {
+        query.pass = Math.max(query.pass, user.queryClock) + (double) wallNanos * query.cpuNanos;
+      }
       return;
     }
     if (!entry.isPaced) {
@@ -294,7 +306,9 @@ final class FairQueue<T> {
       next.sliceNanos = 0;
       if (next.query.isLong) {
         userClock = Math.max(userClock, next.user.pass);
-        next.user.queryClock = Math.max(next.user.queryClock, next.query.pass);
+        if (!next.runsAsEldest) {
+          next.user.queryClock = Math.max(next.user.queryClock, next.query.pass);
+        }
       }
     }
     return next;
@@ -397,10 +411,14 @@ final class FairQueue<T> {
                 .toList());
     Entry<T> largest =
         memory.isTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
-    return own.stream()
-        .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
-        .min(Comparator.comparingDouble(each -> each.query.pass))
-        .orElseThrow();
+    boolean eldestIsDue = user.eldestCredit > 0;
+    Entry<T> next =
+        own.stream()
+            .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
+            .min(Comparator.comparingDouble(each -> eldestIsDue ? (double) -each.query.cpuNanos : each.query.pass))
+            .orElseThrow();
+    next.runsAsEldest = eldestIsDue;
+    return next;
   }
 
   /**

@@ -167,6 +167,20 @@ class FairQueueTest {
   }
 
   @Test
+  void testNewLongQueriesDoNotStarveTheEldest() {
+    loop("a", _ -> 3, false, new ArrayList<>());
+    run(1000);
+    assertThat(queue.longAfter()).isLessThan(50 * MILLI);
+    Job eldest = submit("a", 4000, false, 4000 * MILLI);
+    List<Long> newcomersWaits = new ArrayList<>();
+    IntStream.range(0, 2).forEach(_ -> loop("a", _ -> 200, false, newcomersWaits));
+
+    // A third of the long queries' quarter is a twelfth.
+    assertThat(millisUntilDone(eldest)).isLessThan(13 * 4000);
+    assertThat(newcomersWaits).isNotEmpty().allMatch(wait -> wait < 13 * 200);
+  }
+
+  @Test
   void noLoadOfOneUserHoldsUpAnother() {
     for (int cost : new int[] {1, 20, 200, 900, ENDLESS}) {
       for (boolean narrow : new boolean[] {false, true}) {
