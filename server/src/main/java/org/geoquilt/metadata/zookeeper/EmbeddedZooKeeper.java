@@ -235,9 +235,10 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     settings.put("clientPort", Integer.toString(bind.getPort() + 1));
     settings.put("quorumListenOnAllIPs", Boolean.toString(everywhere));
     settings.put("standaloneEnabled", "false");
-    // A peer is given up after 1.5 s of silence, and has 20 s to catch up.
+    // A peer is given up after 4 s of silence, and has 20 s to catch up. The same 4 s limit a
+    // follower's sync, so less would turn a busy disk into an election.
     settings.put("tickTime", "500");
-    settings.put("syncLimit", "3");
+    settings.put("syncLimit", "8");
     settings.put("initLimit", "40");
     settings.put("maxSessionTimeout", Long.toString(ZooKeeperStore.SESSION_TIMEOUT.toMillis()));
     // A thousand workers may connect from one host, all at once.

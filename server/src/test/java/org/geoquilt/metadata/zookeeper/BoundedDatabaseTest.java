@@ -18,6 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BoundedDatabaseTest {
+  static {
+    EmbeddedZooKeeper.configureProcess();
+  }
+
   @TempDir File directory;
 
   private long millisApart;

@@ -17,6 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WrappingTreeTest {
+  static {
+    EmbeddedZooKeeper.configureProcess();
+  }
+
   private static final int STEPS = 12;
 
   /** A snapshot is taken while transactions go on, so its replay begins at or before its state. */

@@ -6,6 +6,7 @@ import static org.geoquilt.node.TestCluster.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -13,11 +14,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.geoquilt.node.FreePorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -156,6 +160,35 @@ class EmbeddedZooKeeperTest {
     stop(2, 3);
 
     await(() -> failed.contains(1));
+  }
+
+  /** A log is appended to and synced under its own lock, so holding that stalls it. */
+  private static void stallLog(EmbeddedZooKeeper server, CountDownLatch stalled) {
+    Object log = FieldSupport.EXTRACTION.fieldValue("peer.logFactory.txnLog", Object.class, server);
+    Thread.startVirtualThread(
+        () -> {
+          synchronized (log) {
+            stalled.countDown();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2300));
+          }
+        });
+  }
+
+  @Test
+  void testSlowSyncCostsNoElection() throws InterruptedException {
+    start(1, 2, 3);
+    IntStream.of(1, 2, 3).forEach(this::commitThrough);
+    long epoch = disk(1).position().epoch();
+    try (ZooKeeperStore store =
+        new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty())) {
+      await(store::canCommit);
+      CountDownLatch stalled = new CountDownLatch(servers.size());
+      servers.values().forEach(server -> stallLog(server, stalled));
+      stalled.await();
+
+      assertThat(store.canCommit()).as("the commit is confirmed at the first try").isTrue();
+    }
+    assertThat(disk(1).position().epoch()).isEqualTo(epoch);
   }
 
   @Test
