@@ -55,7 +55,10 @@ public interface TaskContext extends OperatorContext {
    */
   List<KeyRanges> divide(KeyRanges ranges);
 
-  /** By worker, its share of those of the ranges that have a replica up. */
+  /**
+   * By worker, its share of those of the ranges that have a replica up. It is meant for large work,
+   * so it uses all mirrors even when they are busy.
+   */
   default Map<String, KeyRanges> shares(KeyRanges ranges) {
     return Map.of();
   }

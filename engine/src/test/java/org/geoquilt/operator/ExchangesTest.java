@@ -70,6 +70,25 @@ class ExchangesTest {
   }
 
   @Test
+  void testLargeShuffleOfOneWriterIsReadByAllMirrors() {
+    for (boolean joins : List.of(false, true)) {
+      try (var cluster =
+          new SimulatedCluster(directory, AMPLE).contended().with(3, ExchangeLimits.ofRows(40))) {
+        Plan left = table(cluster, 3, id -> id);
+        Plan right = table(cluster, 3, id -> id);
+        Plan plan =
+            joins
+                ? new Join(JoinKind.INNER, left, right, across("=", left, 0, right, 0))
+                : counts(left, 0);
+
+        assertThat(HashMultiset.create(cluster.run(plan)))
+            .isEqualTo(HashMultiset.create(cluster.runPlainly(plan)));
+        assertThat(cluster.rowsReceived.elementSet()).contains("worker-1", "worker-2");
+      }
+    }
+  }
+
+  @Test
   void aHotKeyOnEitherSideChangesNoKindOfJoin() {
     for (JoinKind kind : JoinKind.values()) {
       try (var cluster =

@@ -52,6 +52,7 @@ final class SimulatedCluster implements AutoCloseable {
   private int workers = 3;
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private boolean faulty;
+  private boolean contended;
 
   /** The descriptions of the gateway's stages, in order. */
   final Set<String> stages = new LinkedHashSet<>();
@@ -75,6 +76,12 @@ final class SimulatedCluster implements AutoCloseable {
   SimulatedCluster withFaults() {
     faulty = true;
     workers = 14;
+    return this;
+  }
+
+  /** The keys of a scan then go whole to one worker. */
+  SimulatedCluster contended() {
+    contended = true;
     return this;
   }
 
@@ -150,7 +157,7 @@ final class SimulatedCluster implements AutoCloseable {
     @Override
     public BatchSource delegate(KeyRanges wanted, Plan plan) {
       delegations++;
-      List<KeyRanges> shares = divide(wanted);
+      List<KeyRanges> shares = contended ? List.of(wanted) : divide(wanted);
       return ConcatenatedSource.each(
           shares, share -> run(share, plan, "worker-" + shares.indexOf(share)));
     }
@@ -186,6 +193,15 @@ final class SimulatedCluster implements AutoCloseable {
       }
       shares.add(rest);
       return shares.stream().filter(share -> !share.isEmpty()).toList();
+    }
+
+    @Override
+    public Map<String, KeyRanges> shares(KeyRanges wanted) {
+      Map<String, KeyRanges> shares = new HashMap<>();
+      if (contended) {
+        divide(wanted).forEach(share -> shares.put("worker-" + shares.size(), share));
+      }
+      return shares;
     }
 
     @Override

@@ -50,8 +50,7 @@ final class AdaptiveJoin {
     if (build.size().plus(probe.size()).fitsIn(limits.ofBroadcast())) {
       return atGateway(probe, build);
     }
-    List<PlanFragment.Host> hosts =
-        MapOutputs.distinct(Stream.concat(probe.hosts().stream(), build.hosts().stream()));
+    List<PlanFragment.Host> hosts = stages.readersOf(List.of(probe, build));
     Optional<MapOutputs> moved = stages.inFiles(build, hosts);
     if (moved.isEmpty()) {
       return atGateway(probe, build);

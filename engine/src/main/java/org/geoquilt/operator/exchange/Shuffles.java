@@ -63,7 +63,7 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
   }
 
   private List<PlanFragment> amongWorkers(MapOutputs written, UnaryOperator<Plan> combiner) {
-    List<PlanFragment.Host> hosts = written.hosts();
+    List<PlanFragment.Host> hosts = stages.readersOf(List.of(written));
     Optional<MapOutputs> moved = stages.inFiles(written, hosts);
     if (moved.isEmpty()) {
       return stages.atGateway(written);

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -134,6 +136,30 @@ final class StageLauncher implements AutoCloseable {
     List<PlanFragment.Host> hosts = MapOutputs.distinct(all.stream().map(MapOutput::host));
     List<Type> types = relation.getFirst().plan().types();
     return new MapOutputs(types, partitioning, partitions, withRows(all), local, hosts);
+  }
+
+  /**
+   * The workers that should read a large shuffle. Usually they are its writers. But a busy cluster
+   * gives each region whole to one mirror, and its other mirrors should then share the reading.
+   */
+  List<PlanFragment.Host> readersOf(List<MapOutputs> sides) {
+    List<PlanFragment.Host> writers =
+        MapOutputs.distinct(sides.stream().flatMap(side -> side.hosts().stream()));
+    int enough = 2 * writers.size();
+    if (enough > context.workers()) {
+      return writers;
+    }
+    Map<String, KeyRanges> shares =
+        context.shares(
+            sides.stream()
+                .flatMap(side -> side.outputs().stream())
+                .map(output -> output.report().ranges())
+                .reduce(KeyRanges.NONE, KeyRanges::union));
+    return shares.size() < enough
+        ? writers
+        : MapOutputs.distinct(
+            shares.keySet().stream()
+                .map(worker -> new PlanFragment.Host(worker, shares.get(worker).firstKey(0))));
   }
 
   static String newId() {

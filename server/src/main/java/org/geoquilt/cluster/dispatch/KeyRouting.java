@@ -3,6 +3,7 @@ package org.geoquilt.cluster.dispatch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.error.SqlException;
@@ -10,6 +11,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.routing.ReplicaLoad;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
@@ -62,6 +64,16 @@ final class KeyRouting {
   Division divide(KeyRanges ranges) {
     Terms terms = steady ? Terms.USUAL : new Terms(peers.loads(choosesFreely()), compactWeight);
     return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
+  }
+
+  /** Among all usable mirrors, contended or not, for work that is known to be large. */
+  Division spread(KeyRanges ranges) {
+    Function<String, ReplicaLoad> loads =
+        peers
+            .loads(choosesFreely())
+            .andThen(load -> new ReplicaLoad(load.backlog(), load.handicap(), false));
+    return ReplicaSelector.divide(
+        layout, ranges, peers.health().usable(), failed, new Terms(loads, compactWeight));
   }
 
   /** Among as few of some workers as can read the keys. */

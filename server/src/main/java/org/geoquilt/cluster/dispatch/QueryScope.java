@@ -215,7 +215,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final Map<String, KeyRanges> shares(KeyRanges ranges) {
-    return newRouting(isNarrow(ranges)).divide(ranges).shares();
+    return newRouting(isNarrow(ranges)).spread(ranges).shares();
   }
 
   /** The same in every query, so that a node keeps to a few peers, and another on every node. */

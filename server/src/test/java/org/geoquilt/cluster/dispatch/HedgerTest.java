@@ -8,6 +8,7 @@ import static org.geoquilt.cluster.dispatch.ScriptedWorkers.name;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,8 @@ import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.IncomingCall;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,8 +115,20 @@ class HedgerTest {
         });
 
     KeyRanges firstTile = KeyRanges.of(CELLS.get(0).firstKey(), CELLS.get(1).firstKey());
-    assertThat(DispatchTest.rows(query.delegate(firstTile, PLAN, name(0)))).containsExactly(0L);
+    Sort blocking = new Sort(PLAN, SortKey.ascending(List.of(0)), 1);
+    assertThat(DispatchTest.rows(query.delegate(firstTile, blocking, name(0)))).containsExactly(0L);
     assertThat(withdrawnBeforeTheEnd).isTrue();
+  }
+
+  @Test
+  void testSharesOfLargeWorkIgnoreContention() {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
+    try (GatewayScope mirrored = workers.newQuery()) {
+      WorkerLoad contended = new WorkerLoad(0, 1, false, true, 0, Set.of());
+      workers.layout.workers().forEach(each -> mirrored.dispatcher().peers().heardFrom(each, contended));
+
+      assertThat(mirrored.shares(KeyRanges.ALL)).hasSize(3);
+    }
   }
 
   @Test
