@@ -41,7 +41,7 @@ The second change is that a worker hedges its open questions to a peer as soon a
 ## A paused coordinator
 
 ZooKeeper's followers waited 4 s for a silent leader, and its client waits two thirds of the session, 6.7 s, for a silent server. A shorter session would show workers as down after every long collection.
-A time limit on requests would turn slow commits into doubtful ones. So followers now wait 1.5 s, and a client whose requests stall knocks at every server: a live one hangs up at once, and a paused one does not.
+A time limit on requests would turn slow commits into doubtful ones. So followers were made to wait 1.5 s, which was [taken back](bugs/slow-sync-costs-the-quorum.md), and a client whose requests stall knocks at every server: a live one hangs up at once, and a paused one does not.
 The client then sleeps for up to a second before it connects again, which cannot be configured. Without TLS, closing its socket did not wake its thread, which probably explains the 4.2 and 3.6 s; it is now sent a request as well.
 
 ## Cold workers
