@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.exchange.MapOutput.Span;

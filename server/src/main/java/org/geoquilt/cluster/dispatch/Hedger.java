@@ -17,7 +17,8 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 
 /**
  * Finds second workers for the attempts of one {@link Dispatch} that its {@link HedgingPolicy}
- * calls overdue or late, and finds the duplicates that are no longer needed. It belongs to the dispatch's thread.
+ * calls overdue or late, and finds the duplicates that are no longer needed. It belongs to the
+ * dispatch's thread.
  */
 final class Hedger {
   /** A worker is not asked for a sign of life on account of a task that is younger than this. */

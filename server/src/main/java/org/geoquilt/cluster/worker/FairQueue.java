@@ -415,7 +415,9 @@ final class FairQueue<T> {
     Entry<T> next =
         own.stream()
             .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
-            .min(Comparator.comparingDouble(each -> eldestIsDue ? (double) -each.query.cpuNanos : each.query.pass))
+            .min(
+                Comparator.comparingDouble(
+                    each -> eldestIsDue ? (double) -each.query.cpuNanos : each.query.pass))
             .orElseThrow();
     next.runsAsEldest = eldestIsDue;
     return next;

@@ -20,9 +20,9 @@ import java.util.stream.LongStream;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.rpc.IncomingCall;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
+import org.geoquilt.rpc.IncomingCall;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,7 +125,10 @@ class HedgerTest {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
     try (GatewayScope mirrored = workers.newQuery()) {
       WorkerLoad contended = new WorkerLoad(0, 1, false, true, 0, Set.of());
-      workers.layout.workers().forEach(each -> mirrored.dispatcher().peers().heardFrom(each, contended));
+      workers
+          .layout
+          .workers()
+          .forEach(each -> mirrored.dispatcher().peers().heardFrom(each, contended));
 
       assertThat(mirrored.shares(KeyRanges.ALL)).hasSize(3);
     }
