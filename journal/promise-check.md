@@ -7,6 +7,71 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 7491abcc and d9d7895c
+
+By a tester who wrote none of the code, after group commit, the workers' log, local merges, groups of mirrors, upserts and the read index had landed.
+The machine had six to ten times as much work as cores, and the histories' nodes ran with `-XX:TieredStopAtLevel=1`. **No run lost an acknowledged row or gave a wrong answer.** Two faults were found, (c) and (d), and neither was mended in those commits.
+
+The older checks store less than one load a second here, which hardly tries an epoch. So there is a new one, the *dense feed*:
+
+    faults/feed run DIR --seed N                            # every episode, in the seed's order
+    faults/feed run DIR --seed N --workers 7 --block-disks  # workers on ext4, which can hang and lose power
+    faults/feed spoil DIR                                   # spoils a record in nine ways; the judge must notice each
+
+Its 43 writers use four gateways. They send labelled, numbered and keyed loads, transactions on two tables, upserts, `MERGE` and corrections by id. Four pairs race for every label, number or key, and four writers
+add to shared counters. Each acknowledged load but a counter's is read back by id at another gateway. Every row names its attempt, so a stored attempt that was reported as refused would show.
+Readers hold snapshots for up to 45 s, and join the points to squares under changing filters. In run 113, the gateways logged 12,091 loads in 1,397 versions, and up to 32 in one.
+
+| run | commit | what | seed | faults | answers | loads stored | verdict |
+|--:|---|---|--:|--:|--:|--:|---|
+| 110 | 7491abcc | first history, `--seconds 420` | 9201 | 16 | 477 | 223 | passed. The time was up before its rolling restart |
+| 111 | 7491abcc | `faults/check --atlas`, four workers, upgraded from cab2c210, then a storm | 9202 | 17 | 4,019 | 175 | passed |
+| 112 | 7491abcc | `faults/check` | 9203 | 35 | 611 | 246 | no violation, but **cut short** for lack of time, in its third storm |
+| 113 | 7491abcc | dense feed, without `disk_hangs` and `move_is_interrupted`, and with no filter in the joins | 9204 | 19 | 14,161 | 12,090 | passed: (a), (b) |
+| 114 | 7491abcc | dense feed on ext4: three power losses of all workers; a hung, a wiped and a torn disk; a killed and an unheard sender | 9205 | 10 | 4,109 | 3,693 | passed. The judge noticed all nine spoilings |
+| 115 | d9d7895c | dense feed on ext4: restarts during two drains, a paused sender, a power loss, an old disk, two workers at once | 9206 | 11 | 4,176 | 3,268 | passed, but **too slow**: (c) |
+| 116 | d9d7895c | `faults/check --tls --backups`, with reused labels | 9207 | 4 | 509 | 148 | **failed**: (d). It was judged in its second episode, when two backups had been restored |
+| 117 | d9d7895c | `try-directly` | | | | | **cut short** after P39. 16 held; P32 and P36 failed, since they want refusals of what are now features, `ON CONFLICT` among them |
+| 118 | d9d7895c | dense feed: the committer is paused, killed, unheard and cut off | 9208 | 11 | 3,058 | 2,810 | passed |
+
+For the dense feed, the loads are those that were acknowledged.
+
+- (a) Two mistakes were the new check's own. Its first start crashed before any write. Its judge at first took the answer to `COMMIT` for a query's; that was mended while the run went on.
+- (b) I took `coordinator-1`'s gateway for the committer, since the manual said "the first, by name". The logs showed that `gateway-1` commits, as shorter names come first. So runs 113 to 115 harmed a sender,
+  by the episodes that are now named `sender_*`. Only run 118 aimed at the committer.
+- (c) Queries that were running when all workers lost power were sent to sandboxes, and were refused there for "too many tasks" again and again. Three lookups by id took 114 to 172 s,
+  with up to 1,992 retries, and a `MERGE` 158 s. Other queries were answered again after about 55 s. Two more workers were restarted meanwhile. The answers were right.
+- (d) Before any fault, a connected client's transfer got 57014, "connection to client lost". Another client of that gateway had hung up 0.8 s earlier, in a write to another table.
+  So one session seems to have got another's cancellation. `SnapshotPins` and `CombinedDraws` hand one caller's exception to all who wait, but I have not shown that either is the cause.
+- Only about 20 loads a second were reached, a tenth of Peak's. Healing took up to 108 s in `faults/check`, which says little on this machine.
+- Workers logged "wedged" for up to 5 s with no fault of their own, probably because they were starved. No query failed for it.
+
+| promises | verdict |
+|---|---|
+| P1, P3 to P8, P10 to P13, P17 to P28, P30, P31, P34, P36, P43 to P46, P51, P55, P56, P58, P59 | held in run 110 |
+| P33 | **broken** in run 116 |
+| P29, P77, P80 | held in runs 111 and 112. Run 111's Atlas answers are cab2c210's |
+| P48 | held for workers' empty and old disks, in runs 112 to 114 |
+| P2, P9, P14 to P16, P37 to P39 | held in run 117 |
+| the answer within 90 s | **missed** in run 115 |
+| all others up to P84 | no verdict. No run had `--large`, `--fieldwork`, a rolling restart or a forced recovery |
+
+### What the documents have newly promised
+
+| | promise | verdict |
+|---|---|---|
+| P85 | A load in an epoch has every guarantee of a load, and a duplicate key or a used label fails only its own load (feeds) | held in runs 113 to 115 |
+| P86 | A producer's number loads once, and `system.producers` is as of the snapshot (feeds) | held in the same runs. Skipped numbers, the limit of 10,000, `forget_producer` and backups were not checked |
+| P87 | If the committer dies or is silent, clients of other gateways only wait (feeds) | held in run 118 when it was killed or paused. When it was cut off, only the answers were judged, and they were right |
+| P88 | The workers' logs survive a power loss, and a torn or damaged record is copied from another replica (feeds) | held in runs 113 to 115 |
+| P89 | After any error but 08007 or a lost connection, nothing is stored (clients) | held for over 1,000 writes that got 58000 |
+| P90 | Conflicting upserts are run again, and each counts once (clients) | held for over 1,000 increments, by the values of `RETURNING`. The dense feed has no conflicting blocks |
+| P91 | Merges on workers, moves and repairs change no snapshot, old or new (storage) | held in runs 113 to 115 |
+| P92 | A lookup by id, at any gateway, sees every acknowledged load (sql; guarantees) | held for over 18,000 lookups |
+| P93 | Hedges, rollups and rims change no answer (dispatch; architecture) | no answer was wrong, but the records do not show which queries used them |
+| P94 | An acknowledged grant or policy holds, and a committed change has its audit record (privileges) | run 112 had no violation |
+| P95 | A tile on its last replica is repaired at once, a cutover pauses no load, and overload fails no writer | not timed. No write failed during a drain or a growth alone |
+
 ## At cf9ddddd and the commits after it
 
 By a tester who wrote none of the code, on eight cores of a machine with three times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.** The second history was not run.

@@ -14,7 +14,7 @@ from blackbox.wire import PATIENCE_SECONDS
 
 from .clients import Client, Feed
 
-SENDER, COMMITTER = GATEWAYS[0], GATEWAYS[-1]  # A gateway without a coordinator commits, if one is up.
+SENDER, COMMITTER = GATEWAYS[0], GATEWAYS[-1]  # The gateway with the shortest name commits.
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
     disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
     committer_is_unheard disk_hangs move_is_interrupted sender_is_killed sender_is_paused sender_is_cut_off sender_is_unheard""".split()
