@@ -318,7 +318,8 @@ public final class Catalog implements AutoCloseable {
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           Snapshot base = versions.load(head.value()).snapshot();
           CatalogChange change = decide.apply(base);
-          if (change.next().equals(base)) {
+          // An earlier format needs a commit even so, which gives its tables their change logs.
+          if (change.next().equals(base) && !NamespaceUpgrade.isNeededFor(base)) {
             return Optional.of(base);
           }
           return new CommitAttempt(entries, versions, head, change)

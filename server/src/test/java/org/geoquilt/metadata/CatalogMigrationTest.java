@@ -101,6 +101,19 @@ class CatalogMigrationTest {
     assertThat(catalog.latest().requireTable("rivers").geometry().giants()).isEqualTo(2);
   }
 
+  /** The fixture is the catalog of release 0.2 after one CREATE TABLE AS, with no key or view. */
+  @Test
+  void testPlainTablesGetChangeLogs(@TempDir Path directory) throws IOException {
+    new StoredRelease("release-0.2-plain").unpackInto(directory);
+    var stored = StoreCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP);
+    var stopped = Maps.filterKeys(stored, path -> !path.startsWith(CatalogEntries.ALIVE + "/"));
+    Catalog catalog = new Catalog(new MemoryEnsemble(stopped).connect());
+    catalog.create();
+
+    assertThat(catalog.latest().listedParts()).hasSize(1);
+    assertThat(catalog.latest().requireTable("plain").pending()).isEmpty();
+  }
+
   /** The one kind of entry that the fixture lacks, since only a lost race writes it. */
   @Test
   void aClaimedCutoverPriorityIsRead() {
