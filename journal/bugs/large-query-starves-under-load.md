@@ -24,6 +24,8 @@ When two clients with medium queries and a second large one joined in, the query
 | Second fix alone, on the cluster above with stops and no other clients | 10.0, 10.9, 9.0 s | 10.1, 8.8, 10.1 s |
 | All three, with stops and light clients; one noisy run each | 83 s | 62 s |
 
+The second pass of `faults/short` was then run once, unchanged, and passed with 2,754 answers checked. The margin was small: `spilled_places` took 171 s while a build and other tests shared its four cores, then 83 to 121 s with a hung disk, and 9 s at the end.
+
 **Wrong guesses.** The hedges were the first suspect. With only the second fix, the query starved just the same: 5 s of CPU in 153 s. No sign was found of readers that computed a shuffle again.
 Waiting longer before hedging a long task was not built, since it would add to the cost of every real pause.
 
