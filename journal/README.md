@@ -11,7 +11,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
   [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
-- **Running a query:** [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
+- **Running a query:** [a query's cost at its gateway](gateway-cost.md), [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
   [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
@@ -22,4 +22,4 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [group commit](group-commit.md), [producers](producers.md), [the index of ids](key-index.md), [upserts](upserts.md), [a bulk load's profile](load-profile.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md) and [their values](files-keep-their-values.md), [the COMMIT of a failed block](commit-of-a-failed-block.md), [the console](console.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [rights](rights.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
-- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [a third attack](third-attack.md).
+- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [a third attack](third-attack.md), and [one on feeds and rights](attack-on-feeds-and-rights.md).

@@ -37,6 +37,10 @@ Both runs of seed 5202 were cut at 480 s, before their last phase was judged.
 
 No write was lost, unseen, doubled or torn. Of 319 sampled answers, one was reported as wrong, and that was [the reference's fault](#a-wrong-guess-about-distances).
 
+**Then the worker got faster, and Peak got worse.** At d9f37060 a fresh cluster answered 14.4 queries a second against 21.6 and 18.2 for cab2c210, and on another machine 3.0 against 11.3 (seed 8311).
+Over 60 s it answered 2.5 (seed 9101). Two causes were found later: small loads were indexed before their commit, and [a window asked every worker](bugs/window-asks-every-worker.md).
+Since workers read all three of their shares, the script gives each a heap of 2 GiB, where the runs above had 1.
+
 ## The bottlenecks
 
 The workers' cores are full in every phase (12.0 of 12, 11.0 of 11, 15.1 of 15). The gateways use 4 to 7 cores and the coordinators 3 to 5, of 17 that they share with the client.

@@ -10,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongFunction;
 import org.geoquilt.catalog.NumberRun;
+import org.geoquilt.runtime.Checkpoint;
 
 /**
  * Flat combining for one node's draws from sequences. All who arrive during one compare-and-set of
@@ -47,7 +48,8 @@ final class CombinedDraws<S> {
       if (own.draw == null && own.failure == null) {
         List<Request> requests = new ArrayList<>();
         line.waiting.drainTo(requests);
-        serve(requests, drawing);
+        // Others wait for this draw, so it must not end with this caller's cancellation.
+        serve(requests, count -> Checkpoint.suspended(() -> drawing.apply(count)));
       }
     } finally {
       line.serving.unlock();

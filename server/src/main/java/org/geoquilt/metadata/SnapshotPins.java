@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.runtime.Checkpoint;
 
 /**
  * Hazard pointers: one node's pins, which the metadata store sees as one entry. It lists the
@@ -73,7 +74,12 @@ final class SnapshotPins {
     writing.lock();
     try {
       if (round.snapshot == null && round.failure == null) {
-        run(round);
+        // Others wait for this round, so it must not end with its leader's cancellation.
+        Checkpoint.suspended(
+            () -> {
+              run(round);
+              return null;
+            });
       }
     } finally {
       writing.unlock();

@@ -14,9 +14,27 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.NumberRun;
+import org.geoquilt.runtime.Checkpoint;
 import org.junit.jupiter.api.Test;
 
 class CombinedDrawsTest {
+  @Test
+  void testCancellationOfTheCallerDoesNotFailASharedDraw() {
+    Runnable cancelled =
+        () -> {
+          throw new IllegalStateException("cancelled");
+        };
+    LongFunction<SequenceCounters.Draw> counter =
+        wanted -> {
+          Checkpoint.pass();
+          return new SequenceCounters.Draw(new NumberRun(7, 1, wanted), true);
+        };
+    SequenceCounters.Draw draw =
+        Checkpoint.during(
+            cancelled, () -> new CombinedDraws<String>().draw("sequence", 1, counter));
+    assertThat(draw.numbers().first()).isEqualTo(7);
+  }
+
   /**
    * The counter gives at most 20 numbers at once, as a sequence does that keeps reaching its limit.
    */
