@@ -49,7 +49,7 @@ final class CombinedDraws<S> {
         List<Request> requests = new ArrayList<>();
         line.waiting.drainTo(requests);
         // Others wait for this draw, so it must not end with this caller's cancellation.
-        serve(requests, count -> Checkpoint.suspended(() -> drawing.apply(count)));
+        serve(requests, count -> Checkpoint.during(() -> {}, () -> drawing.apply(count)));
       }
     } finally {
       line.serving.unlock();

@@ -75,7 +75,8 @@ final class SnapshotPins {
     try {
       if (round.snapshot == null && round.failure == null) {
         // Others wait for this round, so it must not end with its leader's cancellation.
-        Checkpoint.suspended(
+        Checkpoint.during(
+            () -> {},
             () -> {
               run(round);
               return null;
