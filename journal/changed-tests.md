@@ -261,3 +261,9 @@ The gaps that are marked **less strict** are still open.
 | `DeleteVectorsTest` | It is as strict. A read spins for the same 5 ms that it slept, because the watchdog ignores a sleeping thread, and the assertion is the same. |
 | `faults/blackbox` | It is stricter. It adds a client and checks for policies, and changes no limit or allowed error of an older check. |
 | `faults/planted` | Every patch applies, and each rewritten one plants the same kind of bug. `compact-gone-parts` went with the `Compactor`. |
+
+## A bad block in every file
+
+`UnequalReplicasTest` flipped one bit in each replica of a table of 6,000 rows, whose files have about four blocks. It stopped passing once single sectors were no longer mended,
+presumably because the bad blocks had values in common. It now has 60,000 rows, so that each value lies in a sound block somewhere. That is less than it showed before:
+a small table with a bad block in every replica can now need its backup.

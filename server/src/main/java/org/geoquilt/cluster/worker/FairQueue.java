@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +28,8 @@ import org.geoquilt.runtime.AllocationMeter;
  *       back, with all that user's queries. The first milliseconds of a narrow query, such as a
  *       map's window, pass all others at once, in an express lane that gets at most half the time.
  *   <li>Among long queries, users get equal time, by start-time fair queueing. A user's time goes
- *       to each query in inverse proportion to what it has had. But the query that has had most
- *       gets at least a third, or a stream of newcomers would starve it.
+ *       to each query in inverse proportion to what it has had. But the eldest query gets at least
+ *       a third, or a stream of newcomers would starve it.
  * </ul>
  *
  * <p>Admission is only a preference for work that is ready, never a wait for work that is not. So
@@ -65,6 +64,9 @@ final class FairQueue<T> {
 
   /** The time that a user's other long queries get for each unit reserved for the eldest. */
   private static final int OTHERS_PER_ELDEST = 2;
+
+  /** A query that began this much later than another cannot shut it out by being larger. */
+  private static final long SENIORITY = Duration.ofSeconds(10).toNanos();
 
   /** Long queries run in slices of this length, and can save up no more than one. */
   private static final long SLICE = Duration.ofMillis(5).toNanos();
@@ -108,13 +110,14 @@ final class FairQueue<T> {
 
     double queryClock;
 
-    /** The time that is owed to the user's eldest long query, the one that has had most. */
+    /** The time that is owed to the user's eldest long query. */
     long eldestCredit;
   }
 
   private static final class Query {
     int tasks;
     long cpuNanos;
+    long began = Long.MAX_VALUE;
     boolean isLong;
     double pass;
 
@@ -197,6 +200,7 @@ final class FairQueue<T> {
     }
     Query query = queries.computeIfAbsent(claim.query(), _ -> new Query());
     query.cpuNanos = Math.max(query.cpuNanos, claim.queryCpuNanos());
+    query.began = Math.min(query.began, now - claim.queryAgeNanos());
     query.isLong |= query.cpuNanos > longAfter();
     query.sentByGateway |= !claim.delegated();
     query.tasks++;
@@ -401,7 +405,7 @@ final class FairQueue<T> {
 
   /**
    * When memory is tight, large queries that all went on growing would all fail. So only the
-   * largest runs, and the others wait until it has ended.
+   * largest of the senior ones runs, and the others wait until it has ended.
    */
   private Entry<T> nextLong(User user) {
     List<Entry<T>> own =
@@ -409,15 +413,14 @@ final class FairQueue<T> {
             ready.stream()
                 .filter(each -> each.user.equals(user) && each.query.isLong && !isHeldBack(each))
                 .toList());
-    Entry<T> largest =
-        memory.isTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
+    Entry<T> largest = memory.isTight() ? largestSenior(own) : null;
     boolean eldestIsDue = user.eldestCredit > 0;
     Entry<T> next =
         own.stream()
             .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
             .min(
                 Comparator.comparingDouble(
-                    each -> eldestIsDue ? (double) -each.query.cpuNanos : each.query.pass))
+                    each -> eldestIsDue ? (double) each.query.began : each.query.pass))
             .orElseThrow();
     next.runsAsEldest = eldestIsDue;
     return next;
@@ -434,6 +437,19 @@ final class FairQueue<T> {
                 .sorted(Comparator.comparingLong(each -> -each.greedyBytes))
                 .limit(MOST_GREEDY))
         .toList();
+  }
+
+  private Entry<T> largestSenior(List<Entry<T>> tasks) {
+    long first =
+        tasks.stream()
+            .filter(this::isLarge)
+            .mapToLong(each -> each.query.began)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return tasks.stream()
+        .filter(each -> each.query.began - SENIORITY < first)
+        .max(Comparator.comparingLong(this::reserved))
+        .orElseThrow();
   }
 
   private boolean isLarge(Entry<T> entry) {

@@ -1,5 +1,5 @@
 // The cluster's tiles on the map. A tile that is short of replicas has a red edge.
-import { HOT, along, ofWorker } from "./colours.js";
+import { HOT, along, distinct } from "./colours.js";
 import { byId, choice, element, swatch } from "./dom.js";
 import { compact, naturally } from "./format.js";
 import { addShapes, extentOf, feature, legend, rampKey } from "./map.js";
@@ -24,16 +24,15 @@ const showTiles = addShapes("quilt", "quilt", [
 let mode = "off";
 let tiles = [];
 
-const firstReplica = (tile) => tile.replicas.split(",")[0];
-
 export const isShort = (tile) => tile.healthy_replicas < tile.replicas.split(",").length;
 
 function byWorker(placed) {
-  const workers = [...new Set(tiles.map(firstReplica))].sort(naturally);
-  const keys = workers.slice(0, MAX_KEYS).map((name) => element("span", {}, swatch(ofWorker(name)), name));
-  const more = workers.length > MAX_KEYS ? [`and ${workers.length - MAX_KEYS} more`] : [];
-  legend("quilt", "Tiles by first replica", element("div", { className: "keys" }, ...keys, ...more));
-  return placed.map((tile) => ofWorker(firstReplica(tile)));
+  const sets = [...new Set(tiles.map((tile) => tile.replicas))].sort(naturally);
+  const colours = new Map(sets.map((set, at) => [set, distinct(at)]));
+  const keys = sets.slice(0, MAX_KEYS).map((set) => element("span", {}, swatch(colours.get(set)), set.replaceAll(",", ", ")));
+  const more = sets.length > MAX_KEYS ? [`and ${sets.length - MAX_KEYS} more`] : [];
+  legend("quilt", "Tiles by their workers", element("div", { className: "keys" }, ...keys, ...more));
+  return placed.map((tile) => colours.get(tile.replicas));
 }
 
 function byHeat(heats) {

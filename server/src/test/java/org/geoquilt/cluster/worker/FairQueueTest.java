@@ -181,6 +181,17 @@ class FairQueueTest {
   }
 
   @Test
+  void testLargerNewcomersDoNotShutOutTheEldest() {
+    Job eldest = submit("a", ENDLESS, false, FairQueue.MOST_LONG);
+    eldest.reserved = 100_000;
+    now += 20_000 * MILLI;
+    submit("a", ENDLESS, false, 5 * FairQueue.MOST_LONG).reserved = 500_000;
+    memory.reserve("both").resize(600_000);
+    run(1000);
+    assertThat(eldest.had).isGreaterThan(300);
+  }
+
+  @Test
   void noLoadOfOneUserHoldsUpAnother() {
     for (int cost : new int[] {1, 20, 200, 900, ENDLESS}) {
       for (boolean narrow : new boolean[] {false, true}) {
