@@ -82,7 +82,7 @@ public record AuditEvent(
 
   CatalogProto.AuditPage.Event message() {
     return CatalogProto.AuditPage.Event.newBuilder()
-        .setKind(CatalogProto.AuditPage.Kind.valueOf("KIND_" + kind))
+        .setKind(storedKind(kind))
         .setUser(user)
         .setRole(role)
         .setAction(action)
@@ -94,9 +94,19 @@ public record AuditEvent(
         .build();
   }
 
+  private static CatalogProto.AuditPage.Kind storedKind(Kind kind) {
+    return switch (kind) {
+      case LOGIN -> CatalogProto.AuditPage.Kind.KIND_LOGIN;
+      case SCHEMA -> CatalogProto.AuditPage.Kind.KIND_SCHEMA;
+      case RIGHTS -> CatalogProto.AuditPage.Kind.KIND_RIGHTS;
+      case DATA -> CatalogProto.AuditPage.Kind.KIND_DATA;
+      case READ -> CatalogProto.AuditPage.Kind.KIND_READ;
+    };
+  }
+
   static AuditEvent of(CatalogProto.AuditPage.Event stored) {
     return new AuditEvent(
-        ProtectionMessages.constant(Kind.class, stored.getKind()),
+        ProtectionMessages.constant(Kind.values(), AuditEvent::storedKind, stored.getKind()),
         stored.getUser(),
         stored.getRole(),
         stored.getAction(),

@@ -1,8 +1,9 @@
 package org.geoquilt.metadata;
 
-import com.google.common.base.Enums;
 import com.google.common.collect.Lists;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.function.Function;
 import org.geoquilt.catalog.DefaultGrant;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.ObjectClass;
@@ -20,16 +21,51 @@ final class ProtectionMessages {
         .addAllGrants(Lists.transform(protection.grants(), ProtectionMessages::message))
         .addAllWaived(protection.waived().stream().map(ProtectionMessages::message).toList())
         .addAllPolicies(Lists.transform(protection.policies(), ProtectionMessages::message))
-        .addAllOptions(
-            protection.options().stream()
-                .map(each -> CatalogProto.Protection.Option.valueOf("OPTION_" + each))
-                .toList())
+        .addAllOptions(protection.options().stream().map(ProtectionMessages::message).toList())
         .addAllDefaults(Lists.transform(protection.defaults(), ProtectionMessages::message))
         .build();
   }
 
   private static CatalogProto.Protection.Privilege message(Privilege privilege) {
-    return CatalogProto.Protection.Privilege.valueOf("PRIVILEGE_" + privilege);
+    return switch (privilege) {
+      case INSERT -> CatalogProto.Protection.Privilege.PRIVILEGE_INSERT;
+      case SELECT -> CatalogProto.Protection.Privilege.PRIVILEGE_SELECT;
+      case UPDATE -> CatalogProto.Protection.Privilege.PRIVILEGE_UPDATE;
+      case DELETE -> CatalogProto.Protection.Privilege.PRIVILEGE_DELETE;
+      case TRUNCATE -> CatalogProto.Protection.Privilege.PRIVILEGE_TRUNCATE;
+      case REFERENCES -> CatalogProto.Protection.Privilege.PRIVILEGE_REFERENCES;
+      case TRIGGER -> CatalogProto.Protection.Privilege.PRIVILEGE_TRIGGER;
+      case USAGE -> CatalogProto.Protection.Privilege.PRIVILEGE_USAGE;
+      case CREATE -> CatalogProto.Protection.Privilege.PRIVILEGE_CREATE;
+    };
+  }
+
+  private static CatalogProto.Protection.Option message(Protection.Option option) {
+    return switch (option) {
+      case ROW_SECURITY -> CatalogProto.Protection.Option.OPTION_ROW_SECURITY;
+      case FORCE_ROW_SECURITY -> CatalogProto.Protection.Option.OPTION_FORCE_ROW_SECURITY;
+      case SECURITY_BARRIER -> CatalogProto.Protection.Option.OPTION_SECURITY_BARRIER;
+      case SECURITY_INVOKER -> CatalogProto.Protection.Option.OPTION_SECURITY_INVOKER;
+      case AUDIT_READS -> CatalogProto.Protection.Option.OPTION_AUDIT_READS;
+    };
+  }
+
+  private static CatalogProto.Protection.Command message(Policy.Command command) {
+    return switch (command) {
+      case ALL -> CatalogProto.Protection.Command.COMMAND_ALL;
+      case SELECT -> CatalogProto.Protection.Command.COMMAND_SELECT;
+      case INSERT -> CatalogProto.Protection.Command.COMMAND_INSERT;
+      case UPDATE -> CatalogProto.Protection.Command.COMMAND_UPDATE;
+      case DELETE -> CatalogProto.Protection.Command.COMMAND_DELETE;
+    };
+  }
+
+  private static CatalogProto.Protection.Objects message(ObjectClass objects) {
+    return switch (objects) {
+      case TABLE -> CatalogProto.Protection.Objects.OBJECTS_TABLE;
+      case SEQUENCE -> CatalogProto.Protection.Objects.OBJECTS_SEQUENCE;
+      case SCHEMA -> CatalogProto.Protection.Objects.OBJECTS_SCHEMA;
+    };
   }
 
   private static CatalogProto.Protection.Grant message(Grant grant) {
@@ -45,7 +81,7 @@ final class ProtectionMessages {
   private static CatalogProto.Protection.Policy message(Policy policy) {
     return CatalogProto.Protection.Policy.newBuilder()
         .setName(policy.name())
-        .setCommand(CatalogProto.Protection.Command.valueOf("COMMAND_" + policy.command()))
+        .setCommand(message(policy.command()))
         .setPermissive(policy.permissive())
         .addAllRoles(policy.roles())
         .setUsing(policy.using())
@@ -57,7 +93,7 @@ final class ProtectionMessages {
   private static CatalogProto.Protection.DefaultGrant message(DefaultGrant grant) {
     return CatalogProto.Protection.DefaultGrant.newBuilder()
         .setCreator(grant.creator())
-        .setObjects(CatalogProto.Protection.Objects.valueOf("OBJECTS_" + grant.objects()))
+        .setObjects(message(grant.objects()))
         .setEverywhere(grant.everywhere())
         .setGrant(message(grant.grant()))
         .build();
@@ -67,11 +103,14 @@ final class ProtectionMessages {
     return new Protection(
         Lists.transform(stored.getGrantsList(), ProtectionMessages::grant),
         Set.copyOf(
-            Lists.transform(stored.getWaivedList(), each -> constant(Privilege.class, each))),
+            Lists.transform(
+                stored.getWaivedList(),
+                each -> constant(Privilege.values(), ProtectionMessages::message, each))),
         Lists.transform(stored.getPoliciesList(), ProtectionMessages::policy),
         Set.copyOf(
             Lists.transform(
-                stored.getOptionsList(), each -> constant(Protection.Option.class, each))),
+                stored.getOptionsList(),
+                each -> constant(Protection.Option.values(), ProtectionMessages::message, each))),
         Lists.transform(stored.getDefaultsList(), ProtectionMessages::defaultGrant));
   }
 
@@ -79,7 +118,7 @@ final class ProtectionMessages {
     return new Grant(
         stored.getGrantee(),
         stored.getGrantor(),
-        constant(Privilege.class, stored.getPrivilege()),
+        constant(Privilege.values(), ProtectionMessages::message, stored.getPrivilege()),
         stored.getColumn(),
         stored.getGrantable());
   }
@@ -87,7 +126,7 @@ final class ProtectionMessages {
   private static Policy policy(CatalogProto.Protection.Policy stored) {
     return new Policy(
         stored.getName(),
-        constant(Policy.Command.class, stored.getCommand()),
+        constant(Policy.Command.values(), ProtectionMessages::message, stored.getCommand()),
         stored.getPermissive(),
         stored.getRolesList(),
         stored.getUsing(),
@@ -98,15 +137,16 @@ final class ProtectionMessages {
   private static DefaultGrant defaultGrant(CatalogProto.Protection.DefaultGrant stored) {
     return new DefaultGrant(
         stored.getCreator(),
-        constant(ObjectClass.class, stored.getObjects()),
+        constant(ObjectClass.values(), ProtectionMessages::message, stored.getObjects()),
         stored.getEverywhere(),
         grant(stored.getGrant()));
   }
 
-  /** A stored constant has the name of ours, after a prefix of one word. */
-  static <E extends Enum<E>> E constant(Class<E> type, Enum<?> stored) {
-    return Enums.getIfPresent(type, stored.name().substring(stored.name().indexOf('_') + 1))
-        .toJavaUtil()
+  /** Returns the one of our constants that is stored as this. */
+  static <E> E constant(E[] ours, Function<E, Enum<?>> storing, Enum<?> stored) {
+    return Arrays.stream(ours)
+        .filter(each -> storing.apply(each).equals(stored))
+        .findFirst()
         .orElseThrow(() -> EntryFormat.unknown("a grant, a policy or an audit record"));
   }
 }
