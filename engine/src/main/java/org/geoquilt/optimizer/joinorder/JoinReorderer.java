@@ -15,6 +15,12 @@ public final class JoinReorderer {
   /** Planning tries each relation as the root; beyond this many, only the largest. */
   private static final int MOST_ROOTS = 8;
 
+  /**
+   * Both orders of a cross join cost the same but for rounding, which must not decide that the
+   * larger table is broadcast.
+   */
+  private static final double CLEARLY_LESS = 1 - 1e-9;
+
   private final CardinalityEstimator estimates;
 
   /**
@@ -49,7 +55,7 @@ public final class JoinReorderer {
                 .thenComparingDouble(relation -> -relation.rows()))
         .limit(MOST_ROOTS)
         .map(root -> new JoinTree(graph).from(root))
-        .reduce((best, next) -> next.cost() < best.cost() ? next : best)
+        .reduce((best, next) -> next.cost() < best.cost() * CLEARLY_LESS ? next : best)
         .orElseThrow()
         .plan();
   }
