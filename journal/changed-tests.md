@@ -230,7 +230,7 @@ The rule for cuts, the dropping of rows with their tombstones, and the change of
 ## Layers, epochs and joint cutovers
 
 A reviewer who wrote none of Geoquilt read the changes to the tests below between d9f37060 and 7441dfb4. Every verdict comes from reading; no test and no planted bug was run.
-The gaps that are marked **less strict** are still open.
+The last section says which of the gaps that are marked **less strict** have been closed.
 
 ### The simulation
 
@@ -264,6 +264,13 @@ The gaps that are marked **less strict** are still open.
 
 ## A bad block in every file
 
-`UnequalReplicasTest` flipped one bit in each replica of a table of 6,000 rows, whose files have about four blocks. It stopped passing once single sectors were no longer mended,
-presumably because the bad blocks had values in common. It now has 60,000 rows, so that each value lies in a sound block somewhere. That is less than it showed before:
-a small table with a bad block in every replica can now need its backup.
+`UnequalReplicasTest` flips one bit in each replica of a table of 6,000 rows. When it stopped passing, its table was made ten times as large, on the guess that the bad blocks had values in common.
+That guess was wrong, and the change hid [a bug](bugs/salvage-needs-id-and-place-together.md). The test has its 6,000 rows again.
+
+## The gaps above that have been closed
+
+- The referee counts a part's copies among a tile's three owners alone, in `checkQuorums` and in `checkNothingIsLost`.
+- `DecisionsTest.testTakerKeepsWhatAMoveHasCopied` shows what `HealingTest` no longer did: without the move's target, the copy would be collected.
+- `SalvageTest` trims again before it looks for the corrupt files.
+- `whateverLongValuesLoseWhatComesBackIsRight` is back, in `RandomSalvageTest`, with the same damage.
+- `SalvageTest`, unequal files: the old place of the bad byte was tried again, and does need the mending of sectors. Its block (bytes 655,360 to 720,896) has all the offsets of the long texts, and the peer's bad block has the first third of those texts.

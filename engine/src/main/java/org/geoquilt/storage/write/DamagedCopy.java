@@ -2,11 +2,10 @@ package org.geoquilt.storage.write;
 
 import static org.geoquilt.storage.Segment.RUN_ROWS;
 
-import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
@@ -24,14 +23,14 @@ final class DamagedCopy {
   static final int UNKNOWN = -2;
 
   final SegmentFile file;
-  private final Supplier<Optional<MergeOrder>> inferredIds;
+  private final IntFunction<Optional<Long>> inferId;
 
-  /** The function is asked, once, if an id lies in a bad block. */
-  DamagedCopy(SegmentFile file, Function<SegmentFile, Optional<MergeOrder>> inferIds) {
+  /** The function is asked for the id of a row, if that lies in a bad block. */
+  DamagedCopy(SegmentFile file, IntFunction<Optional<Long>> inferId) {
 
     this.file = file;
 
-    inferredIds = Suppliers.memoize(() -> inferIds.apply(file));
+    this.inferId = inferId;
   }
 
   /** Whether two files of one table have the same rows wherever both cover. */
@@ -55,7 +54,7 @@ final class DamagedCopy {
   }
 
   Optional<Long> rowId(int row) {
-    return tryRead(() -> file.rowId(row)).or(() -> inferredIds.get().map(ids -> ids.get(row)));
+    return tryRead(() -> file.rowId(row)).or(() -> inferId.apply(row));
   }
 
   int runs() {

@@ -10,6 +10,7 @@ import static org.geoquilt.storage.format.SegmentFields.MIN_X;
 import static org.geoquilt.storage.format.SegmentFields.MIN_Y;
 import static org.geoquilt.storage.write.DamagedCopy.tryRead;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -20,8 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
@@ -39,7 +41,8 @@ import org.geoquilt.storage.format.SegmentFile;
  *
  * <p>Rows are matched by their ids. Where a file's ids are bad they are inferred: it holds just the
  * rows that are present in its coverage, in a known order. So if the files of the same versions
- * together show as many such rows as it has, then those are its rows.
+ * together show as many such rows as it has, then those are its rows. Failing that, a {@link
+ * RowAlignment} finds them by their positions.
  */
 public final class SegmentMender implements AutoCloseable {
   private record Sighting(long homeKey, long rowId, SegmentFile file, int row) {}
@@ -61,11 +64,27 @@ public final class SegmentMender implements AutoCloseable {
     this.scratch = scratch;
     files = new ArrayList<>(others);
     files.removeIf(file -> !mayHaveRowsOf(damaged, file));
-    Function<SegmentFile, DamagedCopy> copy = file -> new DamagedCopy(file, this::inferIds);
-    own = copy.apply(damaged);
-    rows = new MendedRows(own, files.stream().map(copy).toList());
+    own = open(damaged);
+    rows = new MendedRows(own, files.stream().map(this::open).toList());
     files.add(damaged);
     runBounds = damaged.onlyPoints() ? null : tryRead(damaged::runBounds).orElse(null);
+  }
+
+  private DamagedCopy open(SegmentFile file) {
+    Supplier<Optional<MergeOrder>> inferred = Suppliers.memoize(() -> inferIds(file));
+    Supplier<RowAlignment> aligned = Suppliers.memoize(() -> new RowAlignment(withReplicas(file)));
+    return new DamagedCopy(
+        file, row -> inferred.get().map(ids -> ids.get(row)).or(() -> aligned.get().rowId(row)));
+  }
+
+  /** The file, and then the others that have the same rows at some of its keys. */
+  private List<SegmentFile> withReplicas(SegmentFile target) {
+    return Stream.concat(
+            Stream.of(target),
+            files.stream()
+                .filter(file -> file != target && DamagedCopy.haveSameRows(file, target))
+                .filter(file -> file.coverage().intersects(target.coverage())))
+        .toList();
   }
 
   /** A row has the same id and values in a load's segment and in all that were merged from it. */
@@ -161,12 +180,7 @@ public final class SegmentMender implements AutoCloseable {
     Queue<Sighting> next =
         new PriorityQueue<>(
             Comparator.comparingLong(Sighting::homeKey).thenComparingLong(Sighting::rowId));
-    files.stream()
-        .filter(
-            file ->
-                DamagedCopy.haveSameRows(file, target)
-                    && file.coverage().intersects(target.coverage()))
-        .forEach(file -> firstSighting(file, 0, target).ifPresent(next::add));
+    withReplicas(target).forEach(file -> firstSighting(file, 0, target).ifPresent(next::add));
     spilled.add(new ScratchFile(scratch));
     SpillStream ids = new SpillStream(spilled.getLast());
     for (Sighting last = null; !next.isEmpty(); ) {

@@ -1,22 +1,22 @@
 package org.geoquilt.optimizer.joinorder;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.optimizer.cost.CardinalityEstimator;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.catalog.Part;
-import org.geoquilt.plan.JoinKind;
-import org.geoquilt.tiling.Layout;
-import org.geoquilt.plan.Join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 
 class JoinReordererTest {

@@ -59,6 +59,18 @@ public record RandomRows(List<Object[]> values, long[] ids, List<Presence> prese
     return new RandomRows(values, ids, presences);
   }
 
+  /** A few rows with long texts, shapes and fragments. */
+  static RandomRows ofLongValues(Random random, int count) {
+    RandomRows rows = of(random, count, 0, true);
+    for (int row = 0; row < rows.ids.length; row++) {
+      Geometry ring = Geometries.point(row, random.nextDouble(), 4326).buffer(5, 300);
+      rows.values.get(row)[3] = random.longs(1000).boxed().toList().toString();
+      rows.values.get(row)[SCHEMA.tiled()] = ring;
+      rows.presences.set(row, Presence.of(ring, row, 8, 16));
+    }
+    return rows;
+  }
+
   private static Geometry geometry(Random random, boolean onlyPoints) {
     Point point = Geometries.point(random.nextInt(40) / 2.0 - 10, random.nextDouble(-10, 10), 4326);
     return switch (random.nextInt(onlyPoints ? 3 : 5)) {

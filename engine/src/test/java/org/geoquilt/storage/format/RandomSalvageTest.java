@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -81,6 +83,44 @@ class RandomSalvageTest extends DamagedReplicas {
     }
 
     salvage(rows);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whateverLongValuesLoseWhatComesBackIsRight(int seed) throws IOException {
+    Random random = new Random(seed);
+    RandomRows rows = RandomRows.ofLongValues(random, 3);
+    List<Fragment> fragments = rows.presences().getFirst().fragments();
+    place(rows, tile -> fragments.get(tile * fragments.size() / (TILES + 1)).cell().firstKey());
+    for (int worker = 0; worker < WORKERS; worker++) {
+      BlobPacking blob = descriptor(worker).blobs().get(SegmentFields.FRAGMENTS);
+      long first = Math.ceilDiv(blob.offset(), SECTOR);
+      long end = (blob.offset() + blob.starts().greatest()) / SECTOR;
+      for (int bad = random.nextInt(1, 30); bad > 0; bad--) {
+        overwrite(worker, first + random.nextInt((int) (end - first)), random);
+      }
+    }
+
+    salvage(rows);
+  }
+
+  /** The first has lost ids and the next two places, so no file shows both for their rows. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void testRowsAreMatchedByPosition(int seed) throws IOException {
+    RandomRows rows = RandomRows.of(new Random(seed), 30_000, 0, true);
+    long[] keys = rows.presences().stream().mapToLong(Presence::homeKey).sorted().toArray();
+    place(rows, tile -> keys[tile * keys.length / (TILES + 1)]);
+    for (int worker = 0; worker < WORKERS; worker++) {
+      int field = worker == 0 ? SegmentFields.ROW_ID : SegmentFields.MIN_Y;
+      spoil(
+          worker,
+          worker < 3
+              ? descriptor(worker).numbers().get(field).offset()
+              : middleOfBlob(worker, SegmentFields.objects(3)));
+    }
+
+    assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
   }
 
   /** As in a cluster of three workers. */

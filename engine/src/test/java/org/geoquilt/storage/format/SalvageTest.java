@@ -48,12 +48,15 @@ class SalvageTest {
   void noCorruptFileIsLostToAnotherOrToARepairOfOtherKeys() throws IOException {
     add(some);
     add(KeyRanges.ALL.minus(some));
+    ChangeLog log = TestLayers.logOf(PART.getFirst());
+    TestLayers.checkpoint(store, log);
     for (Path file : files()) {
       flip(file, 100);
     }
     store.scrub(() -> {});
     assertThat(files()).hasSize(2).allMatch(file -> file.toString().endsWith(".corrupt"));
 
+    store.layers().keepOnly(log.storage(), some, () -> true);
     add(some);
     Path kept = directory.resolve(store.inventory(0).damaged().keySet().iterator().next());
     assertThat(files()).hasSize(2).contains(kept);
@@ -162,7 +165,7 @@ class SalvageTest {
 
   private List<Path> files() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
+      return files.filter(file -> !file.toString().endsWith(".layers")).toList();
     }
   }
 

@@ -164,7 +164,7 @@ final class Referee {
             before.layout().touching(keys).stream()
                 .anyMatch(old -> !owners(old).containsAll(owners(tile)));
         if (moved || parts.get(part) > before.version()) {
-          long copies = copies(part, tile, SimulatedWorker::promised);
+          long copies = copies(part, tile, owners(tile), SimulatedWorker::promised);
           require(copies >= 2, "a tile was entrusted to fewer than two replicas");
         }
       }
@@ -176,9 +176,10 @@ final class Referee {
   }
 
   /** How many of a tile's replicas have its share of the part; one without a disk counts. */
-  private long copies(PartRef part, Tile tile, Function<SimulatedWorker, Disk> disks) {
+  private long copies(
+      PartRef part, Tile tile, List<String> replicas, Function<SimulatedWorker, Disk> disks) {
     KeyRanges keys = KeyRanges.of(tile.cell()).intersection(part.footprint());
-    return tile.replicas().stream()
+    return replicas.stream()
         .map(workers::get)
         .map(disks)
         .filter(
@@ -192,7 +193,8 @@ final class Referee {
   void checkNothingIsLost() {
     for (PartRef part : parts.keySet()) {
       for (Tile tile : head.layout().touching(part.footprint())) {
-        long copies = copies(part, tile, worker -> worker == victim ? null : worker.disk());
+        long copies =
+            copies(part, tile, owners(tile), worker -> worker == victim ? null : worker.disk());
         require(copies >= 2, "a copy that was counted on has been thrown away");
       }
     }
