@@ -1,10 +1,13 @@
 package org.geoquilt.cli;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -20,6 +23,7 @@ import org.geoquilt.client.load.GatewayFailover;
 import org.geoquilt.client.load.LoadProgress;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.source.SourceResolver;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.type.Geometries;
 import picocli.CommandLine.Command;
@@ -33,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "load",
     description = {
-      "Load GeoParquet, CSV, GeoJSON or FlatGeobuf files into a table, all or nothing.",
+      "Load Shapefile, GeoPackage, GeoParquet, CSV, GeoJSON or FlatGeobuf files into a table, all or nothing.",
       "A new table gets the files' columns, and their geometry as geom. CSV needs a header, and WKT"
           + " or a longitude and a latitude; it may be separated by tabs or semicolons, and end in .gz."
     },
@@ -63,8 +67,9 @@ final class LoadCommand implements Callable<Integer> {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "Of any formats, or a folder of them.")
-  List<Path> files;
+      description =
+          "A file, a zip archive, a folder, s3://BUCKET/KEY or PREFIX, or - for standard input.")
+  List<String> files;
 
   /**
    * Gains a swap in which no reader sees the table empty; that was not measured against a TRUNCATE
@@ -121,19 +126,31 @@ final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     requireConsistentOptions();
-    FileLoad load = load();
+    try (SourceResolver sources =
+        new SourceResolver(System.getenv(), System.in, LoadReport::note)) {
+      return run(load(reading.open(files, sources)));
+    }
+  }
+
+  private int run(FileLoad load) throws IOException, SQLException, InterruptedException {
     LoadReport report = new LoadReport(load.label(), table);
     load.files().forEach(report::remarks);
     if (isBulk()) {
       return loadInBulk(load, report);
     }
     FileLoad.Outcome outcome;
+    SQLWarning notices;
     try (Connection connection = target.server().open(APPLICATION);
         RowBar progress = new RowBar()) {
       outcome = load.run(connection, progress);
+      notices = outcome instanceof FileLoad.Loaded ? connection.getWarnings() : null;
+    }
+    for (; notices != null; notices = notices.getNextWarning()) {
+      LoadReport.note(notices.getMessage());
     }
     if (outcome instanceof FileLoad.Loaded loaded) {
       report.created(loaded.created());
+      report.altered(loaded.alterations());
     }
     int code = report.of(outcome);
     if (outcome instanceof FileLoad.Loaded loaded) {
@@ -186,6 +203,10 @@ final class LoadCommand implements Callable<Integer> {
     try (RowBar progress = new RowBar()) {
       if (share.machines == 1) {
         report.created(load.createTable(connection, progress));
+        // Here a change is committed before the rows, so it is made only on request.
+        if (reading.addColumns) {
+          report.altered(load.alterTable(connection, progress));
+        }
       }
       return load.source(connection, writers, share.machines);
     }
@@ -204,10 +225,13 @@ final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private FileLoad load() throws IOException {
-    List<InputFile> inputs = reading.open(files);
-    for (Path file : inputs.stream().map(InputFile::path).toList()) {
-      if (rejects != null && Files.exists(rejects) && Files.isSameFile(rejects, file)) {
+  private FileLoad load(List<InputFile> inputs) throws IOException {
+    for (String input : Iterables.concat(files, Lists.transform(inputs, InputFile::name))) {
+      Path file = Path.of(input);
+      if (rejects != null
+          && Files.exists(rejects)
+          && Files.exists(file)
+          && Files.isSameFile(rejects, file)) {
         throw new IllegalArgumentException("--rejects would overwrite " + file);
       }
     }

@@ -15,8 +15,17 @@ record LoadReport(String label, String table) {
   }
 
   void remarks(InputFile file) {
-    file.remarks()
-        .forEach(remark -> System.err.println("geoquilt: note: " + file.path() + ": " + remark));
+    file.remarks().forEach(remark -> note(file.name() + ": " + remark));
+  }
+
+  static void note(String text) {
+    System.err.println("geoquilt: note: " + text);
+  }
+
+  void altered(List<String> actions) {
+    if (!actions.isEmpty()) {
+      System.out.printf("Changed %s: %s.%n", table, String.join(", ", actions));
+    }
   }
 
   /** The files are null if none were asked for. */

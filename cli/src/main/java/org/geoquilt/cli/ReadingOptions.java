@@ -1,15 +1,17 @@
 package org.geoquilt.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.geoquilt.client.load.DateStyles;
 import org.geoquilt.client.read.DecimalMark;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
-import org.geoquilt.client.read.Partitions;
+import org.geoquilt.client.read.TextEncodings;
 import org.geoquilt.client.read.ValueOptions;
+import org.geoquilt.client.source.SourceResolver;
 import org.geoquilt.data.type.DateOrder;
 import picocli.CommandLine.Option;
 
@@ -45,6 +47,30 @@ final class ReadingOptions {
       names = "--no-partition-keys",
       description = "Make no columns of folders such as year=2020.")
   boolean noPartitionKeys;
+
+  @Option(
+      names = "--layer",
+      paramLabel = "NAME",
+      description = "The layer of a GeoPackage, or the file to take from an archive or a folder.")
+  String layer;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description =
+          "Of CSV, and of a Shapefile without a .cpg, such as LATIN1. Default: PGCLIENTENCODING, or else UTF8.")
+  String encoding;
+
+  /**
+   * Gains a load of files whose fields differ from the table's columns in both directions. Off by
+   * default because that is also how a renamed field or a wrong file looks. Turn it on when the
+   * source has really changed its fields. See journal/files-as-they-come.md.
+   */
+  @Option(
+      names = "--add-columns",
+      description =
+          "Add the fields that the table lacks, even if the files lack some of its columns.")
+  boolean addColumns;
 
   @Option(
       names = "--header-line",
@@ -90,17 +116,37 @@ final class ReadingOptions {
       description = "Round or cut a value that its column cannot hold exactly, as COPY does.")
   boolean round;
 
-  /** The files, with each folder replaced by the files in it. */
-  List<InputFile> open(List<Path> paths) throws IOException {
+  /** Returns the files, with each folder or archive replaced by the files in it. */
+  List<InputFile> open(List<String> arguments, SourceResolver sources) throws IOException {
     DateOrder order = dateOrder != null ? dateOrder : DateStyles.ofVariables(System.getenv());
     ValueOptions values =
         new ValueOptions(headerLine, order, decimalMark, nulls, textColumns, round);
     InputOptions hints =
-        new InputOptions(fromSrid, wkt, longitude, latitude, noGeometry, noPartitionKeys, values);
+        new InputOptions(
+            fromSrid,
+            wkt,
+            longitude,
+            latitude,
+            noGeometry,
+            noPartitionKeys,
+            layer,
+            charset(),
+            addColumns,
+            values);
     List<InputFile> files = new ArrayList<>();
-    for (Path path : paths) {
-      Partitions.filesIn(path).forEach(file -> files.add(new InputFile(file, hints)));
+    for (String argument : arguments) {
+      sources.resolve(argument, layer).forEach(file -> files.add(new InputFile(file, hints)));
     }
     return files;
+  }
+
+  /**
+   * The variable is often set for other programs, so its values that change nothing are ignored.
+   */
+  private Charset charset() {
+    String variable = System.getenv().getOrDefault("PGCLIENTENCODING", "");
+    return encoding == null && variable.matches("(?i)|auto|SQL_ASCII|UNICODE|UTF-?8")
+        ? null
+        : TextEncodings.named(Objects.toString(encoding, variable));
   }
 }

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
-import org.geoquilt.client.read.Partitions;
 import org.geoquilt.client.read.ValueOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,7 +91,8 @@ class FileLayoutsTest extends FileCases {
     String text = header + "\n1,2,3,4\n";
     assertRefused(null, text, "--longitude", "--no-geometry");
     InputOptions plain =
-        new InputOptions(null, null, null, null, true, false, ValueOptions.DEFAULTS);
+        new InputOptions(
+            null, null, null, null, true, false, null, null, false, ValueOptions.DEFAULTS);
     assertThat(loaded(null, plain, "*", file(text))).containsExactly("1|2|3|4");
     workspace.load("t", file(text));
     assertThat(select("count(*)")).containsExactly("2");
@@ -147,14 +147,15 @@ class FileLayoutsTest extends FileCases {
     file("p/year=__HIVE_DEFAULT_PARTITION__/place=x/.a.crc", "\0");
     workspace.export("SELECT 2 AS id", "p/year=__HIVE_DEFAULT_PARTITION__/place=x/a.parquet");
     file("p/year=2021/place=y/a.csv", "id,year\n3,2021\n");
-    Path[] files = Partitions.filesIn(root).toArray(Path[]::new);
-    assertThat(loaded(null, NO_HINTS, "id, year + 1, place", files))
+
+    assertThat(loaded(null, NO_HINTS, "id, year + 1, place", root))
         .containsExactly("1|2021|São Paulo/+5%", "2||x", "3|2022|y");
-    assertRefused("id int, year int", workspace.request("t", files), "no column \"place\"");
+    assertRefused(
+        "id int, year int, town text", workspace.request("t", root), "no column \"place\"");
     assertRefused(
         null, workspace.request("t", file("year=1/a.csv", "year\n2\n")), "--no-partition-keys");
     file("p/_delta_log/0.json", "{}");
-    assertThatThrownBy(() -> Partitions.filesIn(root)).hasMessageContaining("Delta Lake");
+    assertThatThrownBy(() -> workspace.load("t", root)).hasMessageContaining("Delta Lake");
   }
 
   @Test
@@ -237,7 +238,8 @@ class FileLayoutsTest extends FileCases {
         {"type": "Feature", "id": 8, "properties": {"id": 8}, "geometry": null}""";
     assertThat(loaded(null, features, "id, coalesce(feature_id, 'none')"))
         .containsExactly("7|way/1", "8|none");
-    assertRefused("id int, geom geometry", features, "feature_id");
+    assertThat(loaded("id int, geom geometry", features, "id, feature_id"))
+        .containsExactly("7|way/1", "8|");
     assertThat(loaded("id int, geom geometry", ROUNDING, "id", file(features)))
         .containsExactly("7", "8");
   }

@@ -198,8 +198,8 @@ class FilesTest {
   void refusesAFileThatDoesNotFitTheTable() throws Exception {
     workspace.load("narrow", workspace.write("a.csv", "id,x,y\n1,1,1\n"));
     assertThatThrownBy(
-            () -> workspace.load("narrow", workspace.write("b.csv", "id,more,x,y\n1,2,1,1\n")))
-        .hasMessageEndingWith("b.csv: the table has no column \"more\"");
+            () -> workspace.load("narrow", workspace.write("b.csv", "more,x,y\n2,1,1\n")))
+        .hasMessageContaining("b.csv: the table has no column \"more\"");
     assertThatThrownBy(() -> workspace.load("narrow", workspace.write("c.csv", "id\n1\n")))
         .hasMessageContaining("no geometry found");
     assertThatThrownBy(

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.geoquilt.client.export.Export;
@@ -16,6 +19,7 @@ import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.client.source.SourceResolver;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.node.TestCluster;
 
@@ -80,9 +84,15 @@ public record Workspace(TestCluster cluster, Path directory) {
 
   FileLoad.Outcome run(Request request, UnaryOperator<Connection> network)
       throws IOException, SQLException {
-    List<InputFile> files =
-        request.files.stream().map(file -> new InputFile(file, request.hints)).toList();
-    try (Connection connection = cluster.connect()) {
+    try (SourceResolver sources =
+            new SourceResolver(Map.of(), InputStream.nullInputStream(), _ -> {});
+        Connection connection = cluster.connect()) {
+      List<InputFile> files = new ArrayList<>();
+      for (Path path : request.files) {
+        sources
+            .resolve(path.toString(), request.hints.layer())
+            .forEach(file -> files.add(new InputFile(file, request.hints)));
+      }
       return new FileLoad(
               request.table,
               files,

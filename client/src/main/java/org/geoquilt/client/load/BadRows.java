@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /** What becomes of bad rows: they go to a CSV file if there is one, and else end the load. */
 final class BadRows implements AutoCloseable {
@@ -26,15 +27,17 @@ final class BadRows implements AutoCloseable {
                 .writeRecord("file", "place", "reason", "row");
   }
 
-  void add(Path file, InputRow row, SqlException reason) {
+  void add(String file, InputRow row, SqlException reason) {
     if (csv == null) {
       throw new SqlException(
           reason.state(),
           file + ", " + row.place() + ": " + reason.getMessage(),
-          "Nothing was loaded. --rejects FILE sets bad rows aside; --make-valid repairs polygons.",
+          reason.state() == SqlState.INVALID_ENCODING
+              ? "Nothing was loaded. If the file is not in UTF-8, give --encoding, such as LATIN1 or WIN1252."
+              : "Nothing was loaded. --rejects FILE sets bad rows aside.",
           null);
     }
-    csv.writeRecord(file.toString(), row.place(), reason.getMessage(), row.original().get());
+    csv.writeRecord(file, row.place(), reason.getMessage(), row.original().get());
     count++;
   }
 

@@ -106,7 +106,7 @@ final class ColumnGuess {
       }
       if (ofValue == Type.TEXT && heading.csv() != null && PLACEHOLDER.matcher(value).matches()) {
         if (placeholder == null) {
-          placeholder = "%s: %s: \"%s\"".formatted(file.path(), place, value);
+          placeholder = "%s: %s: \"%s\"".formatted(file.name(), place, value);
         }
         return;
       }

@@ -60,7 +60,7 @@ public final class DateStyles {
             .map(
                 file ->
                     new InputFile(
-                        file.path(), file.hints().with(file.hints().values().orInOrder(order))))
+                        file.source(), file.hints().with(file.hints().values().orInOrder(order))))
             .toList();
   }
 

@@ -41,8 +41,18 @@ public record FileLoad(
   /** What became of a load that did not fail. */
   public sealed interface Outcome {}
 
-  /** The columns are those of a table that was created, each as its name and type; or else none. */
-  public record Loaded(long rows, long rejected, List<String> created) implements Outcome {}
+  /**
+   * The rows were committed.
+   *
+   * @param created the columns of a table that was created, each as its name and type
+   * @param alterations the actions of the ALTER TABLE by which an existing table was made to fit
+   */
+  public record Loaded(long rows, long rejected, List<String> created, List<String> alterations)
+      implements Outcome {
+    public Loaded(long rows, long rejected, List<String> created) {
+      this(rows, rejected, created, List.of());
+    }
+  }
 
   /** The same load had been committed before, so nothing changed. */
   public record Repeated() implements Outcome {}
@@ -89,10 +99,12 @@ public record FileLoad(
     boolean creates = columns.isEmpty();
     if (creates) {
       progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-      SchemaInference inference = new SchemaInference(inputs, progress);
+      SchemaInference inference = new SchemaInference(inputs, List.of(), progress);
       columns = inference.columns(srid);
       total = inference.rows();
     }
+    List<String> alterations =
+        creates ? List.of() : new SchemaEvolution(this, inputs, columns).actions(progress);
     new Statements(connection).beginLoad(label, digest);
     if (creates) {
       target.create(columns);
@@ -100,12 +112,17 @@ public record FileLoad(
     if (replace && !creates) {
       target.truncate();
     }
+    if (!alterations.isEmpty()) {
+      target.alter(alterations);
+      columns = target.columns();
+    }
     progress.begin("Loading", total);
     try (BadRows bad = new BadRows(rejects)) {
       long rows =
           new RowSender(target, columns, bad, progress::row)
               .send(this, inputs, ColumnNaming.of(columns));
-      Loaded loaded = new Loaded(rows, bad.publish(), creates ? described(columns) : List.of());
+      Loaded loaded =
+          new Loaded(rows, bad.publish(), creates ? described(columns) : List.of(), alterations);
       if (replace && !creates && rows == 0) {
         throw nothingLeft(loaded.rejected());
       }
@@ -126,9 +143,19 @@ public record FileLoad(
     CommittedLoad.find(connection, label)
         .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
     progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-    List<Column> columns = new SchemaInference(filesFor(connection), progress).columns(srid);
+    List<Column> columns =
+        new SchemaInference(filesFor(connection), List.of(), progress).columns(srid);
     target.create(columns);
     return described(columns);
+  }
+
+  /** Changes the existing table to fit the files, and returns the actions as in {@link Loaded}. */
+  public List<String> alterTable(Connection connection, RowCounter progress) throws SQLException {
+    TargetTable target = new TargetTable(connection, table);
+    List<String> actions =
+        new SchemaEvolution(this, filesFor(connection), target.columns()).actions(progress);
+    target.alter(actions);
+    return actions;
   }
 
   /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */

@@ -3,13 +3,11 @@ package org.geoquilt.client.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
@@ -57,6 +55,8 @@ final class InputDigest {
             part("header-line", values.headerLine()),
             part("date-order", values.dateOrder()),
             part("decimal-mark", values.decimalMark()),
+            part("layer", file.hints().layer()),
+            part("encoding", file.hints().encoding()),
             part("round", values.round() ? true : null),
             part("no-geometry", file.hints().noGeometry() ? true : null),
             values.nulls().stream().flatMap(text -> part("null", text)),
@@ -76,14 +76,11 @@ final class InputDigest {
     return load.rejects() == null ? "" : load.makeValid() ? "\0rejects beyond repair" : "\0rejects";
   }
 
-  /** A pipe can be read only once, so it never counts as the same input. */
   private static String hashOf(InputFile file) {
     try {
-      return Files.isRegularFile(file.path())
-          ? MoreFiles.asByteSource(file.path()).hash(Hashing.sha256()).toString()
-          : UUID.randomUUID().toString();
-    } catch (IOException e) {
-      throw new IllegalArgumentException(file.path() + ": " + e.getMessage(), e);
+      return file.contentHash();
+    } catch (IOException | UncheckedIOException e) {
+      throw new IllegalArgumentException(file.name() + ": " + e.getMessage(), e);
     }
   }
 }

@@ -61,7 +61,7 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
 
       @Override
       public void accept(Fitted fitted) {
-        fitted.badRows.forEach(each -> bad.add(file.path(), each.row, each.reason));
+        fitted.badRows.forEach(each -> bad.add(file.name(), each.row, each.reason));
         if (fitted.failure != null) {
           throw fitted.failure;
         }

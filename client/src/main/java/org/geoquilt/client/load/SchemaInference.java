@@ -34,6 +34,7 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   record Findings(int rows, List<ColumnGuess> ofFields, Set<ShapeKind> shapes) {}
 
   private final RowCounter progress;
+  private final boolean createsTable;
   private final Map<String, ColumnGuess> guesses = new LinkedHashMap<>();
   private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
   private final Set<String> unusedTextColumns = new HashSet<>();
@@ -53,10 +54,15 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   private Heading heading;
   private List<ColumnGuess> ofFields;
 
-  SchemaInference(List<InputFile> files, RowCounter progress) {
+  /** The values of a field are not looked at if one of the existing columns takes it. */
+  SchemaInference(List<InputFile> files, List<Column> existing, RowCounter progress) {
+    createsTable = existing.isEmpty();
+    for (Column column : existing) {
+      guesses.computeIfAbsent(column.name(), _ -> new ColumnGuess()).type = Type.TEXT;
+    }
     this.progress = progress;
     files.forEach(each -> unusedTextColumns.addAll(each.hints().values().textColumns()));
-    ColumnNaming ofAll = new ColumnNaming(Set.of());
+    ColumnNaming ofAll = ColumnNaming.of(existing);
     for (InputFile next : files) {
       file = next;
       naming = ofAll.nextFile();
@@ -84,17 +90,23 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
     return rows;
   }
 
+  /** Returns a column for each field but those of the geometry. */
+  List<Column> fieldColumns() {
+    List<Column> columns = new ArrayList<>();
+    guesses.forEach(
+        (name, guess) -> {
+          if (guess.isNamed || guess.hasValue || guesses.size() == 1) {
+            columns.add(new Column(name, guess.settled()));
+          }
+        });
+    return columns;
+  }
+
   /** Further spatial columns come after the geometry, since the first one places the rows. */
   List<Column> columns(int srid) {
     List<Column> columns = new ArrayList<>();
     List<Column> spatial = new ArrayList<>();
-    guesses.forEach(
-        (name, guess) -> {
-          if (guess.isNamed || guess.hasValue || guesses.size() == 1) {
-            Type type = guess.settled();
-            (type.isSpatial() ? spatial : columns).add(new Column(name, type));
-          }
-        });
+    fieldColumns().forEach(column -> (column.type().isSpatial() ? spatial : columns).add(column));
     if (located) {
       boolean isGeography = spherical && !planarEdges && Geometries.canBeGeography(srid);
       Type type = isGeography ? Type.GEOGRAPHY : Type.GEOMETRY;
@@ -115,7 +127,7 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
 
   @Override
   public void heading(Heading heading) {
-    if (heading.doubt() != null) {
+    if (createsTable && heading.doubt() != null) {
       throw new IllegalArgumentException(heading.doubt());
     }
     this.heading = heading;

@@ -1,7 +1,9 @@
 package org.geoquilt.client.load;
 
+import java.util.List;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
@@ -11,6 +13,7 @@ import org.geoquilt.geometry.StraightEdges;
 import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 
 /** Brings the shapes of a file into the system of their column. For any threads. */
 final class ShapeFitter {
@@ -52,6 +55,17 @@ final class ShapeFitter {
       throw bad(
           "the file's edges are planar, and as geodesics they would run elsewhere; load it into a"
               + " geometry column, or allow that with --round");
+    }
+    GeometryType kind = GeometryType.of(moved);
+    if (demanded != null
+        && !(moved instanceof GeometryCollection)
+        && demanded.kind() == kind.multi()) {
+      // Shapefiles do not tell single shapes from those of several parts, and other sources mix
+      // them.
+      List<Geometry> parts = moved.isEmpty() ? List.of() : List.of(moved);
+      moved =
+          Dimensions.of(moved)
+              .mark(kind.multi().collect(Geometries.factory(moved.getSRID()), parts));
     }
     if (round && demanded != null) {
       Dimensions has = Dimensions.of(moved);

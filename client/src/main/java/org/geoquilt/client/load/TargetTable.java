@@ -96,6 +96,12 @@ record TargetTable(Connection connection, String name) {
         + (modifiers.isEmpty() ? "" : "(" + String.join(", ", modifiers) + ")");
   }
 
+  void alter(List<String> actions) throws SQLException {
+    if (!actions.isEmpty()) {
+      new Statements(connection).execute("ALTER TABLE " + sql() + " " + String.join(", ", actions));
+    }
+  }
+
   void truncate() throws SQLException {
     new Statements(connection).execute("TRUNCATE " + sql());
   }

@@ -4,8 +4,10 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.client.source.DarwinCoreTable;
 
 /** How the fields of a CSV file are separated and quoted, as its start tells. */
 record CsvDialect(char separator, char quote) {
@@ -35,6 +37,10 @@ record CsvDialect(char separator, char quote) {
   static CsvDialect declaredIn(String start) {
     Matcher declaration = DECLARATION.matcher(BLANK_LINES.matcher(start).replaceFirst(""));
     return declaration.lookingAt() ? new CsvDialect(declaration.group(2).charAt(0), '"') : null;
+  }
+
+  static CsvDialect of(DarwinCoreTable table) {
+    return new CsvDialect(table.separator(), Objects.requireNonNullElse(table.quote(), NO_QUOTE));
   }
 
   /** The text starts with the header, and may end anywhere after it. */

@@ -1,7 +1,5 @@
 package org.geoquilt.client.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
@@ -13,11 +11,13 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
-import java.io.FilterInputStream;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.CharBuffer;
+import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
-/** UTF-8 text under a header. An empty field is NULL, and a row without any value is skipped. */
+/** Text under a header. An empty field is NULL, and a row without any value is skipped. */
 final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
@@ -40,10 +40,13 @@ final class CsvInput {
 
   private CsvInput() {}
 
-  static void read(InputStream in, InputOptions hints, RowVisitor visitor) throws IOException {
-    LastByte source = new LastByte(in);
-    BufferedReader text = decoded(source);
-    CsvLayout layout = CsvLayout.of(start(text), hints);
+  /** The dialect is null unless something outside the file declares it. */
+  static void read(
+      InputStream in, Charset encoding, CsvDialect declared, InputOptions hints, RowVisitor visitor)
+      throws IOException {
+    LastCharacter source = new LastCharacter(decoded(in, encoding));
+    BufferedReader text = withoutByteOrderMark(source);
+    CsvLayout layout = CsvLayout.of(start(text), declared, hints);
     try (CsvReader<CsvRecord> reader = open(text, layout)) {
       reader.skipLines(layout.headerLine() - 1);
       Iterator<CsvRecord> all = reader.iterator();
@@ -113,16 +116,16 @@ final class CsvInput {
         : row;
   }
 
-  /** Remembers how the bytes that were read so far end. */
-  private static final class LastByte extends FilterInputStream {
-    private byte last;
+  /** Remembers how the text that was read so far ends. */
+  private static final class LastCharacter extends FilterReader {
+    private char last;
 
-    LastByte(InputStream in) {
+    LastCharacter(Reader in) {
       super(in);
     }
 
     @Override
-    public int read(byte[] into, int offset, int length) throws IOException {
+    public int read(char[] into, int offset, int length) throws IOException {
       int count = in.read(into, offset, length);
       last = count > 0 ? into[offset + count - 1] : last;
       return count;
@@ -133,12 +136,19 @@ final class CsvInput {
     }
   }
 
-  /** Without a byte order mark. */
-  private static BufferedReader decoded(InputStream in) throws IOException {
-    // No value may hold a NUL, so bytes that are not UTF-8 make a bad row, which has a line number.
+  private static Reader decoded(InputStream in, Charset encoding) {
+    // No value may hold a NUL, so bytes that are no text make a bad row, which has a line number.
     CharsetDecoder decoder =
-        UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
-    BufferedReader text = new BufferedReader(new InputStreamReader(in, decoder));
+        encoding
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .onUnmappableCharacter(CodingErrorAction.REPLACE)
+            .replaceWith("\0");
+    return new InputStreamReader(in, decoder);
+  }
+
+  private static BufferedReader withoutByteOrderMark(Reader in) throws IOException {
+    BufferedReader text = new BufferedReader(in);
     text.mark(1);
     if (text.read() != BYTE_ORDER_MARK) {
       text.reset();

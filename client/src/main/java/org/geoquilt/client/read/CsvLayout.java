@@ -91,8 +91,9 @@ public record CsvLayout(
   }
 
   /** The text is the file's start, and may end anywhere after the header. */
-  static CsvLayout of(String text, InputOptions hints) {
-    CsvDialect declared = CsvDialect.declaredIn(text);
+  static CsvLayout of(String text, CsvDialect described, InputOptions hints) {
+    CsvDialect ofFirstLine = CsvDialect.declaredIn(text);
+    CsvDialect declared = ofFirstLine == null ? described : ofFirstLine;
     Integer given = hints.values().headerLine();
     if (given != null) {
       int offset = 0;
@@ -105,7 +106,7 @@ public record CsvLayout(
       return candidate(text, offset, declared).layout(false);
     }
     List<Integer> starts = lineStarts(text);
-    starts = starts.subList(declared == null || starts.isEmpty() ? 0 : 1, starts.size());
+    starts = starts.subList(ofFirstLine == null || starts.isEmpty() ? 0 : 1, starts.size());
     if (starts.isEmpty()) {
       throw new IllegalArgumentException("it is empty");
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
@@ -15,8 +16,12 @@ final class FieldText {
 
   /** Bytes that are not UTF-8 become half of a surrogate pair, which makes the row a bad one. */
   static String decode(byte[] bytes) {
+    return decode(bytes, UTF_8);
+  }
+
+  static String decode(byte[] bytes, Charset encoding) {
     try {
-      return UTF_8
+      return encoding
           .newDecoder()
           .onMalformedInput(CodingErrorAction.REPLACE)
           .replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE))

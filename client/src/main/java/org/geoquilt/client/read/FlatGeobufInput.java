@@ -90,6 +90,9 @@ final class FlatGeobufInput {
     if (crs == null) {
       return hints.sridOrLonLat();
     }
+    if (crs.code() == 0 && crs.codeString() == null && crs.wkt() != null) {
+      return hints.sridOfDefinition(crs.wkt());
+    }
     String code = crs.code() == 0 ? crs.codeString() : String.valueOf(crs.code());
     return hints.sridOf(Objects.toString(crs.org(), "EPSG") + ":" + code);
   }
@@ -116,7 +119,8 @@ final class FlatGeobufInput {
     String[] values = new String[header.columnsLength()];
     if (feature.propertiesLength() > 0) {
       ByteBuffer in = feature.propertiesAsByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-      while (in.hasRemaining()) {
+      // Some writers pad the values with a byte.
+      while (in.remaining() >= Short.BYTES) {
         int column = Objects.checkIndex(Short.toUnsignedInt(in.getShort()), values.length);
         values[column] = FieldText.of(value(in, header.columns(column).type()));
       }

@@ -1,41 +1,63 @@
 package org.geoquilt.client.read;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import org.geoquilt.client.source.DarwinCoreTable;
+import org.geoquilt.client.source.SourceFile;
 
 /** A file of any supported format, which its content tells; text may be compressed with gzip. */
 public final class InputFile {
   private static final String PARQUET = "PAR1";
+  private static final String GZIP = "\u001f\u008b";
+  private static final List<String> SHAPEFILE_SIDECARS = List.of("shx", "dbf", "prj", "cpg");
   private static final int SNIFFED_BYTES = 256;
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private final Path path;
+  private final SourceFile source;
   private final InputOptions hints;
   private final Spellings spellings;
 
   public InputFile(Path path, InputOptions hints) {
-    // A new table's files are read twice, which a pipe does not allow.
-    if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
-      throw new IllegalArgumentException(path + " is not a file that can be read");
-    }
-    this.path = path;
+    this(SourceFile.of(path), hints);
+  }
+
+  public InputFile(SourceFile source, InputOptions hints) {
+    this.source = source;
     this.hints = hints;
     spellings = new Spellings(this);
   }
 
-  public Path path() {
-    return path;
+  public SourceFile source() {
+    return source;
+  }
+
+  public String name() {
+    return source.name();
+  }
+
+  /** Returns the SHA-256 of the file's bytes, followed by those of a Shapefile's other parts. */
+  public String contentHash() throws IOException {
+    List<ByteSource> parts = new ArrayList<>(List.of(source.bytes()));
+    if (startsWith(ShapefileInput.MAGIC)) {
+      SHAPEFILE_SIDECARS.forEach(
+          extension -> source.sidecar(extension).ifPresent(part -> parts.add(part.bytes())));
+    }
+    return ByteSource.concat(parts).hash(Hashing.sha256()).toString();
   }
 
   public InputOptions hints() {
@@ -46,9 +68,15 @@ public final class InputFile {
     return spellings;
   }
 
-  /** The values that the file's folders give to all its rows. A value may be null. */
+  /**
+   * The values that its folders or its archive's descriptor give to all its rows. A value may be
+   * null.
+   */
   public Map<String, String> partitionKeys() {
-    return hints.noPartitionKeys() ? Map.of() : Partitions.keysOf(path);
+    Map<String, String> keys =
+        new LinkedHashMap<>(hints.noPartitionKeys() ? Map.of() : Partitions.keysOf(name()));
+    source.description().ifPresent(table -> keys.putAll(table.constants()));
+    return keys;
   }
 
   /** Every failure of the file itself is an IllegalArgumentException that starts with its name. */
@@ -63,7 +91,7 @@ public final class InputFile {
     } catch (UncheckedIOException | IllegalArgumentException e) {
       Throwable cause = e instanceof UncheckedIOException ? e.getCause() : e;
       String reason = Objects.toString(cause.getMessage(), "it ends too soon");
-      IllegalArgumentException named = new IllegalArgumentException(path + ": " + reason);
+      IllegalArgumentException named = new IllegalArgumentException(name() + ": " + reason);
       named.addSuppressed(cause);
       throw named;
     }
@@ -76,17 +104,22 @@ public final class InputFile {
       String start = new String(in.readNBytes(SNIFFED_BYTES), ISO_8859_1);
       in.reset();
       if (start.startsWith(PARQUET)) {
-        ParquetInput.read(path, hints, visitor);
+        ParquetInput.read(source.localPath(), hints, visitor);
+      } else if (start.startsWith(ShapefileInput.MAGIC)) {
+        ShapefileInput.read(source, hints, visitor);
+      } else if (start.startsWith(GeoPackageInput.MAGIC)) {
+        GeoPackageInput.read(source.localPath(), hints, visitor);
       } else if (start.startsWith("fgb\3")) {
         FlatGeobufInput.read(in, hints, visitor);
       } else if (start.matches("(?s)(\u00ef\u00bb\u00bf)?[\\s\\x1e]*\\{.*")) {
         new GeoJsonInput(hints, visitor).read(in);
-      } else if (start.contains("\0")) {
+      } else if (start.contains("\0") && !hasWideCharacters()) {
         throw new IllegalArgumentException(
-            "not GeoParquet, FlatGeobuf, or CSV or GeoJSON in UTF-8; save text that is in UTF-16 as"
-                + " UTF-8, unpack an archive, and load other formats with ogr2ogr");
+            "not a Shapefile (.shp), GeoPackage, GeoParquet, FlatGeobuf, CSV or GeoJSON; give --encoding"
+                + " for CSV in UTF-16, unpack a tar file or a nested archive, and load other formats with ogr2ogr");
       } else {
-        CsvInput.read(in, hints, visitor);
+        CsvDialect declared = source.description().map(CsvDialect::of).orElse(null);
+        CsvInput.read(in, encoding(), declared, hints, visitor);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -102,6 +135,9 @@ public final class InputFile {
             @Override
             public void heading(Heading heading) {
               headings.add(heading);
+              if (isParquet()) {
+                throw new CancellationException();
+              }
             }
 
             @Override
@@ -123,7 +159,7 @@ public final class InputFile {
       if (csv != null && csv.hasTitle()) {
         remarks.add("its header is in line " + csv.headerLine() + "; the title above is left out");
       }
-      if (csv != null && !isCompressed() && !endsLine()) {
+      if (csv != null && isPlainOnDisk() && !hasWideCharacters() && !endsLine()) {
         remarks.add("its last line has no line end; if the file was cut short, so is that row");
       }
     } catch (IOException | IllegalArgumentException _) {
@@ -133,26 +169,45 @@ public final class InputFile {
   }
 
   /** Reading the first row of such a file reads a whole group of rows. */
-  private boolean isParquet() throws IOException {
-    try (InputStream in = open()) {
-      return new String(in.readNBytes(PARQUET.length()), ISO_8859_1).equals(PARQUET);
+  private boolean isParquet() {
+    return startsWith(PARQUET);
+  }
+
+  private boolean startsWith(String magic) {
+    try {
+      return new String(source.bytes().slice(0, magic.length()).read(), ISO_8859_1).equals(magic);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  private Charset encoding() {
+    return source
+        .description()
+        .map(DarwinCoreTable::encoding)
+        .orElse(Objects.requireNonNullElse(hints.encoding(), UTF_8));
+  }
+
+  private boolean hasWideCharacters() {
+    return encoding().name().matches("UTF-(16|32).*");
+  }
+
+  /** A compressed file shows by itself whether it was cut short. */
+  private boolean isPlainOnDisk() {
+    return source.bytes().sizeIfKnown().isPresent() && !isCompressed();
   }
 
   private boolean endsLine() throws IOException {
-    try (InputStream in = Files.newInputStream(path)) {
-      in.skipNBytes(Files.size(path) - 1);
-      int last = in.read();
-      return last == '\n' || last == '\r';
-    }
+    byte last = source.bytes().slice(source.bytes().size() - 1, 1).read()[0];
+    return last == '\n' || last == '\r';
   }
 
   private boolean isCompressed() {
-    return path.toString().endsWith(".gz");
+    return name().endsWith(".gz") || startsWith(GZIP);
   }
 
   private InputStream open() throws IOException {
-    InputStream in = Files.newInputStream(path);
+    InputStream in = source.bytes().openStream();
     return new BufferedInputStream(isCompressed() ? new GzipMembers(in) : in, BUFFER_BYTES);
   }
 }

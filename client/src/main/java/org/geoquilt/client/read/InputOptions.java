@@ -1,8 +1,13 @@
 package org.geoquilt.client.read;
 
+import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.data.type.Geometries;
 
 /**
@@ -12,6 +17,9 @@ import org.geoquilt.data.type.Geometries;
  * @param wkt the name of a column; so are the next two
  * @param noGeometry whether no column of a table of values is to be taken for the geometry
  * @param noPartitionKeys whether folders such as {@code year=2020} give no columns
+ * @param layer the layer of a GeoPackage, or the stem of the files to take from an archive
+ * @param encoding that of CSV, and of a Shapefile without a .cpg file
+ * @param addColumns whether fields that the table lacks become columns, whatever the files lack
  */
 public record InputOptions(
     Integer srid,
@@ -20,7 +28,16 @@ public record InputOptions(
     String latitude,
     boolean noGeometry,
     boolean noPartitionKeys,
+    String layer,
+    Charset encoding,
+    boolean addColumns,
     ValueOptions values) {
+  /**
+   * The files of one load mostly share a definition, and finding its code takes a tenth of a
+   * second.
+   */
+  private static final Map<String, OptionalInt> IDENTIFIED = new ConcurrentHashMap<>();
+
   public InputOptions {
     if ((longitude == null) != (latitude == null) || (wkt != null && longitude != null)) {
       throw new IllegalArgumentException("give either --wkt, or both --longitude and --latitude");
@@ -31,11 +48,21 @@ public record InputOptions(
   }
 
   public InputOptions(Integer srid, String wkt, String longitude, String latitude) {
-    this(srid, wkt, longitude, latitude, false, false, ValueOptions.DEFAULTS);
+    this(srid, wkt, longitude, latitude, false, false, null, null, false, ValueOptions.DEFAULTS);
   }
 
   public InputOptions with(ValueOptions others) {
-    return new InputOptions(srid, wkt, longitude, latitude, noGeometry, noPartitionKeys, others);
+    return new InputOptions(
+        srid,
+        wkt,
+        longitude,
+        latitude,
+        noGeometry,
+        noPartitionKeys,
+        layer,
+        encoding,
+        addColumns,
+        others);
   }
 
   /** The columns that the user has named as the geometry. */
@@ -61,7 +88,20 @@ public record InputOptions(
     if (system.matches("(?i)(.*[:/])?(EPSG|ESRI)[:/](.*[:/])?\\d{1,6}")) {
       return Integer.parseInt(system.replaceAll(".*[:/]", ""));
     }
-    throw new IllegalArgumentException(
+    throw noCode();
+  }
+
+  /** Returns the SRID of a file that defines its system in well-known text, which may be empty. */
+  int sridOfDefinition(String text) {
+    return srid != null || text.isEmpty()
+        ? sridOrLonLat()
+        : IDENTIFIED
+            .computeIfAbsent(text, CrsIdentifier::identify)
+            .orElseThrow(InputOptions::noCode);
+  }
+
+  private static IllegalArgumentException noCode() {
+    return new IllegalArgumentException(
         "its coordinate system has no EPSG code; give one with --from-srid");
   }
 }

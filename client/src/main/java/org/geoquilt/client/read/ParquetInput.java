@@ -13,7 +13,9 @@ import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
+import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -37,6 +39,9 @@ final class ParquetInput {
    */
   private final JsonNode rangeIndex;
 
+  /** For each field, the kind of its shapes if they are encoded natively, and otherwise null. */
+  private final List<GeometryType> nativeKinds;
+
   private long rowsRead;
 
   private ParquetInput(ParquetRecords file, InputOptions hints) throws IOException {
@@ -49,6 +54,10 @@ final class ParquetInput {
             .filter(field -> field.isPrimitive() || !field.getName().equals(boxes))
             .toList();
     List<String> stored = fields.stream().map(field -> field.getName()).toList();
+    nativeKinds =
+        stored.stream()
+            .map(name -> GeoArrowShapes.kindOf(description(name).path("encoding").asText()))
+            .toList();
     rangeIndex =
         ParquetValues.JSON.readTree(file.metadata("pandas").orElse("{}")).at("/index_columns/0");
     String index = rangeIndex.path("name").textValue();
@@ -100,7 +109,11 @@ final class ParquetInput {
     List<String> values = new ArrayList<>(names.size());
     for (String name : names.subList(0, fields.size())) {
       Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
-      values.add(ParquetValues.text(value));
+      GeometryType kind = nativeKinds.get(values.size());
+      values.add(
+          kind == null || value == null
+              ? ParquetValues.text(value)
+              : TextFormat.print(Type.GEOMETRY, GeoArrowShapes.decode(kind, value)));
     }
     if (names.size() > fields.size()) {
       values.add(
@@ -168,8 +181,9 @@ final class ParquetInput {
   private int srid(int at) throws IOException {
     JsonNode description = description(names.get(at));
     String encoding = description.path("encoding").asText("WKB");
-    if (!encoding.equals("WKB")) {
-      throw new IllegalArgumentException("its geometry is encoded as " + encoding + ", not as WKB");
+    if (!encoding.equals("WKB") && nativeKinds.get(at) == null) {
+      throw new IllegalArgumentException(
+          "its geometry is encoded as " + encoding + ", which is not known");
     }
     return hints.sridOf(
         description.has("crs")

@@ -9,7 +9,11 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
@@ -74,10 +78,43 @@ final class ParquetRecords implements Closeable {
       group =
           new ColumnIOFactory(file.getFileMetaData().getCreatedBy())
               .getColumnIO(schema)
-              .getRecordReader(pages, new GroupRecordConverter(schema));
+              .getRecordReader(new FilledPages(pages), new GroupRecordConverter(schema));
       leftInGroup = pages.getRowCount();
     }
     return pages != null;
+  }
+
+  /** Leaves out pages without values, which the format allows and the library's reader does not. */
+  private record FilledPages(PageReadStore all) implements PageReadStore {
+    @Override
+    public long getRowCount() {
+      return all.getRowCount();
+    }
+
+    @Override
+    public PageReader getPageReader(ColumnDescriptor column) {
+      PageReader pages = all.getPageReader(column);
+      return new PageReader() {
+        @Override
+        public DictionaryPage readDictionaryPage() {
+          return pages.readDictionaryPage();
+        }
+
+        @Override
+        public long getTotalValueCount() {
+          return pages.getTotalValueCount();
+        }
+
+        @Override
+        public DataPage readPage() {
+          DataPage page = pages.readPage();
+          while (page != null && page.getValueCount() == 0) {
+            page = pages.readPage();
+          }
+          return page;
+        }
+      };
+    }
   }
 
   /** The library makes room for a chunk or a page before it reads any of it. */

@@ -146,7 +146,12 @@ final class ParquetValues {
             : entries(group).stream().map(entry -> value(entry, 0)).toList();
       }
       case MapLogicalTypeAnnotation _ ->
-          entries(group).forEach(entry -> members.put(text(value(entry, 0)), value(entry, 1)));
+          entries(group)
+              .forEach(
+                  entry ->
+                      members.put(
+                          text(value(entry, 0)),
+                          entry.getType().getFieldCount() > 1 ? value(entry, 1) : null));
       case null, default ->
           IntStream.range(0, type.getFieldCount())
               .forEach(field -> members.put(type.getFieldName(field), value(group, field)));
@@ -188,7 +193,14 @@ final class ParquetValues {
 
   /** Nanoseconds since midnight, then a Julian day. */
   private static String ofJulianTime(ByteBuffer bytes) {
-    LocalTime time = LocalTime.ofNanoOfDay(bytes.getLong());
+    long nanoseconds = bytes.getLong();
+    if (nanoseconds < 0) {
+      // Spark's count of microseconds overflows for distant years, and overflows back here.
+      long days = bytes.getInt() - LocalDate.EPOCH.getLong(JulianFields.JULIAN_DAY);
+      long microseconds = days * (Duration.ofDays(1).toNanos() / 1000) + nanoseconds / 1000;
+      return Instant.EPOCH.plus(microseconds, ChronoUnit.MICROS).toString();
+    }
+    LocalTime time = LocalTime.ofNanoOfDay(nanoseconds);
     LocalDate day = LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, bytes.getInt());
     return day.atTime(time).toInstant(ZoneOffset.UTC).toString();
   }

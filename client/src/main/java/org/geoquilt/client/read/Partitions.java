@@ -3,10 +3,7 @@ package org.geoquilt.client.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
-import java.io.IOException;
 import java.net.URLDecoder;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,7 +13,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 
@@ -24,46 +20,16 @@ import org.geoquilt.data.type.Type;
  * Hive partitioning, as Spark, Arrow and DuckDB write it: a folder named {@code year=2020} holds a
  * column that its files leave out.
  */
-public final class Partitions {
+final class Partitions {
   private static final Pattern KEY = Pattern.compile("(?s)([^=]+)=(.*)");
   private static final List<String> NULLS = List.of("__HIVE_DEFAULT_PARTITION__", "");
 
   private Partitions() {}
 
-  /**
-   * A file itself, or the files in a folder and its subfolders. Names that start with a point or an
-   * underscore, such as {@code _SUCCESS}, are the writer's own notes and are left out.
-   */
-  public static List<Path> filesIn(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      return List.of(path);
-    }
-    if (Files.exists(path.resolve("_delta_log")) || Files.exists(path.resolve(".hoodie"))) {
-      throw new IllegalArgumentException(
-          path
-              + " is a Delta Lake or Hudi table, whose files hold deleted rows too; export it first");
-    }
-    try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-      List<Path> files =
-          all.filter(file -> !Files.isDirectory(file) && !isNote(path.relativize(file)))
-              .sorted()
-              .toList();
-      if (files.isEmpty()) {
-        throw new IllegalArgumentException(path + " has no files");
-      }
-      return files;
-    }
-  }
-
-  private static boolean isNote(Path relative) {
-    return IntStream.range(0, relative.getNameCount())
-        .anyMatch(at -> relative.getName(at).toString().matches("[._][^=]*"));
-  }
-
   /** The keys of the folders in a path, as the user has written it. */
-  static Map<String, String> keysOf(Path file) {
+  static Map<String, String> keysOf(String file) {
     Map<String, String> keys = new LinkedHashMap<>();
-    Path path = file.normalize();
+    Path path = Path.of(file).normalize();
     for (int at = 0; at < path.getNameCount() - 1; at++) {
       Matcher parts = KEY.matcher(path.getName(at).toString());
       if (parts.matches()) {

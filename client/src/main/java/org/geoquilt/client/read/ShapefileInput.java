@@ -1,0 +1,118 @@
+package org.geoquilt.client.read;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.client.source.SourceFile;
+
+/**
+ * An ESRI Shapefile: the shapes of a {@code .shp}, each with the row of the {@code .dbf} that has
+ * its number, in the system of the {@code .prj}.
+ */
+final class ShapefileInput {
+  static final String MAGIC = "\0\0'\n";
+  private static final int HEADER_BYTES = 100;
+  private static final int RECORD_HEADER_BYTES = 8;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private final FileChannel file;
+  private final long size;
+
+  /** The records' offsets from the .shx, or null. An editor moves a shape that grows to the end. */
+  private final ByteBuffer index;
+
+  private DataInputStream in;
+  private long position;
+
+  private ShapefileInput(FileChannel file, ByteBuffer index) throws IOException {
+    this.file = file;
+    this.index = index;
+    size = file.size();
+    seek(HEADER_BYTES);
+  }
+
+  static void read(SourceFile source, InputOptions hints, RowVisitor visitor) throws IOException {
+    SourceFile attributes =
+        source.sidecar("dbf").orElseThrow(() -> new IOException("its .dbf file is missing"));
+    int srid = hints.sridOfDefinition(text(source, "prj"));
+    String codePage = text(source, "cpg");
+    Charset encoding = codePage.isEmpty() ? hints.encoding() : TextEncodings.named(codePage);
+    try (FileChannel file = FileChannel.open(source.localPath());
+        InputStream rows = attributes.bytes().openBufferedStream()) {
+      new ShapefileInput(file, index(source))
+          .features(new DbaseTable(rows, encoding), srid, visitor);
+    }
+  }
+
+  private static String text(SourceFile source, String extension) throws IOException {
+    Optional<SourceFile> sidecar = source.sidecar(extension);
+    return sidecar.isEmpty()
+        ? ""
+        : sidecar.get().bytes().asCharSource(UTF_8).read().replace("\uFEFF", "").trim();
+  }
+
+  private static ByteBuffer index(SourceFile source) throws IOException {
+    Optional<SourceFile> index = source.sidecar("shx");
+    return index.isEmpty()
+        ? null
+        : ByteBuffer.wrap(index.get().bytes().slice(HEADER_BYTES, Integer.MAX_VALUE).read());
+  }
+
+  private void features(DbaseTable table, int srid, RowVisitor visitor) throws IOException {
+    visitor.heading(Heading.ofFeatures(table.fields()));
+    for (long number = 1; number <= table.rows(); number++) {
+      checkArgument(
+          hasNext(), "it has %s shapes, and its .dbf has %s rows", number - 1, table.rows());
+      byte[] shape = next();
+      Optional<List<String>> values = table.next();
+      if (values.isPresent()) {
+        visitor.row(
+            new InputRow(
+                "feature " + number,
+                values.get(),
+                () -> ShapefileGeometry.decode(shape, srid),
+                values.get()::toString));
+      }
+    }
+    checkArgument(!hasNext(), "it has more shapes than the %s rows of its .dbf", table.rows());
+  }
+
+  private boolean hasNext() {
+    return index == null ? position < size : index.remaining() >= RECORD_HEADER_BYTES;
+  }
+
+  /** Offsets and lengths are counted in words of two bytes. */
+  private byte[] next() throws IOException {
+    if (index != null) {
+      long offset = 2 * (index.getLong() >>> Integer.SIZE);
+      if (offset != position) {
+        seek(offset);
+      }
+    }
+    long length = 2 * Integer.toUnsignedLong((int) in.readLong());
+    position += RECORD_HEADER_BYTES + length;
+    if (position > size || length > Integer.MAX_VALUE) {
+      throw new EOFException();
+    }
+    byte[] shape = new byte[(int) length];
+    in.readFully(shape);
+    return shape;
+  }
+
+  private void seek(long offset) throws IOException {
+    position = offset;
+    InputStream rest = Channels.newInputStream(file.position(offset));
+    in = new DataInputStream(new BufferedInputStream(rest, BUFFER_BYTES));
+  }
+}

@@ -1,0 +1,107 @@
+package org.geoquilt.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads the Shapefiles, GeoPackages and FlatGeobuf files that GDAL writes. */
+@Tag("peers")
+class GdalFormatsTest extends FileCases {
+  private static final String FEATURES =
+      """
+      {"type": "FeatureCollection", "features": [
+       {"type": "Feature", "geometry": {"type": "Point", "coordinates": [1.5, 2]}, "properties":
+         {"id": 1, "name": "rosé", "area": 123456.789, "seen": "2024-05-01", "big": 12345678901234}},
+       {"type": "Feature", "geometry": null, "properties": {"id": 2}}]}""";
+
+  private Path convert(Path source, String name, String... options) throws Exception {
+    Path target = workspace.directory().resolve(name);
+    List<String> command =
+        new ArrayList<>(List.of("ogr2ogr", target.toString(), source.toString()));
+    command.addAll(List.of(options));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(printed).isZero();
+    return target;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.shp", "a.shp.zip", "a b#.gpkg"})
+  void testEveryValueIsKept(String name) throws Exception {
+    Path file = convert(file("a.json", FEATURES), name);
+    assertThat(loaded(null, NO_HINTS, "id, name, area, seen + 1, big, ST_AsEWKT(geom)", file))
+        .containsExactly(
+            "1|rosé|123456.789|2024-05-02|12345678901234|SRID=4326;POINT(1.5 2)", "2|||||");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POINT Z (1 2 3)",
+        "POINT M (1 2 4)",
+        "MULTIPOINT((1 2),(3 4))",
+        "LINESTRING ZM (1 2 3 4,5 6 7 8)",
+        "MULTILINESTRING((0 0,1 1),(2 2,3 3))",
+        "MULTIPOLYGON(((0 0,0 9,9 9,9 0,0 0),(1 1,8 1,8 8,1 8,1 1)),((2 2,2 7,7 7,7 2,2 2),(3 3,4 3,4 4,3 3)))"
+      })
+  void testShapeIsKept(String shape) throws Exception {
+    Path source = file("a.csv", "id,WKT\n1,\"" + shape + "\"\n");
+    for (String name : List.of("a.shp", "a.gpkg")) {
+      assertThat(loaded(null, NO_HINTS, "ST_AsText(geom)", convert(source, name)))
+          .containsExactly(shape);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EPSG:27700", "EPSG:2263", "EPSG:3857", "EPSG:4269", "ESRI:102003"})
+  void testSystemIsFoundFromItsPrjFile(String system) throws Exception {
+    Path file = convert(file("a.json", FEATURES), "a.shp", "-a_srs", system, "-select", "id");
+    String columns = "id int, geom geometry(Point, " + system.substring("EPSG:".length()) + ")";
+    assertThat(loaded(columns, NO_HINTS, "id, ST_AsText(geom)", file))
+        .containsExactly("1|POINT(1.5 2)", "2|");
+    Path definition = file.resolveSibling("a.prj");
+    Files.writeString(
+        definition, Files.readString(definition).replace("\"Greenwich\",0.0", "\"Greenwich\",2.3"));
+    assertRefused(null, workspace.request("t", file), "--from-srid");
+  }
+
+  @Test
+  void testCrs84IsLongitudeAndLatitude() throws Exception {
+    for (String name : List.of("a.fgb", "a.gpkg")) {
+      Path file = convert(file("a.json", FEATURES), name, "-a_srs", "OGC:CRS84", "-limit", "1");
+      assertThat(loaded(null, NO_HINTS, "ST_AsText(geom)", file)).containsExactly("POINT(1.5 2)");
+    }
+  }
+
+  @Test
+  void testIncompleteShapefileIsRefused() throws Exception {
+    Path file = convert(file("a.json", FEATURES), "a.shp");
+    for (String name : List.of("a.shp", "a.shx", "a.dbf")) {
+      byte[] whole = Files.readAllBytes(file.resolveSibling(name));
+      Files.write(file.resolveSibling(name), Arrays.copyOf(whole, whole.length - 3));
+      assertRefused(null, withRejects(file), "a.shp: ");
+      Files.write(file.resolveSibling(name), whole);
+    }
+    Files.delete(file.resolveSibling("a.dbf"));
+    assertRefused(null, withRejects(file), ".dbf file is missing");
+  }
+
+  @Test
+  void testOneOfSeveralLayersMustBeChosen() throws Exception {
+    Path source = file("a.json", FEATURES);
+    convert(source, "a.gpkg", "-nln", "nests");
+    Path file = convert(source, "a.gpkg", "-update", "-nln", "first", "-limit", "1");
+    assertRefused(null, workspace.request("t", file), "[first, nests]", "--layer");
+    assertThat(loaded(null, ArchivesAndLaterFilesTest.options("first", null, false), "id", file))
+        .containsExactly("1");
+  }
+}
