@@ -150,11 +150,45 @@ public final class JoinIndex extends DerivedDataCache.Index {
     return blocks[block];
   }
 
-  private JoinIndexBlock block(
-      int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
+  /** Returns null unless the block is on the heap, or has been spilled. */
+  JoinIndexBlock ifBuilt(int block) {
     JoinIndexBlock pairs = blocks[block];
     SpilledIndexBlocks file = spilled;
-    pairs = pairs == null && file != null ? file.get(block) : pairs;
+    return pairs == null && file != null ? file.get(block) : pairs;
+  }
+
+  private boolean isBuilt(int block) {
+    SpilledIndexBlocks file = spilled;
+    return blocks[block] != null || (file != null && file.has(block));
+  }
+
+  /** Returns those of the blocks that may have pairs which have been built, ascending. */
+  int[] builtBlocks() {
+    return candidates.stream().filter(this::isBuilt).toArray();
+  }
+
+  /** Returns how many blocks may have pairs. */
+  int candidateBlocks() {
+    return candidates.cardinality();
+  }
+
+  /** Keeps a block that an earlier process built, wherever building it would have put it. */
+  void restore(int block, JoinIndexBlock pairs, MemoryBudget budget) {
+    if (isBuilt(block)) {
+      return;
+    }
+    if (pairs.isEmpty()) {
+      blocks[block] = JoinIndexBlock.NONE;
+    } else if (asked) {
+      keep(block, pairs, budget);
+    } else if (cache.hasRoomToSpare()) {
+      keepOnHeap(block, pairs);
+    }
+  }
+
+  private JoinIndexBlock block(
+      int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
+    JoinIndexBlock pairs = ifBuilt(block);
     int account = accounts[block];
     if (pairs != null || account == UNAVAILABLE) {
       return pairs;
@@ -194,19 +228,16 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** The home keys of the blocks that have been built. */
   KeyRanges builtKeys(Segment probes) {
     LongList bounds = new LongArrayList();
-    SpilledIndexBlocks file = spilled;
-    for (int block = 0; block < blocks.length; block++) {
-      if (candidates.get(block) && (blocks[block] != null || (file != null && file.has(block)))) {
-        int from = block << blockShift;
-        long first = probes.homeKey(from);
-        long end = probes.homeKey(from + rowsOf(block, probes) - 1) + 1;
-        if (!bounds.isEmpty() && first <= bounds.getLong(bounds.size() - 1)) {
-          bounds.removeLong(bounds.size() - 1);
-        } else {
-          bounds.add(first);
-        }
-        bounds.add(end);
+    for (int block : builtBlocks()) {
+      int from = block << blockShift;
+      long first = probes.homeKey(from);
+      long end = probes.homeKey(from + rowsOf(block, probes) - 1) + 1;
+      if (!bounds.isEmpty() && first <= bounds.getLong(bounds.size() - 1)) {
+        bounds.removeLong(bounds.size() - 1);
+      } else {
+        bounds.add(first);
       }
+      bounds.add(end);
     }
     return new KeyRanges(bounds.toLongArray());
   }

@@ -1,5 +1,8 @@
 package org.geoquilt.join.index;
 
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.geometry.Box;
 import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.List;
@@ -42,8 +45,30 @@ public final class JoinIndexPrebuild {
       checkpoint.run();
       for (int other = 0; other < shapes.size(); other++) {
         indexes.get(other).buildAhead(block, probes, shapes.get(other), checkpoint);
+        if (!probes.onlyPoints()) {
+          buildForSemiJoins(block, probes, shapes.get(other), cache, checkpoint);
+        }
       }
     }
+  }
+
+  /** A semi-join reads all pairs. Away from the border of the shapes' keys, all are covered. */
+  private static void buildForSemiJoins(
+      int block, Segment probes, Segment shapes, DerivedDataCache cache, Runnable checkpoint) {
+    JoinIndexBlock covered = JoinIndex.of(probes, shapes, cache).onHeap(block);
+    if (covered == null || shapes.coverage().contains(KeyRanges.ALL) || !cache.hasRoomToSpare()) {
+      return;
+    }
+    JoinIndex all =
+        JoinIndex.of(probes, shapes, new JoinIndex.Kind(Where.ANYWHERE, JoinIndex.Pairs.ALL), cache);
+    int from = block << all.blockShift;
+    int to = Math.min(probes.rows(), from + (1 << all.blockShift));
+    Box bounds =
+        SegmentIndex.of(probes).runs.boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(to, Segment.RUN_ROWS));
+    if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains(bounds)) {
+      all.adopt(block, covered);
+    }
+    all.buildAhead(block, probes, shapes, checkpoint);
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.geoquilt.storage.format;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.HashCode;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
@@ -204,6 +207,13 @@ public final class Blocks {
 
   public byte[] descriptor() {
     return descriptor;
+  }
+
+  /** Returns a digest of the whole file: of its descriptor, and of each block's checksum. */
+  public HashCode fingerprint() {
+    Hasher digest = Hashing.murmur3_128().newHasher().putLong(bodyBytes).putBytes(descriptor);
+    Arrays.stream(checksums).forEach(digest::putInt);
+    return digest.hash();
   }
 
   /** The page with this byte. What is read from it counts only if it {@link Page#wasPresent}. */

@@ -122,9 +122,9 @@ public final class SegmentRefs implements AutoCloseable {
   }
 
   /** Every segment of the store. */
-  public List<Segment> all() {
+  public List<SegmentFile> all() {
     return retainIntact(store::retainAll, Function.identity(), StoredSegment::seemsIntact).stream()
-        .<Segment>map(StoredSegment::segment)
+        .map(StoredSegment::segment)
         .toList();
   }
 

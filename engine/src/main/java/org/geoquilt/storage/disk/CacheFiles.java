@@ -1,0 +1,164 @@
+package org.geoquilt.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory of files whose content can be computed again. No failure of the disk is an error
+ * here, and nothing is synced. A reader gets only records that the same build wrote under the same
+ * name, so these files have no format to keep compatible. One thread at a time may write a name.
+ *
+ * <pre>
+ * File   := Record* End
+ * Record := Length:i32 byte* Checksum:i64    of the build, the name, the position and the bytes
+ * End    := a record of length 0
+ * </pre>
+ */
+public final class CacheFiles {
+  /** A disk with less room than this keeps it for rows. */
+  private static final long LEAST_FREE_BYTES = 256 << 20;
+
+  private static final int MOST_RECORD_BYTES = 8 << 20;
+  private static final int FRAME_BYTES = Integer.BYTES + Long.BYTES;
+  private static final Logger LOG = LoggerFactory.getLogger(CacheFiles.class);
+
+  private final Volume volume;
+  private final String build;
+
+  /** The build is any text that changes whenever the meaning of a record may have. */
+  public CacheFiles(Volume volume, String build) {
+    this.volume = volume;
+    this.build = build;
+  }
+
+  /** Returns the names of all the files, including those that a crash left unfinished. */
+  public List<String> names() {
+    try (Stream<Path> files = Files.list(volume.path())) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (IOException | UncheckedIOException _) {
+      return List.of();
+    }
+  }
+
+  public long bytes() {
+    return names().stream().mapToLong(name -> pathOf(name).toFile().length()).sum();
+  }
+
+  /** Whether the directory is on a disk that is nearly full. Nothing is written then. */
+  public boolean isShortOfRoom() {
+    return Files.exists(volume.path())
+        && volume.path().toFile().getUsableSpace() < volume.disk().sparedBytes + LEAST_FREE_BYTES;
+  }
+
+  /** Replaces a file, and says whether that succeeded. No record may be empty. */
+  public boolean write(String name, Iterator<byte[]> records) {
+    Path partial = pathOf(name + Volume.PARTIAL);
+    try {
+      // Not its parents, or this would bring back the directory of a node that has been deleted.
+      if (!Files.exists(volume.path())) {
+        Files.createDirectory(volume.path());
+      }
+      if (isShortOfRoom()) {
+        return false;
+      }
+      try (DiskFile file = volume.disk().open(partial, CREATE, TRUNCATE_EXISTING, WRITE)) {
+        long position = 0;
+        while (records.hasNext()) {
+          position = append(file, name, position, records.next());
+        }
+        append(file, name, position, new byte[0]);
+      }
+      Files.move(partial, pathOf(name), StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      LOG.debug("could not write {}: {}", partial, e.toString());
+      return false;
+    } finally {
+      volume.disk().delete(partial);
+    }
+  }
+
+  private long append(DiskFile file, String name, long position, byte[] bytes) throws IOException {
+    if (bytes.length > MOST_RECORD_BYTES) {
+      throw new IOException("a record has " + bytes.length + " bytes");
+    }
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES + bytes.length);
+    frame.putInt(bytes.length).put(bytes).putLong(checksum(name, position, bytes));
+    file.write(position, frame.flip());
+    return position + frame.capacity();
+  }
+
+  /**
+   * Reads a file up to its first bad record, and says whether it was whole. One that is damaged or
+   * stale is deleted.
+   */
+  public boolean read(String name, Consumer<byte[]> reader) {
+    try (DiskFile file = volume.disk().open(pathOf(name), READ)) {
+      long position = 0;
+      byte[] bytes = recordAt(file, name, position);
+      while (bytes.length > 0) {
+        reader.accept(bytes);
+        position += FRAME_BYTES + bytes.length;
+        bytes = recordAt(file, name, position);
+      }
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      LOG.info("doing without {}: {}", pathOf(name), e.getMessage());
+      delete(name);
+      return false;
+    }
+  }
+
+  private byte[] recordAt(DiskFile file, String name, long position) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES);
+    file.read(position, head);
+    int length = head.getInt(0);
+    if (length >= 0 && length <= MOST_RECORD_BYTES) {
+      ByteBuffer rest = ByteBuffer.allocate(length + Long.BYTES);
+      file.read(position + Integer.BYTES, rest);
+      byte[] bytes = new byte[length];
+      if (rest.get(0, bytes).getLong(length) == checksum(name, position, bytes)) {
+        return bytes;
+      }
+    }
+    throw new IOException("it is damaged, or another build wrote it");
+  }
+
+  private long checksum(String name, long position, byte[] bytes) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putString(build + "/" + name, UTF_8)
+        .putLong(position)
+        .putBytes(bytes)
+        .hash()
+        .asLong();
+  }
+
+  public void delete(String name) {
+    volume.disk().delete(pathOf(name));
+  }
+
+  private Path pathOf(String name) {
+    return volume.path().resolve(name);
+  }
+}
