@@ -8,8 +8,7 @@ import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.LayerService;
 import org.geoquilt.cluster.replication.RimFetch;
 import org.geoquilt.cluster.replication.SegmentService;
-import org.geoquilt.cluster.warmup.IndexPrebuilder;
-import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.cluster.worker.RimCache;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.expression.Expressions;
@@ -54,17 +53,24 @@ public final class Worker {
     node.repeat("copy rims", RimCache.REFRESH_PAUSE, () -> tasks.rims().refresh(neighbours::copy));
     node.repeatRarely("watch for new rows", GROWTH_PAUSE, tasks::noteStoredBytes);
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
-    IndexPrebuilder prebuilder =
-        new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
-    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy));
-    store.afterMerging(prebuilder::afterMerging);
-    node.own(new LayerService(store, node.server(), tasks::isBusy));
+    WorkerWarmUp warmUp =
+        node.own(
+            new WorkerWarmUp(
+                node.name(),
+                node.volume(),
+                store,
+                memory,
+                tasks,
+                node.client(),
+                node.catalog()::latest));
+    node.repeatRarely("save indexes", SWEEP_PAUSE, warmUp::saveIndexes);
+    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy, warmUp));
+    node.own(new LayerService(store, node.server(), tasks::isBusy, warmUp));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);
-    membership.join(Member.Role.WORKER, store.incarnation());
+    warmUp.start(node.server(), () -> membership.join(Member.Role.WORKER, store.incarnation()));
     fence.noteMembers();
-    node.own(new JitWarmUp(tasks)).schedule(store, node.path("rehearsal"), prebuilder);
   }
 
   private static void checkDisk(Node node, TaskService tasks) {

@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
@@ -259,7 +259,7 @@ public final class LocalCluster {
     JvmSize size = machine.worker(workers).overridden(request.memory, request.threads);
     List<String> options = new ArrayList<>(size.workerOptions());
     if (!machine.canWarmUp(workers)) {
-      options.add("-D" + JitWarmUp.SKIP_PROPERTY + "=true");
+      options.add("-D" + WorkerWarmUp.SKIP_PROPERTY + "=true");
     }
     machine
         .taskThreads(workers)

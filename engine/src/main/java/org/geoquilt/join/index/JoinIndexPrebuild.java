@@ -1,17 +1,17 @@
 package org.geoquilt.join.index;
 
-import org.geoquilt.scan.SegmentIndex;
-import org.geoquilt.geometry.PointTree.Where;
-import org.geoquilt.geometry.Box;
 import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.DerivedDataCache.PairIndex;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.storage.Segment;
 
 /** Speculative indexing: builds {@link JoinIndex}es for intersection before a query has asked. */
@@ -60,11 +60,14 @@ public final class JoinIndexPrebuild {
       return;
     }
     JoinIndex all =
-        JoinIndex.of(probes, shapes, new JoinIndex.Kind(Where.ANYWHERE, JoinIndex.Pairs.ALL), cache);
+        JoinIndex.of(
+            probes, shapes, new JoinIndex.Kind(Where.ANYWHERE, JoinIndex.Pairs.ALL), cache);
     int from = block << all.blockShift;
     int to = Math.min(probes.rows(), from + (1 << all.blockShift));
     Box bounds =
-        SegmentIndex.of(probes).runs.boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(to, Segment.RUN_ROWS));
+        SegmentIndex.of(probes)
+            .runs
+            .boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(to, Segment.RUN_ROWS));
     if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains(bounds)) {
       all.adopt(block, covered);
     }

@@ -1,5 +1,8 @@
 package org.geoquilt.join.index;
 
+import com.google.common.base.Enums;
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
@@ -11,16 +14,13 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.DerivedDataCache.PairIndex;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.disk.CacheFiles;
 import org.geoquilt.storage.format.SegmentFile;
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
-import com.google.common.base.Enums;
-import org.geoquilt.geometry.PointTree.Where;
 
 /**
  * Keeps a worker's {@link JoinIndex}es in files, so that a restart reads them instead of testing
@@ -42,7 +42,8 @@ public final class StoredIndexes {
 
   /** The name of a file. It also says whether a query has used the index. */
   private record Name(String probes, String shapes, JoinIndex.Kind kind, boolean asked) {
-    private static final Pattern FORM = Pattern.compile("(\\w+)-(\\w+)-(\\w+)-(\\w+)\\.(used|likely)");
+    private static final Pattern FORM =
+        Pattern.compile("(\\w+)-(\\w+)-(\\w+)-(\\w+)\\.(used|likely)");
 
     static Optional<Name> parse(String text) {
       Matcher parts = FORM.matcher(text);

@@ -1,8 +1,5 @@
 package org.geoquilt.storage.format;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.HashCode;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
@@ -10,6 +7,9 @@ import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Striped;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.storage.PartRef;
-import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.SegmentFile;

@@ -22,6 +22,7 @@ public final class SlowStart {
 
   private long bytesAtStart;
   private long warmAt;
+  private boolean held;
 
   /** Hears, every few seconds, how much the worker stores. */
   public synchronized void observe(long storedBytes, long now) {
@@ -31,7 +32,30 @@ public final class SlowStart {
     }
   }
 
+  /** Until it is released, the worker counts as so cold that any mirror is preferred. */
+  public synchronized void hold() {
+    held = true;
+  }
+
+  /** Ends any hold. The handicap begins to fade now. */
+  public synchronized void release(long now) {
+    held = false;
+    warmAt = now + RAMP_NANOS;
+  }
+
+  /** Whether a worker that reports so much remaining time is still {@linkplain #hold held}. */
+  public static boolean isHeld(long remainingNanos) {
+    return remainingNanos > RAMP_NANOS;
+  }
+
+  public boolean isMostlyOver(long now) {
+    return remainingNanos(now) < RAMP_NANOS / 2;
+  }
+
   public synchronized long remainingNanos(long now) {
+    if (held) {
+      return 3 * RAMP_NANOS;
+    }
     return bytesAtStart == 0 ? 0 : Math.max(0, warmAt - now);
   }
 

@@ -11,12 +11,15 @@ import java.util.function.BooleanSupplier;
 public final class BackgroundThrottle implements Runnable {
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
 
+  /** A longer slice was probably spent waiting, and earns no longer rest. */
+  private static final long LONGEST_SLICE_NANOS = 4 * SLICE_NANOS;
+
   private final BooleanSupplier coresAreBusy;
   private final int rests;
   private long sliceStart = System.nanoTime();
 
   /** For a third of the time. */
-  BackgroundThrottle(BooleanSupplier coresAreBusy) {
+  public BackgroundThrottle(BooleanSupplier coresAreBusy) {
     this(coresAreBusy, 2);
   }
 
@@ -28,9 +31,10 @@ public final class BackgroundThrottle implements Runnable {
 
   @Override
   public void run() {
-    if (System.nanoTime() - sliceStart >= SLICE_NANOS) {
+    long slice = System.nanoTime() - sliceStart;
+    if (slice >= SLICE_NANOS) {
       if (coresAreBusy.getAsBoolean()) {
-        LockSupport.parkNanos(rests * SLICE_NANOS);
+        LockSupport.parkNanos(rests * Math.min(slice, LONGEST_SLICE_NANOS));
       }
       sliceStart = System.nanoTime();
     }

@@ -33,6 +33,7 @@ public final class LayerService implements AutoCloseable {
   private static final Duration LOAD_POLL = Duration.ofMillis(50);
 
   private final SegmentStore store;
+  private final WarmUpListener warmUp;
   private final BooleanSupplier coresAreBusy;
   private final ExecutorService checkpointers =
       SegmentService.threads("checkpoint-", CHECKPOINT_THREADS);
@@ -44,7 +45,9 @@ public final class LayerService implements AutoCloseable {
 
   private final Thread timer = Thread.ofVirtual().name("merge").unstarted(this::keepMerging);
 
-  public LayerService(SegmentStore store, RpcServer server, BooleanSupplier coresAreBusy) {
+  public LayerService(
+      SegmentStore store, RpcServer server, BooleanSupplier coresAreBusy, WarmUpListener warmUp) {
+    this.warmUp = warmUp;
     this.store = store;
     this.coresAreBusy = coresAreBusy;
     server.serve(
@@ -69,6 +72,9 @@ public final class LayerService implements AutoCloseable {
           && !checkpointers.isShutdown()) {
         LockSupport.parkNanos(LOAD_POLL.toNanos());
       }
+    }
+    if (order.awaitsMerges()) {
+      warmUp.loaded();
     }
     return new EmptyMessage();
   }

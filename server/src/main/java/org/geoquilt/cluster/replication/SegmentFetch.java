@@ -94,7 +94,11 @@ final class SegmentFetch {
     waiting.clear();
   }
 
-  private boolean isAbandoned() {
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  boolean isAbandoned() {
     return cancelled && throttled;
   }
 

@@ -73,6 +73,7 @@ public final class SegmentService implements AutoCloseable {
   private final SegmentStore store;
 
   private final PeerRoutes peers;
+  private final WarmUpListener warmUp;
   private final BooleanSupplier coresAreBusy;
   private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
@@ -80,12 +81,18 @@ public final class SegmentService implements AutoCloseable {
   private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
   private final ExecutorService assemblers = threads("assemble-", ASSEMBLING_THREADS);
   private final ExecutorService listers = threads("list-", LISTING_THREADS);
+  private final ExecutorService warmers = threads("prepare-", 1);
   private final ExecutorService scrubbers = threads("scrub-", 1);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
   public SegmentService(
-      SegmentStore store, RpcServer server, PeerRoutes peers, BooleanSupplier coresAreBusy) {
+      SegmentStore store,
+      RpcServer server,
+      PeerRoutes peers,
+      BooleanSupplier coresAreBusy,
+      WarmUpListener warmUp) {
+    this.warmUp = warmUp;
     this.store = store;
     this.coresAreBusy = coresAreBusy;
     this.peers = peers;
@@ -240,6 +247,21 @@ public final class SegmentService implements AutoCloseable {
                     Stream.generate(() -> CompletableFuture.runAsync(fetching::work, fetchers))
                         .limit(Math.min(THREADS_A_FETCH, order.copies().size()))
                         .toArray(CompletableFuture<?>[]::new)));
+    if (fetching.isThrottled()) {
+      on(warmers, () -> prepareForCutover(order.copies(), fetching));
+    }
+  }
+
+  /** Only the bulk of a move is throttled. No load waits for it, so it can wait for this. */
+  private EmptyMessage prepareForCutover(List<Replicas.Copy> copies, SegmentFetch fetching) {
+    Runnable checkpoint =
+        () -> {
+          if (fetching.isAbandoned()) {
+            throw new CancellationException("the move has been given up");
+          }
+        };
+    warmUp.copied(copies, checkpoint);
+    return new EmptyMessage();
   }
 
   private EmptyMessage exportLayer(
@@ -282,7 +304,7 @@ public final class SegmentService implements AutoCloseable {
   @Override
   public void close() {
     scrubber.interrupt();
-    List.of(receivers, exporters, discarders, fetchers, assemblers, listers, scrubbers)
+    List.of(receivers, exporters, discarders, fetchers, assemblers, listers, warmers, scrubbers)
         .forEach(ExecutorService::shutdownNow);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * and for a merged segment before that takes the place of segments whose indexes queries may be
  * using.
  */
-public final class IndexPrebuilder {
+final class IndexPrebuilder {
   /** On one worker. Indexing fewer rows than this delays no query noticeably. */
   private static final int LEAST_ROWS = 4096;
 
@@ -49,7 +50,7 @@ public final class IndexPrebuilder {
   private final DerivedDataCache cache;
   private final Supplier<Snapshot> latest;
 
-  public IndexPrebuilder(
+  IndexPrebuilder(
       String worker, SegmentStore store, DerivedDataCache cache, Supplier<Snapshot> latest) {
     this.worker = worker;
     this.store = store;
@@ -61,7 +62,7 @@ public final class IndexPrebuilder {
    * Builds what queries have used of the sources, and the likely joins at all keys that the layout
    * gives this worker. Never fails.
    */
-  public void afterMerging(long storage, List<Segment> sources, Segment merged, Runnable pause) {
+  void afterMerging(long storage, List<Segment> sources, Segment merged, Runnable pause) {
     try (SegmentRefs refs = store.newRefs()) {
       Segment largest = Collections.max(sources, Comparator.comparingInt(Segment::rows));
       List<Segment> others =
@@ -95,48 +96,57 @@ public final class IndexPrebuilder {
     }
   }
 
-  /** Goes on until it is interrupted. {@code busy} says whether queries want the cores. */
-  void keepWarm(BooleanSupplier busy) throws InterruptedException {
+  /** Goes on until the checkpoint throws. {@code busy} says whether queries want the cores. */
+  void keepWarm(BooleanSupplier busy, Runnable checkpoint) {
     long bytes = 0;
     int glances = 0;
     while (true) {
-      Thread.sleep(GLANCE);
+      checkpoint.run();
+      LockSupport.parkNanos(GLANCE.toNanos());
       if (Math.abs(store.bytes() - bytes) > NOTABLE_CHANGE * bytes) {
         bytes = store.bytes();
         glances = 0;
       }
       boolean looks = Integer.bitCount(glances) == 1;
       Runnable pause = new BackgroundThrottle(busy, RESTS_WHILE_BUSY);
-      if (glances <= LAST_LOOK && (!looks || buildAll(() -> requireCalm(pause)))) {
+      if (glances <= LAST_LOOK && (!looks || buildWhileCalm(pause, checkpoint))) {
         glances++;
       }
     }
   }
 
-  /** While segments are being written, the parts that are there may not last. */
-  private void requireCalm(Runnable pause) {
-    pause.run();
-    if (store.isWriting() || Thread.currentThread().isInterrupted()) {
-      throw new CancellationException();
-    }
-  }
-
-  /** False if it was stopped. */
-  boolean buildAll(Runnable checkpoint) {
-    try (SegmentRefs refs = store.newRefs()) {
-      checkpoint.run();
-      Snapshot snapshot = latest.get();
-      build(
-          LikelyJoins.of(snapshot.tables(), table -> segments(refs, table)),
-          (_, _) -> true,
-          KeyRanges.ALL,
-          checkpoint);
+  /**
+   * Returns false if it stopped because segments are being written, since those here may not last.
+   */
+  private boolean buildWhileCalm(Runnable pause, Runnable checkpoint) {
+    Runnable requireCalm =
+        () -> {
+          pause.run();
+          checkpoint.run();
+          if (store.isWriting()) {
+            throw new CancellationException();
+          }
+        };
+    try {
+      requireCalm.run();
+      buildAll(latest.get(), requireCalm);
     } catch (CancellationException _) {
       return false;
     } catch (RuntimeException e) {
       LOG.info("left some indexes to the queries: {}", e.toString());
     }
     return true;
+  }
+
+  /** Builds what is missing of the likely joins among a snapshot's tables. */
+  void buildAll(Snapshot snapshot, Runnable checkpoint) {
+    try (SegmentRefs refs = store.newRefs()) {
+      build(
+          LikelyJoins.of(snapshot.tables(), table -> segments(refs, table)),
+          (_, _) -> true,
+          KeyRanges.ALL,
+          checkpoint);
+    }
   }
 
   private void build(
@@ -161,7 +171,7 @@ public final class IndexPrebuilder {
     }
   }
 
-  private static List<Segment> segments(SegmentRefs refs, Table table) {
+  static List<Segment> segments(SegmentRefs refs, Table table) {
     return refs.view(table.log()).rows().stream().map(TableSegments.Split::segment).toList();
   }
 }

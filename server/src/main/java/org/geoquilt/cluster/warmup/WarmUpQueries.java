@@ -17,6 +17,7 @@ import static org.geoquilt.plan.JoinKind.LEFT;
 import static org.geoquilt.plan.JoinKind.SEMI;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,14 +60,15 @@ record WarmUpQueries(Snapshot map, RandomGenerator random) {
                 meeting(INNER, meeting(INNER, inWindow(), all(CELLS)), all(PATCHES)),
                 WIDTH + NAME,
                 aggregate("count", true, List.of(NUMBER))))
-        .map(query -> task(Optimizer.plan(query, map)))
+        .map(query -> taskOf(Optimizer.plan(query, map)).orElseThrow())
         .toList();
   }
 
-  private static Plan task(Plan distributed) {
+  /** Returns the part of a grouped query's plan that the workers run. */
+  static Optional<Plan> taskOf(Plan distributed) {
     return distributed instanceof PartialAggregate
-        ? withoutBroadcasts(distributed)
-        : task(distributed.inputs().getFirst());
+        ? Optional.of(withoutBroadcasts(distributed))
+        : distributed.inputs().stream().findFirst().flatMap(WarmUpQueries::taskOf);
   }
 
   /** Only constants are broadcast here. */
@@ -124,7 +126,7 @@ record WarmUpQueries(Snapshot map, RandomGenerator random) {
     return new Aggregate(rows, List.of(key), List.of(calls));
   }
 
-  private static AggregateCall aggregate(String name, boolean distinct, List<Integer> arguments) {
+  static AggregateCall aggregate(String name, boolean distinct, List<Integer> arguments) {
     return new AggregateCall(name, arguments, distinct, -1, List.of(), Type.BIGINT);
   }
 

@@ -1,11 +1,18 @@
 package org.geoquilt.cluster.worker;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.Dispatcher;
@@ -24,6 +31,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.rpc.IncomingCall;
 import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.RpcClient;
@@ -46,9 +54,6 @@ public final class TaskService {
   /** A smaller plan is not worth counting, since there is a limit on tasks. */
   private static final int LARGE_PLAN_BYTES = 16 << 10;
 
-  /** In place of a query's id. */
-  private static final long WARM_UP = -1;
-
   private final Dispatcher dispatcher;
   private final SegmentStore store;
   private final RimCache rims;
@@ -57,7 +62,9 @@ public final class TaskService {
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
 
   private final SlowStart slowStart = new SlowStart();
-  private volatile Environment warmUp;
+  private final RecentTasks recent = new RecentTasks();
+  private final Map<Long, Environment> warmUps = new ConcurrentHashMap<>();
+  private final Supplier<TaskScheduler> warmUpScheduler;
   private volatile boolean keepsSpools = true;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
@@ -72,6 +79,7 @@ public final class TaskService {
     this.rims = new RimCache(store.layers(), directory);
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores, memory);
+    this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
     noteStoredBytes();
   }
@@ -85,6 +93,15 @@ public final class TaskService {
     return scheduler
         .load()
         .with(slowStart.remainingNanos(System.nanoTime()), dispatcher.peers().unreached());
+  }
+
+  public SlowStart slowStart() {
+    return slowStart;
+  }
+
+  /** Returns a sample of its tasks, unless it is so cold itself that a mirror should not wait. */
+  public List<RecentTasks.Entry> recentTasks() {
+    return slowStart.isMostlyOver(System.nanoTime()) ? recent.entries() : List.of();
   }
 
   public RimCache rims() {
@@ -136,21 +153,21 @@ public final class TaskService {
   }
 
   /**
-   * Sends this worker a task over other rows than its own, by the way that all tasks come, and
-   * discards its output. It must need no other worker. For one thread.
+   * Sends this worker a task over the rows of any store, by the way that all tasks come, and
+   * discards its output. It counts as no work here. Throws unless it completes within the limit.
    */
-  public void runWarmUpTask(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
-    if (warmUp == null || !warmUp.store.equals(rows)) {
-      warmUp = new Environment(rows, new TaskScheduler(1, memory));
-    }
+  public void runWarmUpTask(
+      SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges, Duration limit) {
+    long query = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
     Map<Long, byte[]> tables = new HashMap<>();
-    snapshot
-        .tables()
-        .forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
+    for (long id : ReferencedTables.of(plan)) {
+      tables.put(
+          id, RecordCodec.of(Table.class).encode(snapshot.table(id).orElseThrow().forTasks()));
+    }
     byte[] encoded = RecordCodec.of(Plan.class).encode(plan);
     Task task =
         new Task(
-            WARM_UP,
+            query,
             new Principal(""),
             0,
             0,
@@ -163,20 +180,34 @@ public final class TaskService {
             0,
             false,
             Set.of());
+    warmUps.put(query, new Environment(rows, warmUpScheduler.get()));
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
-      for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
-        reply.batches().forEach(RecordCodec.of(Batch.class)::decode);
-        if (reply.ending() != null && !(reply.ending().outcome() instanceof TaskReply.Complete)) {
-          throw new IllegalStateException(reply.ending().outcome().toString());
-        }
+      Uninterruptibles.getUninterruptibly(
+          CompletableFuture.runAsync(() -> discardOutput(call), Thread::startVirtualThread), limit);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IllegalStateException(e);
+    } finally {
+      warmUps.remove(query);
+    }
+  }
+
+  private static void discardOutput(OutgoingCall<Task, TaskReply> call) {
+    for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
+      reply.batches().forEach(RecordCodec.of(Batch.class)::decode);
+      if (reply.ending() != null && !(reply.ending().outcome() instanceof TaskReply.Complete)) {
+        // The message of a failure may quote a row, and this one is logged.
+        throw new IllegalStateException(
+            reply.ending().outcome() instanceof TaskReply.Failed failed
+                ? failed.state().toString()
+                : reply.ending().outcome().getClass().getSimpleName());
       }
     }
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
     dispatcher.peers().heardOf(task.unreached());
-    Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler);
+    Environment environment = warmUps.getOrDefault(task.query(), new Environment(store, scheduler));
     TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.shares());
     WorkerScope scope =
         new WorkerScope(
@@ -252,6 +283,11 @@ public final class TaskService {
     }
     handle.account();
     handle.leaveBacklog();
+    if (outcome instanceof TaskReply.Complete
+        && task.depth() == 0
+        && !warmUps.containsKey(task.query())) {
+      recent.offer(task.plan(), task.tables(), handle.cpuNanos());
+    }
     SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
     if (failure == SqlState.DISK_FULL) {
       // They can be computed again, and those of this query would keep the room for minutes.

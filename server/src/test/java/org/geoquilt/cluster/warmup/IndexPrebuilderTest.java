@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,17 +49,18 @@ class IndexPrebuilderTest {
               throw new CancellationException();
             }
           };
-      assertThat(prebuilder.buildAll(stopping)).isFalse();
+      assertThatThrownBy(() -> prebuilder.buildAll(map, stopping))
+          .isInstanceOf(CancellationException.class);
 
       // Building passes checkpoints of its own; a block that is there passes just one.
-      assertThat(checkpoints(prebuilder)).isGreaterThan(checkpoints(prebuilder));
-      assertThat(checkpoints(prebuilder)).isEqualTo(checkpoints(prebuilder));
+      assertThat(checkpoints(prebuilder, map)).isGreaterThan(checkpoints(prebuilder, map));
+      assertThat(checkpoints(prebuilder, map)).isEqualTo(checkpoints(prebuilder, map));
     }
   }
 
-  private static int checkpoints(IndexPrebuilder prebuilder) {
+  private static int checkpoints(IndexPrebuilder prebuilder, Snapshot map) {
     AtomicInteger count = new AtomicInteger();
-    assertThat(prebuilder.buildAll(count::incrementAndGet)).isTrue();
+    prebuilder.buildAll(map, count::incrementAndGet);
     return count.get();
   }
 }

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.worker.TaskService;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +26,7 @@ class JitWarmUpTest {
   @TempDir Path directory;
 
   @Test
-  void everyTaskCompletesAloneAndCountsAsNoWork() throws InterruptedException {
+  void everyTaskCompletesAloneAndCountsAsNoWork() {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (RpcServer server = new RpcServer("worker", loopback, Optional.empty());
         RpcClient rpc =
@@ -30,9 +36,24 @@ class JitWarmUpTest {
       // Without a directory, a task that asked for another worker would fail.
       TaskService tasks = new TaskService("worker", real, rpc, null, memory, 1);
       tasks.serveOn(server);
-      new JitWarmUp(tasks).runOnNewMap(directory.resolve("warm-up"));
+      new JitWarmUp(tasks).runOnNewMap(directory.resolve("warm-up"), () -> {});
       assertThat(tasks.cpu()).isZero();
       assertThat(real.inventory(0).bytes()).isZero();
+      runLikelyQueries(tasks, real);
+      assertThat(tasks.cpu()).isZero();
+      assertThat(tasks.recentTasks()).isEmpty();
+    }
+  }
+
+  private void runLikelyQueries(TaskService tasks, SegmentStore store) {
+    SplittableRandom random = new SplittableRandom(1);
+    Snapshot map = new WarmUpTables(store, directory, random).create();
+    try (SegmentRefs refs = store.newRefs()) {
+      List<Plan> plans = LikelyQueries.of(map, refs, random).tasks();
+
+      assertThat(plans).hasSize(8);
+      plans.forEach(
+          plan -> tasks.runWarmUpTask(store, map, plan, KeyRanges.ALL, JitWarmUp.TASK_LIMIT));
     }
   }
 

@@ -26,6 +26,7 @@ import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentService;
+import org.geoquilt.cluster.replication.WarmUpListener;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -109,7 +110,12 @@ class LoadTest {
         new Worker(
             store,
             server,
-            new SegmentService(store, server, new PeerRoutes(client, List::of), () -> false)));
+            new SegmentService(
+                store,
+                server,
+                new PeerRoutes(client, List::of),
+                () -> false,
+                WarmUpListener.NONE)));
     String address = "localhost:" + server.port();
     catalog
         .members()

@@ -1,0 +1,374 @@
+package org.geoquilt.cluster.warmup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.health.SlowStart;
+import org.geoquilt.cluster.replication.BackgroundThrottle;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.cluster.replication.WarmUpListener;
+import org.geoquilt.cluster.worker.TaskService;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.index.StoredIndexes;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.disk.CacheFiles;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a worker warms up, and for how long: after its start, before a bulk load is
+ * acknowledged, and before a move is cut over. Each time it builds the likely indexes, and then
+ * rehearses: it runs tasks on its own rows, and discards their output. Those are the tasks that its
+ * mirrors have lately run, or else made-up ones. Thread-safe. See journal/warm-starts.md.
+ */
+public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
+  /**
+   * A system property that is true on a worker whose idle time belongs to many others.
+   *
+   * <p>Skipping saves CPU: a worker had used 11 to 12 s by the end of a small load, and 23 s with
+   * the warm-up. It is off by default because the p99 of the first 10 s then rose from 2.1 to 2.2 s
+   * to 3.5 to 3.6 s. Turn it on with more than eight workers for each processor, as {@code up}
+   * does. See journal/warm-up.md.
+   */
+  public static final String SKIP_PROPERTY = "geoquilt.skipRehearsal";
+
+  private static final long LEAST_HEAP_BYTES = 384 << 20;
+
+  /** No warm-up holds back a start, a load or a move for longer. */
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  private static final Duration REPLAY_LIMIT = Duration.ofSeconds(20);
+
+  /** A client is waiting, and made-up queries build much that no real one will use. */
+  private static final Duration GUESSING_LIMIT = Duration.ofSeconds(8);
+
+  /** Ordered copies and rollups are built after 11 scans at most, and a round has several. */
+  private static final int ROUNDS_TO_DERIVE = 4;
+
+  private static final int ROUNDS_TO_COMPILE = 40;
+
+  /** A worker that has been given this much real work is needed, and so stops rehearsing. */
+  private static final Duration NOTABLE_WORK = Duration.ofSeconds(1);
+
+  /** Real tasks that have run for this long have had their code compiled. */
+  private static final Duration WARM_ENOUGH = Duration.ofSeconds(10);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration REPAIR_POLL = Duration.ofMillis(200);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
+
+  /** Workers that share a JVM share its compiled code. */
+  private static final AtomicBoolean COMPILED = new AtomicBoolean();
+
+  private final String worker;
+  private final Volume home;
+  private final SegmentStore store;
+  private final TaskService tasks;
+  private final RpcClient rpc;
+  private final Supplier<Snapshot> latest;
+  private final IndexPrebuilder prebuilder;
+  private final StoredIndexes indexes;
+  private final boolean enabled =
+      Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
+  private volatile boolean closed;
+  private Thread background;
+
+  /** It keeps its files in subdirectories of the worker's home. */
+  public WorkerWarmUp(
+      String worker,
+      Volume home,
+      SegmentStore store,
+      MemoryBudget memory,
+      TaskService tasks,
+      RpcClient rpc,
+      Supplier<Snapshot> latest) {
+    this.worker = worker;
+    this.home = home;
+    this.store = store;
+    this.tasks = tasks;
+    this.rpc = rpc;
+    this.latest = latest;
+    prebuilder = new IndexPrebuilder(worker, store, memory.cache(), latest);
+    indexes =
+        new StoredIndexes(new CacheFiles(home.resolve("indexes"), BuildFingerprint.get()), memory);
+    store.afterMerging(prebuilder::afterMerging);
+  }
+
+  /**
+   * Has the worker join the cluster, and returns. It takes writes from then on. If it has rows, it
+   * asks to be spared the queries until it has warmed up.
+   */
+  public void start(RpcServer server, Runnable join) {
+    TaskReplay.serve(server, tasks);
+    if (store.bytes() >= SlowStart.LEAST_STORED_BYTES) {
+      tasks.slowStart().hold();
+      join.run();
+      inBackground(this::afterRestart);
+    } else {
+      join.run();
+      if (enabled) {
+        store.onceItHolds(SlowStart.LEAST_STORED_BYTES, () -> inBackground(() -> {}));
+      }
+    }
+  }
+
+  /** To be called now and then: writes the indexes that have grown, and deletes obsolete ones. */
+  public void saveIndexes() {
+    try (SegmentRefs refs = store.newRefs()) {
+      List<SegmentFile> segments = refs.all();
+      // A store that has been closed lists no segments, though they are still on the disk.
+      if (!closed) {
+        indexes.save(segments);
+      }
+    }
+  }
+
+  private synchronized void inBackground(Runnable first) {
+    Runnable work =
+        () -> {
+          first.run();
+          if (enabled) {
+            attempt("compiling", this::compileWhileIdle);
+            attempt("indexing", () -> prebuilder.keepWarm(tasks::isBusy, this::requireOpen));
+          }
+        };
+    if (!closed) {
+      background = Thread.ofPlatform().daemon().name("warm-up").start(work);
+    }
+  }
+
+  private void afterRestart() {
+    long began = System.nanoTime();
+    Runnable inTime = until(LIMIT, () -> {});
+    Runnable unneeded =
+        () -> {
+          inTime.run();
+          require(tasks.cpu().compareTo(NOTABLE_WORK) < 0, "queries need the worker");
+        };
+    try {
+      attempt("reading indexes", () -> loadIndexes(inTime));
+      if (enabled) {
+        attempt("rehearsing", () -> replayMirrors(unneeded));
+      }
+    } finally {
+      tasks.slowStart().release(System.nanoTime());
+    }
+    LOG.info("ready for queries after {} ms", millisSince(began));
+    if (enabled && !COMPILED.get()) {
+      attempt(
+          "rehearsing",
+          () -> indexAndRehearse(latest.get(), ownKeys(latest.get()), List.of(), untilAsked()));
+    }
+  }
+
+  /** Returns a checkpoint that throws once the worker has had a real task. */
+  private Runnable untilAsked() {
+    return until(LIMIT, () -> require(tasks.cpu().isZero(), "queries need the worker"));
+  }
+
+  private void loadIndexes(Runnable checkpoint) {
+    long began = System.nanoTime();
+    try (SegmentRefs refs = store.newRefs()) {
+      int blocks = indexes.load(refs.all(), checkpoint);
+      LOG.info("read {} blocks of join indexes in {} ms", blocks, millisSince(began));
+    }
+  }
+
+  /** If no mirror is warm and has had queries, staying away from them would help nobody. */
+  private void replayMirrors(Runnable checkpoint) {
+    Snapshot snapshot = latest.get();
+    List<String> mirrors =
+        snapshot.layout().touching(ownKeys(snapshot)).stream()
+            .flatMap(tile -> tile.replicas().stream())
+            .filter(other -> !other.equals(worker))
+            .distinct()
+            .toList();
+    List<Plan> plans = TaskReplay.fetch(rpc, mirrors, snapshot);
+    if (!plans.isEmpty()) {
+      while (!store.held(latest.get().logs()).contains(ownKeys(latest.get()))) {
+        checkpoint.run();
+        LockSupport.parkNanos(REPAIR_POLL.toNanos());
+      }
+      prebuilder.buildAll(latest.get(), checkpoint);
+      replay(plans, latest, ownKeys(latest.get()), checkpoint);
+    }
+  }
+
+  @Override
+  public void loaded() {
+    prepare(
+        "a load",
+        () -> {},
+        paced -> {
+          Snapshot snapshot = latest.get();
+          indexAndRehearse(snapshot, ownKeys(snapshot), List.of(), paced);
+        });
+  }
+
+  @Override
+  public void copied(List<Replicas.Copy> copies, Runnable checkpoint) {
+    KeyRanges keys =
+        copies.stream().map(Replicas.Copy::ranges).reduce(KeyRanges.NONE, KeyRanges::union);
+    List<String> peers = copies.stream().flatMap(copy -> copy.peers().stream()).distinct().toList();
+    prepare(
+        "a move",
+        checkpoint,
+        paced -> indexAndRehearse(asCopied(latest.get(), copies), keys, peers, paced));
+  }
+
+  /** Takes tables back to the versions that were copied. Later rows come only at the cutover. */
+  private static Snapshot asCopied(Snapshot latest, List<Replicas.Copy> copies) {
+    Map<Long, ChangeLog> logs = new HashMap<>();
+    copies.forEach(copy -> logs.putIfAbsent(copy.log().storage(), copy.log()));
+    Snapshot copied = latest;
+    for (Table table : latest.tables()) {
+      ChangeLog log = logs.get(table.log().storage());
+      if (log != null && log.version() < table.log().version()) {
+        copied = copied.withTable(table.withCommitted(table.committed().withLog(log)));
+      }
+    }
+    return copied;
+  }
+
+  private void indexAndRehearse(
+      Snapshot snapshot, KeyRanges keys, List<String> peers, Runnable checkpoint) {
+    prebuilder.buildAll(snapshot, checkpoint);
+    List<Plan> plans = TaskReplay.fetch(rpc, peers, snapshot);
+    if (!plans.isEmpty()) {
+      replay(plans, () -> snapshot, keys, checkpoint);
+    } else if (isNew()) {
+      guess(snapshot, keys, until(GUESSING_LIMIT, checkpoint));
+    }
+  }
+
+  /** Runs a step with a checkpoint that limits its time, and that gives way to queries. */
+  private void prepare(String cause, Runnable caller, Consumer<Runnable> step) {
+    if (!enabled || store.bytes() < SlowStart.LEAST_STORED_BYTES) {
+      return;
+    }
+    long began = System.nanoTime();
+    Runnable throttle = new BackgroundThrottle(tasks::isBusy);
+    Runnable checkpoint =
+        until(
+            LIMIT,
+            () -> {
+              caller.run();
+              throttle.run();
+            });
+    attempt("rehearsing", () -> step.accept(checkpoint));
+    if (isNew()) {
+      tasks.slowStart().release(System.nanoTime());
+    }
+    LOG.info("warmed up for {} in {} ms", cause, millisSince(began));
+  }
+
+  /** Whether the worker has hardly had any queries yet. */
+  private boolean isNew() {
+    return tasks.cpu().compareTo(WARM_ENOUGH) < 0;
+  }
+
+  private void replay(
+      List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
+    COMPILED.set(true);
+    new Rehearsal(tasks, store, snapshot, keys)
+        .run(
+            () -> plans,
+            isNew() ? ROUNDS_TO_COMPILE : ROUNDS_TO_DERIVE,
+            until(REPLAY_LIMIT, checkpoint));
+  }
+
+  private void guess(Snapshot snapshot, KeyRanges keys, Runnable checkpoint) {
+    try (SegmentRefs refs = store.newRefs()) {
+      LikelyQueries queries = LikelyQueries.of(snapshot, refs, new SplittableRandom(1));
+      new Rehearsal(tasks, store, () -> snapshot, keys)
+          .run(queries::tasks, ROUNDS_TO_COMPILE, checkpoint);
+    }
+  }
+
+  private void compileWhileIdle() {
+    if (!COMPILED.getAndSet(true)) {
+      Duration[] realWork = {Duration.ZERO};
+      Runnable awaitIdleness =
+          () -> {
+            while (!closed && isNew() && !tasks.cpu().equals(realWork[0])) {
+              realWork[0] = tasks.cpu();
+              LockSupport.parkNanos(PAUSE.toNanos());
+            }
+            requireOpen();
+            require(isNew(), "queries have done that");
+          };
+      new JitWarmUp(tasks).run(home.path().resolve("rehearsal"), awaitIdleness);
+      LOG.info("warmed up");
+    }
+  }
+
+  private KeyRanges ownKeys(Snapshot snapshot) {
+    return snapshot.layout().rangesByWorker().getOrDefault(worker, KeyRanges.NONE);
+  }
+
+  /** Returns a checkpoint that also throws once the time is up, or the worker is stopping. */
+  private Runnable until(Duration limit, Runnable checkpoint) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    return () -> {
+      checkpoint.run();
+      requireOpen();
+      require(System.nanoTime() - deadline < 0, "its time is up");
+    };
+  }
+
+  private void requireOpen() {
+    require(!closed, "the worker is stopping");
+  }
+
+  private static void require(boolean mayGoOn, String otherwise) {
+    if (!mayGoOn) {
+      throw new CancellationException(otherwise);
+    }
+  }
+
+  private static void attempt(String what, Runnable step) {
+    try {
+      step.run();
+    } catch (CancellationException e) {
+      LOG.debug("stopped {}: {}", what, e.getMessage());
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.info("gave up {}: {}", what, e.toString());
+    }
+  }
+
+  private static long millisSince(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos).toMillis();
+  }
+
+  @Override
+  public void close() {
+    Thread running;
+    synchronized (this) {
+      closed = true;
+      running = background;
+    }
+    if (running != null) {
+      LockSupport.unpark(running);
+      Uninterruptibles.joinUninterruptibly(running, STOP_LIMIT);
+    }
+  }
+}
