@@ -12,7 +12,6 @@ import org.geoquilt.optimizer.adaptive.EagerErrors;
 import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
-import org.geoquilt.optimizer.cost.PointLookups;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.optimizer.explain.PlanPrinter;
@@ -29,6 +28,7 @@ import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.scan.LookupPlans;
 
 /**
  * The query optimiser's entry point: rewrite rules, cost-based join ordering, then exchanges and
@@ -66,9 +66,9 @@ public final class Optimizer {
     return PartitionPruning.apply(ExchangePlanner.plan(plan), snapshot);
   }
 
-  /** Whether a distributed plan only finds a few rows by their ids. */
+  /** Whether a task's plan only finds a few rows by their ids. */
   public static boolean isPointLookup(Plan plan, Snapshot snapshot) {
-    return PointLookups.isOne(plan, Concealment.forPlanning(plan, snapshot));
+    return LookupPlans.isLookup(plan, Concealment.forPlanning(plan, snapshot));
   }
 
   /** The lines of EXPLAIN, for what {@link #plan} returned. */

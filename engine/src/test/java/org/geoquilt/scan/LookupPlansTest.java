@@ -3,11 +3,16 @@ package org.geoquilt.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Predicate;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Union;
+import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 
 class LookupPlansTest {
@@ -24,8 +29,12 @@ class LookupPlansTest {
 
   @Test
   void testEveryScanOfALookupNamesItsValues() {
-    assertThat(LookupPlans.isLookup(new Limit(whereId("="), 0, 1))).isTrue();
-    assertThat(LookupPlans.isLookup(whereId("<"))).isFalse();
-    assertThat(LookupPlans.isLookup(new Union(List.of(whereId("="), whereId("<"))))).isFalse();
+    Snapshot snapshot =
+        new Snapshot(1, List.of(new Table(1, "t", List.of(), List.of())), Layout.UNPLACED);
+    Predicate<Plan> isLookup = plan -> LookupPlans.isLookup(plan, snapshot);
+
+    assertThat(isLookup)
+        .accepts(new Limit(whereId("="), 0, 1))
+        .rejects(whereId("<"), new Union(List.of(whereId("="), whereId("<"))));
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -57,7 +58,14 @@ final class SnapshotPins {
     }
   }
 
+  /**
+   * The thread that joins a round first runs it. The others wait for its end, and not for the lock:
+   * if that passed from each to the next, a busy machine would serve one for each turn of its
+   * scheduler.
+   */
   private static final class Round {
+    final CompletableFuture<Void> ended = new CompletableFuture<>();
+    Thread leader;
     int waiting;
     Snapshot snapshot;
     RuntimeException failure;
@@ -71,24 +79,34 @@ final class SnapshotPins {
 
   SnapshotPin pin() {
     Round round = join();
-    writing.lock();
-    try {
-      if (round.snapshot == null && round.failure == null) {
-        // Others wait for this round, so it must not end with its leader's cancellation.
-        Checkpoint.during(
-            () -> {},
-            () -> {
-              run(round);
-              return null;
-            });
-      }
-    } finally {
-      writing.unlock();
+    if (round.leader.equals(Thread.currentThread())) {
+      lead(round);
     }
+    round.ended.join();
     if (round.failure != null) {
       throw round.failure;
+    } else if (round.snapshot == null) {
+      // The leader ran out of memory or stack, which need not happen to this thread.
+      return pin();
     }
     return new SnapshotPin(round.snapshot, () -> release(round.snapshot.version()));
+  }
+
+  private void lead(Round round) {
+    writing.lock();
+    try {
+      // Others wait for this round, so it must not end with its leader's cancellation.
+      Checkpoint.during(
+          () -> {},
+          () -> {
+            run(round);
+            return null;
+          });
+    } finally {
+      writing.unlock();
+      closeToNewcomers(round);
+      round.ended.complete(null);
+    }
   }
 
   /**
@@ -117,14 +135,20 @@ final class SnapshotPins {
   }
 
   private synchronized Round join() {
-    next.waiting++;
+    if (next.waiting++ == 0) {
+      next.leader = Thread.currentThread();
+    }
     return next;
   }
 
-  private void run(Round round) {
-    synchronized (this) {
+  private synchronized void closeToNewcomers(Round round) {
+    if (next.equals(round)) {
       next = new Round();
     }
+  }
+
+  private void run(Round round) {
+    closeToNewcomers(round);
     try {
       boolean caughtUp = entries.store().tryCatchUp();
       keepsOpenEnd |= caughtUp;

@@ -2,6 +2,13 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +73,42 @@ class PinsWithoutWritesTest {
       commit();
       assertThat(pinned().includes(pin.snapshot().version())).isTrue();
     }
+  }
+
+  @Test
+  void testThoseWhoArriveDuringARoundShareTheNextAndLeaveTheLockAlone() throws Exception {
+    connection.setHasReadIndex(false);
+    List<FutureTask<SnapshotPin>> pins = new ArrayList<>();
+    Set<Object> blockers = new HashSet<>();
+    AtomicLong committed = new AtomicLong();
+    connection.setFaults(
+        () -> {
+          if (writes++ == 0) {
+            committed.set(commit());
+            for (int i = 0; i < 8; i++) {
+              pins.add(new FutureTask<>(gateway::pin));
+              blockers.add(awaitBlocker(Thread.ofPlatform().daemon().start(pins.getLast())));
+            }
+          }
+          return MemoryEnsemble.Fault.NONE;
+        });
+
+    gateway.pin().close();
+
+    for (FutureTask<SnapshotPin> pin : pins) {
+      assertThat(pin.get().snapshot().version()).isEqualTo(committed.get());
+    }
+    assertThat(writes).isEqualTo(2);
+    assertThat(blockers).as("what the waiting threads were parked on").hasSize(pins.size());
+  }
+
+  private static Object awaitBlocker(Thread thread) {
+    Object blocker = null;
+    while (blocker == null) {
+      Thread.onSpinWait();
+      blocker = LockSupport.getBlocker(thread);
+    }
+    return blocker;
   }
 
   private SnapshotPins.Pinned pinned() {

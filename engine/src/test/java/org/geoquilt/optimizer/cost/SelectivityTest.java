@@ -20,6 +20,7 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.scan.LookupPlans;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,7 @@ class SelectivityTest {
     Snapshot snapshot = new Snapshot(1, List.of(table), Layout.UNPLACED);
     Predicate<Expr> isLookup =
         filter ->
-            PointLookups.isOne(new Scan(1, "t", List.of(0, 1, 2, 3, 4), TYPES, filter), snapshot);
+            LookupPlans.isLookup(new Scan(1, "t", List.of(0, 1, 2, 3, 4), TYPES, filter), snapshot);
 
     assertThat(isLookup)
         .accepts(test("=", ID, 7L), test("in", ID, 7L, 8L))

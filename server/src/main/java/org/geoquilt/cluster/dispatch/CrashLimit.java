@@ -55,6 +55,13 @@ final class CrashLimit {
     }
   }
 
+  /** A sandbox runs few tasks at once, so keys that it refuses leave it if a replica is back. */
+  void afterRefusal(KeyRanges ranges) {
+    if (sandboxed.intersects(ranges) && !endangersTile(sandboxed.intersection(ranges))) {
+      sandboxed = sandboxed.minus(ranges);
+    }
+  }
+
   /** Whether a worker has been lost with a task for any of these keys. */
   boolean hasSeenLoss(KeyRanges ranges) {
     return !byLosses.isEmpty() && byLosses.getFirst().intersects(ranges);

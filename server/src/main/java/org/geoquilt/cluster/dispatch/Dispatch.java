@@ -196,6 +196,8 @@ final class Dispatch implements BatchSource {
       }
       case TaskReply.Busy _ -> {
         metBusyReplica = true;
+        giveUp(attempt);
+        crashLimit.afterRefusal(attempt.ranges);
         retry(attempt, attempt.ranges, "it has too many tasks");
       }
       case TaskReply.Failed(SqlState state, String message, String hint) -> {

@@ -32,7 +32,6 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.plan.SpatialExchange;
-import org.geoquilt.scan.LookupPlans;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
@@ -166,7 +165,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > MAX_DEPTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "tasks are nested too deeply");
     }
-    boolean narrow = isNarrow(ranges) || (origin.depth == 0 && LookupPlans.isLookup(plan));
+    boolean narrow =
+        isNarrow(ranges) || (origin.depth == 0 && Optimizer.isPointLookup(plan, snapshot()));
     awaitAdmission(narrow);
     Map<Long, byte[]> tables = new HashMap<>();
     ReferencedTables.of(plan).forEach(id -> tables.put(id, encodedTable(id)));

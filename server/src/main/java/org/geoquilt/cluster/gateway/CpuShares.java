@@ -71,16 +71,20 @@ public final class CpuShares {
     boolean started;
     volatile long sliceStart;
 
+    /** Whether it has been given a place, and has yet to wake up. Guarded by its lane. */
+    boolean isWaking;
+
     Work(User user) {
       this.user = user;
     }
 
     boolean hasBlocked(long now) {
-      return switch (thread.getState()) {
-        case RUNNABLE -> now - sliceStart > LEASE && isInOperatingSystem();
-        case BLOCKED -> now - sliceStart > MONITOR_LEASE;
-        default -> true;
-      };
+      return !isWaking
+          && switch (thread.getState()) {
+            case RUNNABLE -> now - sliceStart > LEASE && isInOperatingSystem();
+            case BLOCKED -> now - sliceStart > MONITOR_LEASE;
+            default -> true;
+          };
     }
 
     /** Without a stack trace, this stops no thread. */
@@ -158,22 +162,37 @@ public final class CpuShares {
 
     /** Returns how long to wait before trying again, or 0 if it has a place. */
     private synchronized long tryToHold(Work work) {
-      if (!work.equals(first())) {
-        return OTHERS_PAUSE;
+      grantPlaces();
+      if (!work.isWaking) {
+        return work.equals(first()) ? FIRST_PAUSE : OTHERS_PAUSE;
       }
-      long now = System.nanoTime();
+      work.isWaking = false;
+      work.sliceStart = System.nanoTime();
+      return 0;
+    }
+
+    /** Gives out all free places at once, so that no thread waits until another has woken up. */
+    private void grantPlaces() {
+      boolean moved = false;
+      for (Work next = first(); next != null && hasPlaceFor(next); next = first()) {
+        holders.add(queueOf(next).remove());
+        next.started = true;
+        next.isWaking = true;
+        wake(next);
+        moved = true;
+      }
+      if (moved) {
+        wake(first());
+      }
+    }
+
+    private boolean hasPlaceFor(Work work) {
       int most = places.applyAsInt(work);
       if (holders.size() >= most) {
+        long now = System.nanoTime();
         holders.removeIf(each -> each.hasBlocked(now));
       }
-      if (holders.size() >= most) {
-        return FIRST_PAUSE;
-      }
-      work.sliceStart = now;
-      holders.add(queueOf(work).remove());
-      work.started = true;
-      wakeFirst();
-      return 0;
+      return holders.size() < most;
     }
 
     /** Returns whether it still has its place. */
@@ -183,15 +202,17 @@ public final class CpuShares {
     }
 
     synchronized void leave(Work work) {
-      if (holders.remove(work) || queueOf(work).remove(work)) {
-        wakeFirst();
+      work.isWaking = false;
+      if (holders.remove(work)) {
+        grantPlaces();
+      } else if (queueOf(work).remove(work)) {
+        wake(first());
       }
     }
 
-    private void wakeFirst() {
-      Work first = first();
-      if (first != null) {
-        LockSupport.unpark(first.thread);
+    private static void wake(Work work) {
+      if (work != null && !work.thread.equals(Thread.currentThread())) {
+        LockSupport.unpark(work.thread);
       }
     }
   }

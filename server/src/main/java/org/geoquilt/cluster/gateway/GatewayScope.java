@@ -34,7 +34,7 @@ import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /** A query at its gateway, which holds no rows and so delegates whatever needs them. */
 public final class GatewayScope extends QueryScope {
-  /** A query is narrow if it reads at most one tile in this many, or is a point lookup. */
+  /** A query is narrow if it reads at most one tile in this many. */
   private static final int NARROW = 4;
 
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
@@ -54,7 +54,10 @@ public final class GatewayScope extends QueryScope {
 
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private StageProfile profile;
-  private boolean pointLookup;
+
+  /** Whether any stage was wide. The later ones then keep its place, and do not queue again. */
+  private boolean wide;
+
   private boolean shuffles;
   private boolean finished;
 
@@ -79,9 +82,10 @@ public final class GatewayScope extends QueryScope {
 
   @Override
   protected void awaitAdmission(boolean narrow) {
+    wide |= !narrow;
     await(
         () -> {
-          admission.enter(this, narrow);
+          admission.enter(this, !wide);
           return null;
         });
   }
@@ -157,7 +161,7 @@ public final class GatewayScope extends QueryScope {
 
   @Override
   public boolean isNarrow(KeyRanges ranges) {
-    return pointLookup || layout().countTouching(ranges) * NARROW <= layout().tiles().size();
+    return layout().countTouching(ranges) * NARROW <= layout().tiles().size();
   }
 
   @Override
@@ -186,11 +190,6 @@ public final class GatewayScope extends QueryScope {
   @Override
   public synchronized void unpacked(long rows) {
     receivedRows += rows - 1;
-  }
-
-  /** Says which distributed plan it runs, before that sends any task. */
-  void classify(Plan plan) {
-    pointLookup = Optimizer.isPointLookup(plan, snapshot);
   }
 
   void limitExchanges(ExchangeLimits others) {

@@ -64,7 +64,7 @@ final class RunningQuery implements Query {
     this.request = request;
     this.plan = plan;
     this.scope = scope;
-    scope.classify(plan);
+
     scope.limitExchanges(request.exchangeLimits());
     this.whenEnded = whenEnded;
     unregister = scope.memory().whenPreempted(this::cancel);

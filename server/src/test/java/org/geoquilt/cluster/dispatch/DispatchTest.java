@@ -174,6 +174,29 @@ class DispatchTest {
   }
 
   @Test
+  @Tag("slow")
+  void testKeysLeaveABusySandboxWhenReplicasAreBack() {
+    List<String> mirrors = List.of(name(0), name(1), name(2));
+    workers.layout = ScriptedWorkers.layout(_ -> mirrors);
+    query = workers.newQuery();
+    dieOfTheTask(() -> {}, name(0), name(1), name(2));
+    AtomicInteger refusals = new AtomicInteger();
+    workers.sandbox =
+        (task, call) -> {
+          workers.layout = ScriptedWorkers.layout(_ -> List.of(name(3), name(4)));
+          if (refusals.incrementAndGet() > 1) {
+            workers.answer(task, call);
+          } else {
+            end(call, new TaskReply.Busy());
+          }
+        };
+
+    assertThat(rows(query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN)))
+        .containsExactly(0L);
+    assertThat(workers.tasksReceived).as("tasks outside a sandbox").hasValueGreaterThan(2);
+  }
+
+  @Test
   void aDeathCountsThoughTheTaskHadNotReportedYet() {
     everyWorker(
         (_, call) -> {

@@ -65,6 +65,7 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
   final Semaphore hanging = new Semaphore(0);
   final Semaphore freed = new Semaphore(0);
   final MemoryBudget memory;
+  volatile Script sandbox = this::answer;
   volatile Layout layout = layout(tile -> List.of(name(tile), name(tile + 1), name(tile + 2)));
 
   private final Map<String, RpcServer> servers = new ConcurrentHashMap<>();
@@ -88,7 +89,7 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
           tasksReceived.incrementAndGet();
           scripts.getOrDefault(name, this::answer).run(task, call);
         });
-    server.serve(Task.RUN_IN_SANDBOX, this::answer);
+    server.serve(Task.RUN_IN_SANDBOX, (task, call) -> sandbox.run(task, call));
     server.serve(
         WorkerStatus.ASK,
         _ -> {
