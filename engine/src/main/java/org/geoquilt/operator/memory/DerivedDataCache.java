@@ -1,5 +1,6 @@
 package org.geoquilt.operator.memory;
 
+import java.util.HashSet;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
@@ -30,7 +31,7 @@ import org.geoquilt.storage.Segment;
  * softly, so that they give way to a query that needs the heap.
  */
 public final class DerivedDataCache {
-  /** Of the budget, what indexes may fill: unasked, with large blocks, and at all. */
+  /** Of their part of the budget, what indexes may fill: unasked, with large blocks, and at all. */
   private static final double PREBUILT_SHARE = 0.4;
 
   private static final double LARGE_BLOCK_SHARE = 0.7;
@@ -71,6 +72,7 @@ public final class DerivedDataCache {
   private record Value(Object value, long bytes) {}
 
   private final long heapLimit;
+private final long indexLimit;
   private final long diskLimit;
   private final long idleNanos;
   private final AtomicInteger madeSinceSweep = new AtomicInteger();
@@ -86,7 +88,13 @@ public final class DerivedDataCache {
   private long indexBytesBound;
 
   public DerivedDataCache(long heapLimit, long diskLimit, Duration idle) {
+    this(heapLimit, heapLimit, diskLimit, idle);
+  }
+
+  /** Indexes may use only a part of the heap's limit, since they do not give way to queries. */
+  DerivedDataCache(long heapLimit, long indexLimit, long diskLimit, Duration idle) {
     this.heapLimit = heapLimit;
+    this.indexLimit = indexLimit;
     this.diskLimit = diskLimit;
     idleNanos = idle.toNanos();
     values =
@@ -164,7 +172,7 @@ public final class DerivedDataCache {
     return found;
   }
 
-  /** Empties the indexes of segments that are closed. Nothing else would close their files. */
+  /** Drops all that was derived from segments that are closed. Nothing else would close their indexes' files, and their values would be evicted only after others that are in use. */
   public void sweep() {
     madeSinceSweep.set(0);
     for (Index index : List.copyOf(indexes)) {
@@ -177,6 +185,14 @@ public final class DerivedDataCache {
     }
     indexesByPair.keySet().removeIf(Segment::isClosed);
     indexesByPair.values().forEach(others -> others.keySet().removeIf(Segment::isClosed));
+    Set<Object> gone = new HashSet<>();
+    values.asMap().keySet().forEach(key -> gone.add(key.segment));
+    identities.forEach((segment, identity) -> {
+      if (!segment.isClosed()) {
+        gone.remove(identity);
+      }
+    });
+    values.asMap().keySet().removeIf(key -> gone.contains(key.segment));
     recount();
   }
 
@@ -193,12 +209,12 @@ public final class DerivedDataCache {
 
   /** Whether a block may be built that no query has asked for. */
   public boolean hasRoomToSpare() {
-    return indexesTakeAtMost((long) (PREBUILT_SHARE * heapLimit) - 1);
+    return indexesTakeAtMost((long) (PREBUILT_SHARE * indexLimit) - 1);
   }
 
   /** Has an index store so many bytes on the heap, and counts them, unless they do not fit. */
   public synchronized boolean admit(Index index, int bytes, Runnable store) {
-    if (!indexesTakeAtMost((long) (INDEX_SHARE * heapLimit) - bytes)) {
+    if (!indexesTakeAtMost((long) (INDEX_SHARE * indexLimit) - bytes)) {
       return false;
     }
     indexBytesBound += bytes;
@@ -209,7 +225,7 @@ public final class DerivedDataCache {
   }
 
   private boolean makeRoomOnHeap(int bytes, double share) {
-    long limit = (long) (share * heapLimit) - bytes;
+    long limit = (long) (share * indexLimit) - bytes;
     return indexesTakeAtMost(limit) || makeRoom(index -> index.heapBytes, limit);
   }
 
