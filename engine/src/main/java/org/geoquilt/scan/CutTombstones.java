@@ -18,37 +18,21 @@ final class CutTombstones {
 
   private CutTombstones() {}
 
-  static BitSet deleted(
+  static DeletedRows deleted(
       Segment segment, List<TableSegments.Split> tombstones, DerivedDataCache cache) {
-    BitSet deleted = new BitSet(0);
+    DeletedRows deleted = DeletedRows.NONE;
     for (TableSegments.Split split : tombstones) {
       Segment names = split.segment();
-      int[] pairs =
-          cache.value(
-              segment,
-              new Matches(cache.identity(names)),
-              () -> match(segment, names),
-              all -> (long) Integer.BYTES * all.length);
-      for (int at = 0; at < pairs.length; at += 2) {
-        if (!split.hidden().get(pairs[at])) {
-          deleted.set(pairs[at + 1]);
+      TombstoneMatches matches =
+          cache.value(segment, new Matches(cache.identity(names)), () -> TombstoneMatches.of(segment, names), TombstoneMatches::heapBytes);
+      IntArrayList rows = new IntArrayList();
+      for (int i = 0; i < matches.rows().length; i++) {
+        if (!split.hidden().get(matches.tombstones()[i])) {
+          rows.add(matches.rows()[i]);
         }
       }
+      deleted = deleted.plus(rows.toIntArray());
     }
     return deleted;
-  }
-
-  /** The number of each tombstone that names a row of the segment, followed by that row's. */
-  private static int[] match(Segment segment, Segment names) {
-    IntArrayList pairs = new IntArrayList();
-    for (int tombstone = 0; tombstone < names.rows(); tombstone++) {
-      Checkpoint.poll();
-      int row = SegmentIndex.find(segment, names.homeKey(tombstone), names.rowId(tombstone));
-      if (row >= 0) {
-        pairs.add(tombstone);
-        pairs.add(row);
-      }
-    }
-    return pairs.toIntArray();
   }
 }

@@ -1,5 +1,8 @@
 package org.geoquilt.scan;
 
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import java.util.Comparator;
 import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,7 +22,7 @@ import org.geoquilt.storage.TableSegments.Split;
  * Incremental delete vectors: the rows of a segment that some segments of tombstones name.
  *
  * <p>Every task needs the whole vector before its first row, so the latest few stay for as long as
- * their segment does, at a bit a row each. A segment keeps the very same vector until it loses
+ * their segment does, at a bit a row each at most. A segment keeps the very same vector until it loses
  * another row, however the tombstones are merged. What each segment of tombstones adds is kept in
  * the cache, and may go.
  */
@@ -38,7 +41,7 @@ final class DeleteVectors {
    * @param tombstones the segments of tombstones that have been matched with it
    * @param sources those of them that name any of its rows
    */
-  private record Vector(Set<Object> tombstones, Set<Object> sources, BitSet rows) {}
+  private record Vector(Set<Object> tombstones, Set<Object> sources, DeletedRows rows) {}
 
   private final DerivedDataCache cache;
   private final Map<Object, Segment> tombstones = new HashMap<>();
@@ -50,8 +53,7 @@ final class DeleteVectors {
     identities = Set.copyOf(tombstones.keySet());
   }
 
-  /** It may be shared, and is not to be changed. */
-  BitSet of(Segment segment) {
+  DeletedRows of(Segment segment) {
     Vector start = null;
     for (Vector kept : KEPT.getOrDefault(segment, List.of())) {
       if (identities.containsAll(kept.sources)) {
@@ -62,7 +64,7 @@ final class DeleteVectors {
       }
     }
     Vector extended =
-        extend(segment, start == null ? new Vector(Set.of(), Set.of(), new BitSet(0)) : start);
+        extend(segment, start == null ? new Vector(Set.of(), Set.of(), DeletedRows.NONE) : start);
     KEPT.merge(
         segment,
         List.of(extended),
@@ -87,17 +89,11 @@ final class DeleteVectors {
     if (added.isEmpty()) {
       return new Vector(identities, start.sources, start.rows);
     }
-    // With its size given, a BitSet is not trimmed, and so is not written to, when it is cloned.
-    BitSet rows = new BitSet(segment.rows());
-    rows.or(start.rows);
-    added.forEach(some -> IntStream.of(some).forEach(rows::set));
-    BitSet same =
-        KEPT.getOrDefault(segment, List.of()).stream()
-            .map(Vector::rows)
-            .filter(rows::equals)
-            .findAny()
-            .orElse(rows);
-    return new Vector(identities, sources, same);
+    int[] more = Ints.concat(added.toArray(int[][]::new));
+    Arrays.sort(more);
+    DeletedRows rows = start.rows.plus(more);
+DeletedRows same = KEPT.getOrDefault(segment, List.of()).stream().map(Vector::rows).filter(rows::hasSameRows).findAny().orElse(rows);
+return new Vector(identities, sources, same);
   }
 
   private int[] named(Segment segment, Object identity) {
@@ -111,27 +107,7 @@ final class DeleteVectors {
             rows -> (long) Integer.BYTES * rows.length);
   }
 
-  /** Searches the larger for each row of the smaller. */
   private static int[] match(Segment segment, Segment names) {
-    if (segment.rows() == 0) {
-      return new int[0];
-    }
-    int from = names.firstRowFrom(segment.homeKey(0));
-    int to = names.firstRowFrom(segment.homeKey(segment.rows() - 1) + 1);
-    if (to - from <= segment.rows()) {
-      return IntStream.range(from, to)
-          .map(row -> find(segment, names, row))
-          .filter(row -> row >= 0)
-          .toArray();
-    }
-    BitSet foreign = segment.foreignRows();
-    return IntStream.range(0, segment.rows())
-        .filter(row -> !foreign.get(row) && find(names, segment, row) >= 0)
-        .toArray();
-  }
-
-  private static int find(Segment searched, Segment other, int row) {
-    Checkpoint.poll();
-    return SegmentIndex.find(searched, other.homeKey(row), other.rowId(row));
+    return TombstoneMatches.of(segment, names).rows();
   }
 }

@@ -1,67 +1,136 @@
 package org.geoquilt.scan;
-
-import com.google.common.collect.MapMaker;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Optional;
+import com.google.common.collect.MapMaker;
 import java.util.Map;
+import java.util.BitSet;
 
 /**
- * A delete vector, as a scan reads it. A few scattered rows of a large segment are read from a
- * list, which stays in the processor's cache, as a bit for every row does not. For one thread.
+ * A delete vector: the rows of a segment that a scan leaves out. A few scattered rows of a large
+ * segment are a list, which stays in the processor's cache and is quick to extend, as a bit for every
+ * row is not. Immutable.
  */
 public final class DeletedRows {
+  static final DeletedRows NONE = new DeletedRows(new BitSet(0));
+
   /** Vectors with fewer bits are read as they are. */
   private static final int LEAST_LISTED_LENGTH = BlockRows.SIZE;
 
-  /** A list takes at most a quarter of its vector's memory. */
+  /** A list takes at most a quarter of the memory that bits would. */
   private static final int BITS_A_LISTED_ROW = 4 * Integer.SIZE;
 
-  private static final RowList NO_LIST = new RowList(null, null);
   private static final int[] NO_ROWS = {};
 
-  /** Tasks share a vector until its segment loses another row, so its list is made once. */
-  private static final Map<BitSet, RowList> LISTS = new MapMaker().weakKeys().makeMap();
+  /** Tasks share their bit sets, so the list of each is made once. */
+  private static final Map<BitSet, Optional<DeletedRows>> LISTS = new MapMaker().weakKeys().makeMap();
 
-  /** The rows in ascending order, and for each block the place of its first. */
-  private record RowList(int[] rows, int[] blockStarts) {
-    int placeOf(int row) {
-      int place = blockStarts[Math.min(row / BlockRows.SIZE, blockStarts.length - 1)];
-      while (place < rows.length && rows[place] < row) {
-        place++;
-      }
-      return place;
-    }
-  }
-
+  /** It is null if the rows are listed. */
   private final BitSet bits;
+
+  /** The listed rows in ascending order, and for each block the place of its first. */
+  private final int[] rows;
+
+  private final int[] blockStarts;
+
+  /** One more than the last row. */
   private final int end;
-  private RowList list;
 
-  /** The vector must not change any more. */
-  DeletedRows(BitSet bits) {
+  private DeletedRows(BitSet bits) {
     this.bits = bits;
+    rows = null;
+    blockStarts = null;
     end = bits.length();
-    list = end < LEAST_LISTED_LENGTH ? NO_LIST : null;
   }
 
-  private boolean isListed() {
-    list = list == null ? LISTS.computeIfAbsent(bits, DeletedRows::listOf) : list;
-    return list.rows != null;
+  private DeletedRows(int[] ascending) {
+    bits = null;
+    rows = ascending;
+    end = ascending[ascending.length - 1] + 1;
+    blockStarts = new int[Math.ceilDiv(end, BlockRows.SIZE) + 1];
+    for (int row : ascending) {
+      blockStarts[row / BlockRows.SIZE + 1]++;
+    }
+    for (int block = 1; block < blockStarts.length; block++) {
+      blockStarts[block] += blockStarts[block - 1];
+    }
   }
 
-  private static RowList listOf(BitSet bits) {
-    if (bits.cardinality() > bits.length() / BITS_A_LISTED_ROW) {
-      return NO_LIST;
+  /** Returns the rows of a set that will not change any more. */
+  static DeletedRows of(BitSet bits) {
+    if (bits.length() < LEAST_LISTED_LENGTH) {
+      return bits.isEmpty() ? NONE : new DeletedRows(bits);
     }
-    int[] rows = bits.stream().toArray();
-    int[] starts = new int[Math.ceilDiv(bits.length(), BlockRows.SIZE) + 1];
-    for (int row : rows) {
-      starts[row / BlockRows.SIZE + 1]++;
+    return LISTS.computeIfAbsent(bits, DeletedRows::listOf).orElseGet(() -> new DeletedRows(bits));
+  }
+
+  private static Optional<DeletedRows> listOf(BitSet bits) {
+    return areFew(bits.cardinality(), bits.length())
+        ? Optional.of(new DeletedRows(bits.stream().toArray()))
+        : Optional.empty();
+  }
+
+  private static boolean areFew(long count, int end) {
+    return end >= LEAST_LISTED_LENGTH && count <= end / BITS_A_LISTED_ROW;
+  }
+
+  /** Returns these rows and some others, which ascend. Some rows may be among both. */
+  DeletedRows plus(int[] others) {
+    if (others.length == 0) {
+      return this;
     }
-    for (int block = 1; block < starts.length; block++) {
-      starts[block] += starts[block - 1];
+    int newEnd = Math.max(end, others[others.length - 1] + 1);
+    if (areFew((long) countIn(0, end) + others.length, newEnd)) {
+      return new DeletedRows(merge(rowsIn(0, end), others));
     }
-    return new RowList(rows, starts);
+    BitSet both = toBits(newEnd);
+    for (int row : others) {
+      both.set(row);
+    }
+    return new DeletedRows(both);
+  }
+
+  DeletedRows union(DeletedRows other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
+    } else if (bits == null || other.bits == null) {
+      return bits == null ? other.plus(rows) : plus(other.rows);
+    }
+    BitSet both = toBits(Math.max(end, other.end));
+    both.or(other.bits);
+    return new DeletedRows(both);
+  }
+
+  private BitSet toBits(int length) {
+    BitSet copy = new BitSet(length);
+    if (bits == null) {
+      IntStream.of(rows).forEach(copy::set);
+    } else {
+      copy.or(bits);
+    }
+    return copy;
+  }
+
+  private static int[] merge(int[] one, int[] other) {
+    int[] both = new int[one.length + other.length];
+    int count = 0;
+    for (int i = 0, j = 0; i + j < both.length; ) {
+      int next = j == other.length || (i < one.length && one[i] <= other[j]) ? one[i++] : other[j++];
+      if (count == 0 || both[count - 1] != next) {
+        both[count++] = next;
+      }
+    }
+    return count == both.length ? both : Arrays.copyOf(both, count);
+  }
+
+  /** Whether both have the same rows. It may overlook that if only one of them is a list. */
+  boolean hasSameRows(DeletedRows other) {
+    return Objects.equals(bits, other.bits) && Arrays.equals(rows, other.rows);
+  }
+
+  boolean isEmpty() {
+    return end == 0;
   }
 
   boolean anyIn(int from, int to) {
@@ -73,29 +142,43 @@ public final class DeletedRows {
     if (from >= end) {
       return 0;
     }
-    return isListed() ? list.placeOf(to) - list.placeOf(from) : bits.get(from, to).cardinality();
+    return bits == null ? placeOf(to) - placeOf(from) : bits.get(from, to).cardinality();
   }
 
   /** Returns the deleted rows of [from, to) in ascending order. */
   public int[] rowsIn(int from, int to) {
-    if (from >= end) {
+    int count = countIn(from, to);
+    if (count == 0) {
       return NO_ROWS;
-    } else if (isListed()) {
-      return Arrays.copyOfRange(list.rows, list.placeOf(from), list.placeOf(to));
+    } else if (bits == null) {
+      int first = placeOf(from);
+      return Arrays.copyOfRange(rows, first, first + count);
     }
-    int[] rows = new int[countIn(from, to)];
-    for (int i = 0; i < rows.length; i++) {
-      rows[i] = bits.nextSetBit(i == 0 ? from : rows[i - 1] + 1);
+    int[] found = new int[count];
+    for (int i = 0; i < count; i++) {
+      found[i] = bits.nextSetBit(i == 0 ? from : found[i - 1] + 1);
     }
-    return rows;
+    return found;
+  }
+
+  /** Returns how many listed rows come before this one. */
+  private int placeOf(int row) {
+    if (row >= end) {
+      return rows.length;
+    }
+    int block = row / BlockRows.SIZE;
+    if (row % BlockRows.SIZE == 0) {
+      return blockStarts[block];
+    }
+    int place = Arrays.binarySearch(rows, blockStarts[block], blockStarts[block + 1], row);
+    return place < 0 ? ~place : place;
   }
 
   /** Clears the deleted rows from a bitmap that begins at a multiple of 64. */
   void clearFrom(int firstRow, long[] bitmap, int words) {
     int to = (int) Math.min(end, firstRow + (long) words * Long.SIZE);
-    if (firstRow < to && isListed()) {
-      int[] rows = list.rows;
-      for (int place = list.placeOf(firstRow); place < rows.length && rows[place] < to; place++) {
+    if (firstRow < to && bits == null) {
+      for (int place = placeOf(firstRow); place < rows.length && rows[place] < to; place++) {
         bitmap[(rows[place] - firstRow) / Long.SIZE] &= ~(1L << rows[place]);
       }
     } else if (firstRow < to) {
@@ -106,7 +189,11 @@ public final class DeletedRows {
     }
   }
 
-  void clearFrom(BitSet rows) {
-    rows.andNot(bits);
+  void clearFrom(BitSet wanted) {
+    if (bits == null) {
+      IntStream.of(rows).forEach(wanted::clear);
+    } else {
+      wanted.andNot(bits);
+    }
   }
 }

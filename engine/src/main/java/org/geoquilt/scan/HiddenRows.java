@@ -21,20 +21,19 @@ final class HiddenRows {
   /** The condition reads the table's columns, and not a scan's. */
   private record Key(Expr condition) {}
 
-  private record Union(BitSet deleted, BitSet withHidden) {}
+  private record Union(DeletedRows deleted, DeletedRows withHidden) {}
 
   /** It is null if the condition cannot be packed, or hides so much that a filter is quicker. */
-  private final BitSet hidden;
+  private final DeletedRows hidden;
 
   private volatile Union last;
 
-  private HiddenRows(BitSet hidden) {
+  private HiddenRows(DeletedRows hidden) {
     this.hidden = hidden;
   }
 
   /** Returns the deleted rows and those that fail the scan's {@link Scan#guard}, if that pays. */
-  static Optional<BitSet> plusDeleted(
-      BitSet deleted, Scan scan, Segment segment, TaskContext context) {
+  static Optional<DeletedRows> plusDeleted(DeletedRows deleted, Scan scan, Segment segment, TaskContext context) {
     if (!segment.onlyPoints()
         || scan.guard().isEmpty()
         || !context.takesFastPath(segment.rows() >= BlockRows.SIZE)) {
@@ -72,21 +71,16 @@ final class HiddenRows {
     }
     BitSet hidden = BitSet.valueOf(passing);
     hidden.flip(0, rows);
-    return new HiddenRows(hidden.cardinality() > rows / 2 ? null : hidden);
+    return new HiddenRows(hidden.cardinality() > rows / 2 ? null : DeletedRows.of(hidden));
   }
 
   @SuppressWarnings(
       "ReferenceEquality") // Tasks share a delete vector until another row is deleted.
-  private BitSet plus(BitSet deleted) {
-    if (deleted.isEmpty()) {
-      return hidden;
-    }
+  private DeletedRows plus(DeletedRows deleted) {
     Union known = last;
     if (known == null || known.deleted != deleted) {
-      BitSet both = BitSet.valueOf(hidden.toLongArray());
-      both.or(deleted);
-      known = new Union(deleted, both);
-      last = known;
+      known = new Union(deleted, hidden.union(deleted));
+last = known;
     }
     return known.withHidden;
   }

@@ -61,11 +61,9 @@ public sealed class SegmentScan permits SecondaryScan {
     this.context = context;
     segment = split.segment();
     ranges = split.ranges();
-    BitSet dead = table.deleted(split);
-    Optional<BitSet> unseen = HiddenRows.plusDeleted(dead, scan, segment, context);
+    trulyDeleted = table.deleted(split); Optional<DeletedRows> unseen = HiddenRows.plusDeleted(trulyDeleted, scan, segment, context);
     this.terms = unseen.isPresent() ? terms.withoutFirstTerm() : terms;
-    trulyDeleted = new DeletedRows(dead);
-    deleted = unseen.map(DeletedRows::new).orElse(trulyDeleted);
+    deleted = unseen.orElse(trulyDeleted);
     isAllOfItsPart = table.isAlone(split);
   }
 
@@ -77,7 +75,7 @@ public sealed class SegmentScan permits SecondaryScan {
     context = split.context;
     segment = reordered;
     ranges = KeyRanges.ALL;
-    deleted = new DeletedRows(new BitSet());
+    deleted = DeletedRows.NONE;
     trulyDeleted = deleted;
     isAllOfItsPart = split.isAllOfItsPart;
   }
@@ -202,7 +200,15 @@ public sealed class SegmentScan permits SecondaryScan {
 
   /** The rows whose home is in the ranges, less most of those that any of the filters rules out. */
   public RowRanges atHome(KeyRanges homes, List<? extends BlockFilter> filters) {
-    RowRanges wanted = candidatesAtHome(homes);
+    return narrow(candidatesAtHome(homes), filters);
+  }
+
+  /** The same, except that the scan's own filter rules out nothing. */
+  public RowRanges atHomeUnfiltered(KeyRanges homes, List<? extends BlockFilter> filters) {
+    return narrow(atHome(homes), filters);
+  }
+
+  private RowRanges narrow(RowRanges wanted, List<? extends BlockFilter> filters) {
     if (filters.isEmpty()) {
       return wanted;
     }

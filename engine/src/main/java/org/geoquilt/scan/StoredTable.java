@@ -78,34 +78,24 @@ public final class StoredTable {
   /**
    * The rows to leave out: those of other versions, those that are deleted, and those of which that
    * cannot be known here. Around a move a segment covers more than it speaks for, and a row that is
-   * present only in that surplus may have no tombstone here. The set may be shared, and is not to
-   * be changed.
+   * present only in that surplus may have no tombstone here.
    */
-  BitSet deleted(Split split) {
+  DeletedRows deleted(Split split) {
     Segment segment = split.segment();
-    BitSet deleted = union(segment.foreignRows(), split.hidden());
-    // No task looks for points at keys that are not held.
+    DeletedRows deleted = DeletedRows.of(segment.foreignRows()).union(DeletedRows.of(split.hidden()));
+// No task looks for points at keys that are not held.
     if (!split.ranges().contains(segment.coverage())
         && (!segment.onlyPoints()
             || segment.coverage().minus(split.ranges()).intersects(view.held()))) {
-      deleted = union(deleted, derived(segment).absentFrom(split.ranges()));
+      deleted = deleted.union(DeletedRows.of(derived(segment).absentFrom(split.ranges())));
     }
     if (!cutTombstones.isEmpty()) {
       deleted =
-          union(deleted, CutTombstones.deleted(segment, cutTombstones, context.memory().cache()));
+          deleted.union(CutTombstones.deleted(segment, cutTombstones, context.memory().cache()));
     }
     return view.tombstones().size() == cutTombstones.size()
         ? deleted
-        : union(deleted, deleteVectors.get().of(segment));
-  }
-
-  private static BitSet union(BitSet one, BitSet other) {
-    if (one.isEmpty() || other.isEmpty()) {
-      return one.isEmpty() ? other : one;
-    }
-    BitSet both = BitSet.valueOf(one.toLongArray());
-    both.or(other);
-    return both;
+        : deleted.union(deleteVectors.get().of(segment));
   }
 
   /** Of a giant, the fragments that are held here, in whichever segments. Null for a collection. */

@@ -71,6 +71,16 @@ public interface Segment {
 
   long rowId(int row);
 
+  /** No row has a lesser id, though none need have this one. */
+  default long leastRowId() {
+    return Long.MIN_VALUE;
+  }
+
+  /** No row has a greater id, though none need have this one. */
+  default long greatestRowId() {
+    return Long.MAX_VALUE;
+  }
+
   long homeKey(int row);
 
   SpatialForm form(int row);

@@ -64,7 +64,7 @@ class DeleteVectorsTest {
               .flatMap(names -> IntStream.range(0, names.rows()).mapToObj(names::rowId))
               .collect(Collectors.toSet());
       for (Segment each : List.of(segment, tiny)) {
-        assertThat(new DeleteVectors(some, noRoom).of(each).stream().toArray())
+        assertThat(new DeleteVectors(some, noRoom).of(each).rowsIn(0, each.rows()))
             .isEqualTo(
                 IntStream.range(0, each.rows())
                     .filter(row -> ids.contains(each.rowId(row)))
@@ -86,11 +86,11 @@ class DeleteVectorsTest {
   @Test
   void testVectorIsSharedUntilItsSegmentLosesAnotherRow() {
     Segment some = rows.only(row -> row % (DELETIONS + 1) < 2).part(1).covering(KeyRanges.ALL);
-    BitSet vector = new DeleteVectors(tombstones.subList(0, 2), noRoom).of(some);
+    DeletedRows vector = new DeleteVectors(tombstones.subList(0, 2), noRoom).of(some);
     assertThat(new DeleteVectors(tombstones, noRoom).of(some)).isSameAs(vector);
     List<Split> rewritten = List.of(deletion(0), deletion(1), deletion(7));
     assertThat(new DeleteVectors(rewritten, noRoom).of(some)).isSameAs(vector);
-    assertThat(new DeleteVectors(rewritten.subList(1, 3), noRoom).of(some)).isNotEqualTo(vector);
+    assertThat(new DeleteVectors(rewritten.subList(1, 3), noRoom).of(some)).matches(other -> !other.hasSameRows(vector));
   }
 
   @Test

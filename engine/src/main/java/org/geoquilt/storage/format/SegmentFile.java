@@ -221,6 +221,16 @@ public final class SegmentFile implements Segment {
   }
 
   @Override
+  public long leastRowId() {
+    return numbers[ROW_ID].least();
+  }
+
+  @Override
+  public long greatestRowId() {
+    return numbers[ROW_ID].greatest();
+  }
+
+  @Override
   public long rowId(int row) {
     return numbers[ROW_ID].get(row);
   }

@@ -227,6 +227,16 @@ final class Stratum implements Segment {
   }
 
   @Override
+  public long leastRowId() {
+    return file.leastRowId();
+  }
+
+  @Override
+  public long greatestRowId() {
+    return file.greatestRowId();
+  }
+
+  @Override
   public long rowId(int row) {
     return file.rowId(row);
   }
