@@ -1,10 +1,8 @@
 package org.geoquilt.scan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.operator.memory.DerivedDataCache;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 
@@ -24,7 +22,11 @@ final class CutTombstones {
     for (TableSegments.Split split : tombstones) {
       Segment names = split.segment();
       TombstoneMatches matches =
-          cache.value(segment, new Matches(cache.identity(names)), () -> TombstoneMatches.of(segment, names), TombstoneMatches::heapBytes);
+          cache.value(
+              segment,
+              new Matches(cache.identity(names)),
+              () -> TombstoneMatches.of(segment, names),
+              TombstoneMatches::heapBytes);
       IntArrayList rows = new IntArrayList();
       for (int i = 0; i < matches.rows().length; i++) {
         if (!split.hidden().get(matches.tombstones()[i])) {

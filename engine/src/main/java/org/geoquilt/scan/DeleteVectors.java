@@ -1,20 +1,16 @@
 package org.geoquilt.scan;
 
-import com.google.common.primitives.Ints;
-import java.util.Arrays;
-import java.util.Comparator;
 import com.google.common.collect.MapMaker;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.operator.memory.DerivedDataCache;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
@@ -22,9 +18,9 @@ import org.geoquilt.storage.TableSegments.Split;
  * Incremental delete vectors: the rows of a segment that some segments of tombstones name.
  *
  * <p>Every task needs the whole vector before its first row, so the latest few stay for as long as
- * their segment does, at a bit a row each at most. A segment keeps the very same vector until it loses
- * another row, however the tombstones are merged. What each segment of tombstones adds is kept in
- * the cache, and may go.
+ * their segment does, at a bit a row each at most. A segment keeps the very same vector until it
+ * loses another row, however the tombstones are merged. What each segment of tombstones adds is
+ * kept in the cache, and may go.
  */
 final class DeleteVectors {
   private static final int KEPT_VECTORS = 2;
@@ -92,8 +88,13 @@ final class DeleteVectors {
     int[] more = Ints.concat(added.toArray(int[][]::new));
     Arrays.sort(more);
     DeletedRows rows = start.rows.plus(more);
-DeletedRows same = KEPT.getOrDefault(segment, List.of()).stream().map(Vector::rows).filter(rows::hasSameRows).findAny().orElse(rows);
-return new Vector(identities, sources, same);
+    DeletedRows same =
+        KEPT.getOrDefault(segment, List.of()).stream()
+            .map(Vector::rows)
+            .filter(rows::hasSameRows)
+            .findAny()
+            .orElse(rows);
+    return new Vector(identities, sources, same);
   }
 
   private int[] named(Segment segment, Object identity) {

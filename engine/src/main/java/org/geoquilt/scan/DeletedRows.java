@@ -1,16 +1,17 @@
 package org.geoquilt.scan;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.Optional;
+
 import com.google.common.collect.MapMaker;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A delete vector: the rows of a segment that a scan leaves out. A few scattered rows of a large
- * segment are a list, which stays in the processor's cache and is quick to extend, as a bit for every
- * row is not. Immutable.
+ * segment are a list, which stays in the processor's cache and is quick to extend, as a bit for
+ * every row is not. Immutable.
  */
 public final class DeletedRows {
   static final DeletedRows NONE = new DeletedRows(new BitSet(0));
@@ -24,7 +25,8 @@ public final class DeletedRows {
   private static final int[] NO_ROWS = {};
 
   /** Tasks share their bit sets, so the list of each is made once. */
-  private static final Map<BitSet, Optional<DeletedRows>> LISTS = new MapMaker().weakKeys().makeMap();
+  private static final Map<BitSet, Optional<DeletedRows>> LISTS =
+      new MapMaker().weakKeys().makeMap();
 
   /** It is null if the rows are listed. */
   private final BitSet bits;
@@ -116,7 +118,8 @@ public final class DeletedRows {
     int[] both = new int[one.length + other.length];
     int count = 0;
     for (int i = 0, j = 0; i + j < both.length; ) {
-      int next = j == other.length || (i < one.length && one[i] <= other[j]) ? one[i++] : other[j++];
+      int next =
+          j == other.length || (i < one.length && one[i] <= other[j]) ? one[i++] : other[j++];
       if (count == 0 || both[count - 1] != next) {
         both[count++] = next;
       }

@@ -33,7 +33,8 @@ final class HiddenRows {
   }
 
   /** Returns the deleted rows and those that fail the scan's {@link Scan#guard}, if that pays. */
-  static Optional<DeletedRows> plusDeleted(DeletedRows deleted, Scan scan, Segment segment, TaskContext context) {
+  static Optional<DeletedRows> plusDeleted(
+      DeletedRows deleted, Scan scan, Segment segment, TaskContext context) {
     if (!segment.onlyPoints()
         || scan.guard().isEmpty()
         || !context.takesFastPath(segment.rows() >= BlockRows.SIZE)) {
@@ -80,7 +81,7 @@ final class HiddenRows {
     Union known = last;
     if (known == null || known.deleted != deleted) {
       known = new Union(deleted, hidden.union(deleted));
-last = known;
+      last = known;
     }
     return known.withHidden;
   }

@@ -1,6 +1,7 @@
 package org.geoquilt.scan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 
 /** Ascending, disjoint ranges of a segment's rows that are yet to be read. */
@@ -21,7 +22,7 @@ public final class RowRanges {
   }
 
   /** A bit for each group of so many consecutive rows that has any of these. */
-  BitSet groups(int groupRows) {
+  public BitSet groups(int groupRows) {
     BitSet groups = new BitSet();
     for (int i = position; i < bounds.size(); i += 2) {
       groups.set(bounds.getInt(i) / groupRows, Math.ceilDiv(bounds.getInt(i + 1), groupRows));
@@ -30,7 +31,7 @@ public final class RowRanges {
   }
 
   /** Those of these rows that are in the groups. */
-  RowRanges within(BitSet groups, int groupRows) {
+  public RowRanges within(BitSet groups, int groupRows) {
     RowRanges kept = new RowRanges();
     for (int i = position; i < bounds.size(); i += 2) {
       int from = bounds.getInt(i);
@@ -45,10 +46,9 @@ public final class RowRanges {
     return kept;
   }
 
-  public RowRanges copy() {
-    RowRanges copy = new RowRanges();
-    copy.bounds.addAll(bounds.subList(position, bounds.size()));
-    return copy;
+  /** Returns the first row and the end of each range. */
+  public IntList bounds() {
+    return new IntArrayList(bounds.subList(position, bounds.size()));
   }
 
   public int rows() {

@@ -61,7 +61,8 @@ public sealed class SegmentScan permits SecondaryScan {
     this.context = context;
     segment = split.segment();
     ranges = split.ranges();
-    trulyDeleted = table.deleted(split); Optional<DeletedRows> unseen = HiddenRows.plusDeleted(trulyDeleted, scan, segment, context);
+    trulyDeleted = table.deleted(split);
+    Optional<DeletedRows> unseen = HiddenRows.plusDeleted(trulyDeleted, scan, segment, context);
     this.terms = unseen.isPresent() ? terms.withoutFirstTerm() : terms;
     deleted = unseen.orElse(trulyDeleted);
     isAllOfItsPart = table.isAlone(split);

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -82,8 +81,9 @@ public final class StoredTable {
    */
   DeletedRows deleted(Split split) {
     Segment segment = split.segment();
-    DeletedRows deleted = DeletedRows.of(segment.foreignRows()).union(DeletedRows.of(split.hidden()));
-// No task looks for points at keys that are not held.
+    DeletedRows deleted =
+        DeletedRows.of(segment.foreignRows()).union(DeletedRows.of(split.hidden()));
+    // No task looks for points at keys that are not held.
     if (!split.ranges().contains(segment.coverage())
         && (!segment.onlyPoints()
             || segment.coverage().minus(split.ranges()).intersects(view.held()))) {

@@ -1,8 +1,9 @@
 package org.geoquilt.scan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.Segment;
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The join of a segment with a segment of tombstones: {@code tombstones[i]} names {@code rows[i]}.

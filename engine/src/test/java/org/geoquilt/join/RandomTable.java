@@ -26,6 +26,11 @@ import org.locationtech.jts.geom.Point;
 /** A table of (id, n, geom) in a few parts, some of whose shapes are giants and some deleted. */
 public final class RandomTable {
   static final List<Type> TYPES = List.of(Type.BIGINT, Type.INTEGER, Type.GEOMETRY);
+  static final List<Column> COLUMNS =
+      List.of(
+          new Column("id", Type.BIGINT),
+          new Column("n", Type.INTEGER),
+          new Column("geom", Type.GEOMETRY));
   static final int N = 1;
   static final int GEOMETRY = 2;
 
@@ -123,12 +128,7 @@ public final class RandomTable {
   }
 
   Table record() {
-    List<Column> columns =
-        List.of(
-            new Column("id", Type.BIGINT),
-            new Column("n", Type.INTEGER),
-            new Column("geom", Type.GEOMETRY));
-    return new Table(id, "t" + id, columns, records);
+    return new Table(id, "t" + id, COLUMNS, records);
   }
 
   Scan scan() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -90,7 +89,8 @@ class DeleteVectorsTest {
     assertThat(new DeleteVectors(tombstones, noRoom).of(some)).isSameAs(vector);
     List<Split> rewritten = List.of(deletion(0), deletion(1), deletion(7));
     assertThat(new DeleteVectors(rewritten, noRoom).of(some)).isSameAs(vector);
-    assertThat(new DeleteVectors(rewritten.subList(1, 3), noRoom).of(some)).matches(other -> !other.hasSameRows(vector));
+    assertThat(new DeleteVectors(rewritten.subList(1, 3), noRoom).of(some))
+        .matches(other -> !other.hasSameRows(vector));
   }
 
   @Test

@@ -1,9 +1,11 @@
 package org.geoquilt.scan;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 class DeletedRowsTest {
   private static final int ROWS = 40_000;
@@ -16,9 +18,14 @@ class DeletedRowsTest {
       DeletedRows deleted = DeletedRows.NONE;
       for (int step = 0; step < 4; step++) {
         BitSet more = random.nextInt(4) == 0 ? expected.get(0, ROWS / 2) : new BitSet();
-        random.ints(random.nextInt(1 << random.nextInt(11)), 0, ROWS >> random.nextInt(6)).forEach(more::set);
+        random
+            .ints(random.nextInt(1 << random.nextInt(11)), 0, ROWS >> random.nextInt(6))
+            .forEach(more::set);
         expected.or(more);
-        deleted = random.nextBoolean() ? deleted.plus(more.stream().toArray()) : deleted.union(DeletedRows.of(more));
+        deleted =
+            random.nextBoolean()
+                ? deleted.plus(more.stream().toArray())
+                : deleted.union(DeletedRows.of(more));
         check(deleted, expected, random);
       }
     }

@@ -1,5 +1,6 @@
 package org.geoquilt.join.pipeline;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -8,7 +9,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
@@ -77,7 +77,7 @@ final class SplitReader implements AutoCloseable {
   /**
    * The same, pre-aggregated.
    *
-   * @param rows not asked for if a rollup has the answer
+   * @param rows not asked for if rollups have the whole answer
    * @param watcher is shown the rows that will be read
    */
   Iterator<Batch> classes(
@@ -98,16 +98,23 @@ final class SplitReader implements AutoCloseable {
     List<RowFilter> windows = new ArrayList<>();
     PreAggregation.Joins known = describeJoins(split, plan, windows);
     rollups = rollups == null ? new RollupReader(plan, context) : rollups;
-    Optional<List<Batch>> rolledUp = rollups.read(split, known, rows);
-    RowRanges unread = watcher.apply(rolledUp.isPresent() ? new RowRanges() : rows.get());
+    RollupReader.Result rolledUp =
+        rollups.read(
+            split,
+            known,
+            rows,
+            Suppliers.memoize(() -> split.atHomeUnfiltered(context.ranges(), filters)));
+    RowRanges unread = watcher.apply(rolledUp.unread());
     if (unread.isEmpty()) {
-      return rolledUp.orElse(List.of()).iterator();
+      return rolledUp.batches().iterator();
     }
     List<RowFilter> exact = rowFilters(split, filters);
     exact.addAll(windows);
     memory = memory == null ? context.memory().reserve("a pre-aggregation") : memory;
-    return new PreAggregation(
-        plan, split, new BlockCursor(split, unread, exact), known, memory, context);
+    return Iterators.concat(
+        rolledUp.batches().iterator(),
+        new PreAggregation(
+            plan, split, new BlockCursor(split, unread, exact), known, memory, context));
   }
 
   /** Also adds a filter to the windows for each join that is one. */

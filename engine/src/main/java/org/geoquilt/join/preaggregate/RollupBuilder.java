@@ -24,15 +24,30 @@ final class RollupBuilder {
   private static final int FREE_CELLS = 1 << 16;
 
   private static final int ROWS_A_CELL = 4;
-  private static final int MOST_CELLS = 1 << 19;
+  private static final int MOST_CELLS = 1 << 18;
   private static final long MOST_CLASS_BYTES = 4 << 20;
 
+  /**
+   * The cells of the first classes are found in arrays by tuple, which have so many places in all.
+   */
+  private static final int MOST_DIRECT_CELLS = 1 << 18;
+
   private final RollupInput input;
+
+  /** The rows that do not count, ascending, and how many of them have been passed. */
+  private final int[] deleted;
+
+  private int passedDeleted;
   private final RollupClasses classes = new RollupClasses();
   private final RollupRows rows;
 
-  /** By a cell's key, one more than its number. */
-  private final Int2IntOpenHashMap cells = new Int2IntOpenHashMap();
+  /** By class and tuple, one more than a cell's number. Later classes are hashed by key. */
+  private final int[][] directCells;
+
+  private final Int2IntOpenHashMap hashedCells = new Int2IntOpenHashMap();
+
+  /** The key of each cell. */
+  private final IntArrayList cells = new IntArrayList();
 
   /** For each cell, its count and then its sums. */
   private final LongArrayList totals = new LongArrayList();
@@ -42,8 +57,11 @@ final class RollupBuilder {
   /** For each tuple that has a cell, a row with its values. */
   private final int[] examples;
 
-  RollupBuilder(RollupInput input) {
+  RollupBuilder(RollupInput input, int[] deleted) {
     this.input = input;
+    this.deleted = deleted;
+    directCells =
+        new int[Math.min(1 << CLASS_BITS, MOST_DIRECT_CELLS / input.dimensions().bound)][];
     rows = new RollupRows(input, classes, BlockRows.SIZE);
     width = 1 + input.summedColumns().size();
     examples = new int[input.dimensions().bound];
@@ -82,33 +100,63 @@ final class RollupBuilder {
 
   /** The table is at least a quarter full, and the totals are copied when they grow. */
   private long bytes() {
-    return classes.bytes() + Long.BYTES * (4L * cells.size() + 3L * totals.size());
+    return classes.bytes()
+        + (long) Integer.BYTES * Math.min(directCells.length, classes.size()) * examples.length
+        + Long.BYTES * (4L * cells.size() + 3L * totals.size());
   }
 
   private void addRows(int from, int count) {
     for (int i = 0; i < count; i++) {
-      if (rows.classes[i] == RollupClasses.DROPPED) {
-        continue;
-      }
-      int cell =
-          cells.putIfAbsent(rows.tuples[i] << CLASS_BITS | rows.classes[i], cells.size() + 1);
-      if (cell == 0) {
-        cell = cells.size();
-        examples[rows.tuples[i]] = from + i;
-        for (int total = 0; total < width; total++) {
-          totals.add(0);
-        }
-      }
-      long[] numbers = totals.elements();
-      numbers[(cell - 1) * width]++;
-      for (int total = 1; total < width; total++) {
-        numbers[(cell - 1) * width + total] += rows.terms[total - 1][i];
+      addRow(from, i, 1);
+    }
+    for (;
+        passedDeleted < deleted.length && deleted[passedDeleted] < from + count;
+        passedDeleted++) {
+      if (deleted[passedDeleted] >= from) {
+        addRow(from, deleted[passedDeleted] - from, -1);
       }
     }
   }
 
+  private void addRow(int from, int i, int sign) {
+    if (rows.classes[i] != RollupClasses.DROPPED) {
+      int cell = cellOf(rows.tuples[i], rows.classes[i]);
+      int first = width * (cell >= 0 ? cell : addCell(rows.tuples[i], rows.classes[i], from + i));
+      long[] numbers = totals.elements();
+      numbers[first] += sign;
+      for (int total = 1; total < width; total++) {
+        numbers[first + total] += sign * rows.terms[total - 1][i];
+      }
+    }
+  }
+
+  /** Returns -1 if there is no such cell yet. */
+  private int cellOf(int tuple, int number) {
+    if (number >= directCells.length) {
+      return hashedCells.get(tuple << CLASS_BITS | number) - 1;
+    }
+    return directCells[number] == null ? -1 : directCells[number][tuple] - 1;
+  }
+
+  private int addCell(int tuple, int number, int row) {
+    cells.add(tuple << CLASS_BITS | number);
+    if (number >= directCells.length) {
+      hashedCells.put(cells.topInt(), cells.size());
+    } else {
+      if (directCells[number] == null) {
+        directCells[number] = new int[examples.length];
+      }
+      directCells[number][tuple] = cells.size();
+    }
+    examples[tuple] = row;
+    for (int total = 0; total < width; total++) {
+      totals.add(0);
+    }
+    return cells.size() - 1;
+  }
+
   private Rollup finish() {
-    int[] keys = cells.keySet().toIntArray();
+    int[] keys = cells.toIntArray();
     Arrays.sort(keys);
     char[] classOfCell = new char[keys.length];
     long[][] columns = new long[width][keys.length];
@@ -120,7 +168,7 @@ final class RollupBuilder {
         starts.add(cell);
       }
       classOfCell[cell] = (char) (keys[cell] & ((1 << CLASS_BITS) - 1));
-      int first = (cells.get(keys[cell]) - 1) * width;
+      int first = cellOf(tuples.topInt(), classOfCell[cell]) * width;
       for (int total = 0; total < width; total++) {
         columns[total][cell] = totals.getLong(first + total);
       }
@@ -129,7 +177,8 @@ final class RollupBuilder {
     Batch values = valuesAt(tuples.intStream().map(tuple -> examples[tuple]).toArray());
     return new Rollup(
         classes,
-        new Rollup.Cells(tuples.toIntArray(), values, starts.toIntArray(), classOfCell, columns));
+        new Rollup.Cells(tuples.toIntArray(), values, starts.toIntArray(), classOfCell, columns),
+        deleted);
   }
 
   /** Returns the scan's columns, with NULL in those that its filter does not read. */

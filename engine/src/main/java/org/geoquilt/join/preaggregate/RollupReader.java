@@ -4,9 +4,10 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -29,20 +30,32 @@ import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * Answers a {@link PreAggregate} from a {@link Rollup}, and builds one once the same joins have
+ * Answers a {@link PreAggregate} from {@link Rollup}s, and builds those once the same joins have
  * been asked for several times. Only the filter of the points may differ between those queries. For
  * one task.
  */
 public final class RollupReader {
+  /**
+   * Each chunk of so many rows has its own rollup. So a task with other ranges finds most of the
+   * rollups that it needs, and no task builds for long.
+   */
+  private static final int CHUNK_ROWS = 1 << 21;
+
+  /** A chunk gets a new rollup each time that it has lost so many more rows. */
+  private static final int DELETIONS_A_ROLLUP = 1 << 13;
+
+  /** A smaller segment is likely to be merged before its rollup has paid. */
+  private static final int LEAST_SEGMENT_ROWS = 1 << 14;
+
   private static final int MOST_TUPLES = 1 << 14;
 
   /**
    * A rollup is built after so many scans, plus up to {@link #SCANS_OF_SPREAD} more. The spread
-   * keeps any one query from building those of all segments.
+   * keeps any one query from building those of all chunks.
    */
-  private static final int LEAST_SCANS = 4;
+  private static final int LEAST_SCANS = 3;
 
-  private static final int SCANS_OF_SPREAD = 8;
+  private static final int SCANS_OF_SPREAD = 4;
 
   /** A rollup's key lists the deleted rows of its sides, so they must be few. */
   private static final int MOST_DELETED_SHAPES = 1 << 10;
@@ -54,13 +67,23 @@ public final class RollupReader {
   private Evaluator filter;
 
   /**
-   * All that a segment's rollup depends on.
+   * All that a chunk's rollup depends on.
    *
-   * @param digest of the plan without the points' filter, of the rows at home, and of the sides'
-   *     deleted rows
+   * @param rows the bounds of the chunk's ranges of rows that are at home
+   * @param generation grows with the number of those that are deleted
+   */
+  private record Key(JoinsKey joins, IntList rows, int generation) {}
+
+  /**
+   * What the keys of one segment's chunks share.
+   *
+   * @param digest of the plan without the points' filter, and of the sides' deleted rows
    * @param sides each edge's predicate, and the identities of its side's segments
    */
-  private record Key(HashCode digest, List<Object> sides) {}
+  private record JoinsKey(HashCode digest, List<Object> sides) {}
+
+  /** The pre-aggregated rows of some of a split's chunks, and the rows that are left to scan. */
+  public record Result(List<Batch> batches, RowRanges unread) {}
 
   public RollupReader(PreAggregate plan, TaskContext context) {
     this.plan = plan;
@@ -69,14 +92,19 @@ public final class RollupReader {
   }
 
   /**
-   * Returns the pre-aggregated rows of a split, unless it has to be scanned.
+   * Reads those of a split's chunks that have rollups.
    *
-   * @param rows those at home in the task, less some that a join would drop
+   * @param wanted the rows that a scan of the whole split would read
+   * @param joinable the rows at home in the task, less some that a join would drop. The scan's
+   *     filter must have had no say, since a rollup serves other filters too
    */
-  public Optional<List<Batch>> read(
-      SegmentScan scan, PreAggregation.Joins joins, Supplier<RowRanges> rows) {
-    if (!suits(scan, joins) || !context.takesFastPath(mayPay(scan, joins))) {
-      return Optional.empty();
+  public Result read(
+      SegmentScan scan,
+      PreAggregation.Joins joins,
+      Supplier<RowRanges> wanted,
+      Supplier<RowRanges> joinable) {
+    if (!context.takesFastPath(mayPay(scan, joins)) || !suits(scan, joins)) {
+      return new Result(List.of(), wanted.get());
     }
     PackedTuples dimensions =
         PackedTuples.of(plan.scan(), filteredColumns, scan.segment, MOST_TUPLES);
@@ -84,18 +112,44 @@ public final class RollupReader {
     ClassTotals totals =
         dimensions == null || keys == null ? null : new ClassTotals(plan, scan.segment);
     if (totals == null || !totals.areAllPlain()) {
-      return Optional.empty();
+      return new Result(List.of(), wanted.get());
     }
     var input = new RollupInput(plan, scan, joins.edges(), dimensions, keys, totals.summedColumns);
-    Rollup rollup = find(input, rows);
-    int[] passing = rollup == null ? null : passing(rollup.tupleValues());
-    long[][] byClass = passing == null ? null : rollup.totals(passing, deletedAtHome(scan), input);
-    return Optional.ofNullable(byClass).map(_ -> batches(scan, rollup.classes, byClass, totals));
+    JoinsKey joinsKey = keyOf(input);
+    // Only tests take a path that is not worthwhile, and so get several chunks from few rows.
+    int chunkRows = context.takesFastPath(false) ? BlockRows.SIZE : CHUNK_ROWS;
+    RowRanges atHome = scan.atHomeUnfiltered(context.ranges(), List.of());
+    BitSet unread = atHome.groups(chunkRows);
+    List<Batch> batches = new ArrayList<>();
+    for (int chunk = unread.nextSetBit(0); chunk >= 0; chunk = unread.nextSetBit(chunk + 1)) {
+      BitSet only = new BitSet();
+      only.set(chunk);
+      IntList rows = atHome.within(only, chunkRows).bounds();
+      int[] deleted = deletedAmong(rows, scan);
+      Key key = new Key(joinsKey, rows, deleted.length / DELETIONS_A_ROLLUP);
+      Rollup rollup =
+          find(
+              scan,
+              key,
+              chunk,
+              () ->
+                  new RollupBuilder(input, deleted)
+                      .build(joinable.get().within(only, chunkRows), context));
+      int[] passing = rollup == null ? null : passing(rollup.tupleValues());
+      long[][] byClass = passing == null ? null : rollup.totals(passing, deleted, input);
+      if (byClass != null) {
+        batches.addAll(batches(scan, rollup.classes, byClass, totals));
+        unread.clear(chunk);
+      }
+    }
+    return new Result(
+        batches, unread.isEmpty() ? new RowRanges() : wanted.get().within(unread, chunkRows));
   }
 
   /** One join of unfiltered points reads its blocks' kept totals, which is nearly as quick. */
   private boolean mayPay(SegmentScan scan, PreAggregation.Joins joins) {
-    return scan.segment.rows() >= BlockRows.SIZE
+    return scan.segment.rows() >= LEAST_SEGMENT_ROWS
+        && joins.edges() != null
         && (!filteredColumns.isEmpty() || !plan.keys().isEmpty() || joins.edges().size() > 1);
   }
 
@@ -112,7 +166,7 @@ public final class RollupReader {
     }
     return !(scan instanceof SecondaryScan)
         && !scan.hasVolatileFilter()
-        && countDeleted(scan) <= Rollup.MOST_DELETED_ROWS;
+        && countDeleted(scan) <= scan.segment.rows() / 2;
   }
 
   private static int countDeleted(SegmentScan scan) {
@@ -120,20 +174,19 @@ public final class RollupReader {
   }
 
   /** Returns null unless the rollup has been paid for, and is worth keeping. */
-  private Rollup find(RollupInput input, Supplier<RowRanges> rows) {
-    SegmentScan scan = input.scan();
-    Amortized<Rollup> rollup = new Amortized<>(context, scan.segment, keyOf(input), Rollup.class);
+  private Rollup find(SegmentScan scan, Key key, int chunk, Supplier<Rollup> build) {
+    Amortized<Rollup> rollup = new Amortized<>(context, scan.segment, key, Rollup.class);
     if (rollup.get() == null) {
       rollup.pay(
           1,
-          LEAST_SCANS + scan.segment.rows() % SCANS_OF_SPREAD,
-          () -> new RollupBuilder(input).build(rows.get().copy(), context),
-          Rollup::heapBytes);
+          LEAST_SCANS + chunk % SCANS_OF_SPREAD,
+          build,
+          built -> built.heapBytes(DELETIONS_A_ROLLUP));
     }
     return Rollup.TOO_LARGE.equals(rollup.get()) ? null : rollup.get();
   }
 
-  private Key keyOf(RollupInput input) {
+  private JoinsKey keyOf(RollupInput input) {
     template = template == null ? digestOfPlan(input.edges()) : template;
     Hasher digest = Hashing.sha256().newHasher().putBytes(template.asBytes());
     List<Object> sides = new ArrayList<>();
@@ -148,10 +201,7 @@ public final class RollupReader {
         digest.putInt(-1);
       }
     }
-    for (RowRanges rows = atHome(input.scan()); !rows.isEmpty(); rows.dropBefore(rows.firstEnd())) {
-      digest.putInt(rows.first()).putInt(rows.firstEnd());
-    }
-    return new Key(digest.hash(), sides);
+    return new JoinsKey(digest.hash(), sides);
   }
 
   /** Plans are compared by their bytes, since equal constants may differ in an SRID or a scale. */
@@ -173,14 +223,11 @@ public final class RollupReader {
     return digest.hash();
   }
 
-  private RowRanges atHome(SegmentScan scan) {
-    return scan.atHome(context.ranges(), List.of());
-  }
-
-  private int[] deletedAtHome(SegmentScan scan) {
+  private static int[] deletedAmong(IntList bounds, SegmentScan scan) {
     IntArrayList deleted = new IntArrayList();
-    for (RowRanges rows = atHome(scan); !rows.isEmpty(); rows.dropBefore(rows.firstEnd())) {
-      deleted.addElements(deleted.size(), scan.trulyDeleted.rowsIn(rows.first(), rows.firstEnd()));
+    for (int i = 0; i < bounds.size(); i += 2) {
+      deleted.addElements(
+          deleted.size(), scan.trulyDeleted.rowsIn(bounds.getInt(i), bounds.getInt(i + 1)));
     }
     return deleted.toIntArray();
   }

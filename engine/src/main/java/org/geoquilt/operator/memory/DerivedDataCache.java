@@ -1,6 +1,5 @@
 package org.geoquilt.operator.memory;
 
-import java.util.HashSet;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,7 +72,7 @@ public final class DerivedDataCache {
   private record Value(Object value, long bytes) {}
 
   private final long heapLimit;
-private final long indexLimit;
+  private final long indexLimit;
   private final long diskLimit;
   private final long idleNanos;
   private final AtomicInteger madeSinceSweep = new AtomicInteger();
@@ -172,7 +172,10 @@ private final long indexLimit;
     return found;
   }
 
-  /** Drops all that was derived from segments that are closed. Nothing else would close their indexes' files, and their values would be evicted only after others that are in use. */
+  /**
+   * Drops all that was derived from segments that are closed. Nothing else would close their
+   * indexes' files, and their values would be evicted only after others that are in use.
+   */
   public void sweep() {
     madeSinceSweep.set(0);
     for (Index index : List.copyOf(indexes)) {
@@ -187,11 +190,12 @@ private final long indexLimit;
     indexesByPair.values().forEach(others -> others.keySet().removeIf(Segment::isClosed));
     Set<Object> gone = new HashSet<>();
     values.asMap().keySet().forEach(key -> gone.add(key.segment));
-    identities.forEach((segment, identity) -> {
-      if (!segment.isClosed()) {
-        gone.remove(identity);
-      }
-    });
+    identities.forEach(
+        (segment, identity) -> {
+          if (!segment.isClosed()) {
+            gone.remove(identity);
+          }
+        });
     values.asMap().keySet().removeIf(key -> gone.contains(key.segment));
     recount();
   }

@@ -60,10 +60,15 @@ public final class MemoryBudget {
     return ofNode(bytes, Volume.of(spillDirectory));
   }
 
-  /** Its cache has three quarters as much again of the heap, of which indexes may use two thirds, and 16 times as much of the disk. */
+  /**
+   * Its cache has three quarters as much again of the heap, of which indexes may use two thirds,
+   * and 16 times as much of the disk.
+   */
   public static MemoryBudget ofNode(long bytes, Volume spillDirectory) {
     return ofNode(
-        bytes, spillDirectory, new DerivedDataCache(bytes / 4 * 3, bytes / 2, bytes * 16, Duration.ofMinutes(1)));
+        bytes,
+        spillDirectory,
+        new DerivedDataCache(bytes / 4 * 3, bytes / 2, bytes * 16, Duration.ofMinutes(1)));
   }
 
   public static MemoryBudget ofNode(long bytes, Volume spillDirectory, DerivedDataCache cache) {

@@ -1,0 +1,149 @@
+package org.geoquilt.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.expression.Expressions.call;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.TableSegments.Split;
+import org.geoquilt.storage.write.TestSegments;
+import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+
+class RollupTest {
+  private static final int POINTS = 30_000;
+  private static final int CODES = 5000;
+  private static final int WIDTH = RandomTable.TYPES.size();
+
+  private final SingleWorker worker = new SingleWorker();
+  private final List<Table> tables = new ArrayList<>();
+  private final List<Geometry> points =
+      IntStream.range(0, POINTS)
+          .<Geometry>mapToObj(
+              i -> Geometries.factory(0).createPoint(new Coordinate(i % 200 / 100.0, i / 20_000.0)))
+          .toList();
+
+  RollupTest() {
+    addTable(1, points);
+    addTable(2, List.of(Geometries.factory(0).toGeometry(new Envelope(-1, 3, -1, 3))));
+    worker.fastPaths = _ -> true;
+  }
+
+  @Test
+  void testRollupBuiltDuringKeyLookupHasAllRows() {
+    assertThat(count("=", 7)).isEqualTo(POINTS / CODES);
+    assertThat(worker.counts).containsKeys("skipped by key index", "rollup");
+
+    assertThat(count(">=", 0)).isEqualTo(POINTS);
+  }
+
+  @Test
+  void testRollupServesManyDeletedRowsAndOlderSnapshots() {
+    worker.fastPaths = worthwhile -> worthwhile;
+    for (int deleted : new int[] {0, 100, 9000, 9500, 9200, 50}) {
+      deleteFirst(deleted);
+      for (int run = 0; run < 5; run++) {
+        worker.counts.clear();
+        assertThat(count(">=", 0)).isEqualTo(POINTS - deleted);
+      }
+      assertThat(worker.counts).containsEntry("rollup", (long) POINTS - deleted);
+    }
+  }
+
+  private void addTable(long id, List<Geometry> shapes) {
+    long[] ids = LongStream.range(0, shapes.size()).toArray();
+    List<Presence> presences = presences(shapes);
+    List<Object[]> rows = new ArrayList<>();
+    GeometrySummary summary = GeometrySummary.NONE;
+    for (int row = 0; row < ids.length; row++) {
+      rows.add(new Object[] {ids[row], ids[row] % CODES, shapes.get(row)});
+      summary = summary.merge(GeometrySummary.of(shapes.get(row), presences.get(row)));
+    }
+    SegmentSchema schema = new SegmentSchema(RandomTable.TYPES, RandomTable.GEOMETRY);
+    Segment segment =
+        new TestSegments(id, schema, Batch.ofRows(RandomTable.TYPES, rows), ids, presences)
+            .covering(KeyRanges.ALL);
+    worker.tables.put(
+        id,
+        new TableSegments(KeyRanges.ALL, List.of(new Split(segment, KeyRanges.ALL)), List.of()));
+    tables.add(
+        new Table(
+            id,
+            "t" + id,
+            RandomTable.COLUMNS,
+            List.of(new Part(id, false, ids.length, KeyRanges.ALL, summary))));
+  }
+
+  private static List<Presence> presences(List<Geometry> shapes) {
+    return IntStream.range(0, shapes.size())
+        .mapToObj(row -> Presence.of(shapes.get(row), row))
+        .toList();
+  }
+
+  private void deleteFirst(int rows) {
+    Segment names =
+        TestSegments.tombstones(
+                9, LongStream.range(0, rows).toArray(), presences(points.subList(0, rows)))
+            .covering(KeyRanges.ALL);
+    worker.tables.put(
+        1L,
+        new TableSegments(
+            KeyRanges.ALL, worker.tables.get(1L).rows(), List.of(new Split(names, KeyRanges.ALL))));
+  }
+
+  /** Counts the points in the area whose code compares so with a number. */
+  private long count(String comparison, long code) {
+    Expr filter =
+        call(
+            comparison,
+            new Expr.Input(RandomTable.N, Type.INTEGER),
+            new Expr.Constant(code, Type.INTEGER));
+    Expr meets =
+        call(
+            "st_intersects",
+            new Expr.Input(WIDTH + RandomTable.GEOMETRY, Type.GEOMETRY),
+            new Expr.Input(RandomTable.GEOMETRY, Type.GEOMETRY));
+    Plan joined = new Join(JoinKind.INNER, new Filter(scan(1), filter), scan(2), meets);
+    AggregateCall rows = new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT);
+    Plan plan =
+        Optimizer.plan(
+            new Aggregate(joined, List.of(), List.of(rows)),
+            new Snapshot(1, tables, Layout.UNPLACED));
+    return Long.parseLong(worker.answer(plan).getFirst().replaceAll("\\D", ""));
+  }
+
+  private static Scan scan(long id) {
+    return new Scan(
+        id,
+        "t" + id,
+        List.of(0, RandomTable.N, RandomTable.GEOMETRY),
+        RandomTable.TYPES,
+        Expr.TRUE);
+  }
+}
