@@ -1,8 +1,13 @@
 package org.geoquilt.expression;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.geoquilt.data.format.TypeModifierText;
@@ -13,6 +18,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.eval.ColumnValue;
+import org.geoquilt.expression.eval.CommonSubexpression;
 import org.geoquilt.expression.eval.Conditional;
 import org.geoquilt.expression.eval.Connective;
 import org.geoquilt.expression.eval.ConstantValue;
@@ -47,17 +53,57 @@ public final class ExpressionCompiler {
   /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
   private final boolean perEntry;
 
+  /** The costly calls that occur more than once, and their evaluators once they are compiled. */
+  private final Map<Expr, CommonSubexpression> repeated = new HashMap<>();
+
   private ExpressionCompiler(boolean perEntry) {
     this.perEntry = perEntry;
   }
 
   public static Evaluator compile(Expr expr) {
-    Evaluator evaluator = new ExpressionCompiler(true).any(expr);
+    Evaluator evaluator = new ExpressionCompiler(true).whole(expr);
     boolean paced = expr.type() == Type.BOOLEAN && AdaptiveBatchSize.isNeededFor(expr);
     return paced ? new PacedCondition(evaluator) : evaluator;
   }
 
+  private Evaluator whole(Expr expr) {
+    findRepeats(expr, new HashSet<>());
+    Evaluator evaluator = any(expr);
+    List<CommonSubexpression> shared = new ArrayList<>(repeated.values());
+    shared.removeIf(Objects::isNull);
+    return shared.isEmpty() ? evaluator : CommonSubexpression.scope(evaluator, shared);
+  }
+
+  /** Looks only at the outermost calls that measure shapes, which keeps compiling linear. */
+  private void findRepeats(Expr expr, Set<Expr> seen) {
+    if (!(expr instanceof Expr.Call call)) {
+      return;
+    }
+    if (!isMeasure(call)) {
+      call.arguments().forEach(argument -> findRepeats(argument, seen));
+    } else if (!seen.add(call) && !BuiltinFunctions.REGISTRY.isVolatile(call)) {
+      repeated.put(call, null);
+    }
+  }
+
+  /** Whether it is a function from shapes to a number. */
+  private static boolean isMeasure(Expr expr) {
+    return expr instanceof Expr.Call(_, List<Expr> arguments, Type type)
+        && type == Type.DOUBLE
+        && !arguments.isEmpty()
+        && arguments.getFirst().type().isSpatial();
+  }
+
   private Evaluator any(Expr expr) {
+    if (repeated.isEmpty() || !isMeasure(expr) || !repeated.containsKey(expr)) {
+      return unshared(expr);
+    } else if (repeated.get(expr) == null) {
+      repeated.put(expr, new CommonSubexpression(unshared(expr)));
+    }
+    return repeated.get(expr);
+  }
+
+  private Evaluator unshared(Expr expr) {
     return switch (expr) {
       case Expr.Input input -> new ColumnValue(input.index());
       case Expr.Constant constant -> new ConstantValue(constant);
@@ -71,7 +117,7 @@ public final class ExpressionCompiler {
             || BuiltinFunctions.REGISTRY.isVolatile(call)) {
           yield call(call);
         }
-        Evaluator ofEntry = new ExpressionCompiler(false).any(call.renumber(_ -> 0));
+        Evaluator ofEntry = new ExpressionCompiler(false).whole(call.renumber(_ -> 0));
         Evaluator column = new ColumnValue(inputs.nextSetBit(0));
         TimeBuckets buckets = TimeBuckets.of(call);
         yield buckets == null

@@ -8,9 +8,10 @@ import java.util.OptionalInt;
  * thread at a time, and valid only while the task that made it runs.
  */
 public abstract non-sealed class LazyVector implements Vector {
+  private Vector read;
   private Vector loaded;
 
-  /** Reads the values, as any kind of vector but a lazy one. */
+  /** Reads the values, as a {@link DecimalVector} or any vector that is not lazy. */
   protected abstract Vector load();
 
   /** Whether these are points that are held as coordinates. */
@@ -45,9 +46,21 @@ public abstract non-sealed class LazyVector implements Vector {
   /** The values, read at most once. They may be a dictionary, unlike {@link #flat}. */
   public final Vector loaded() {
     if (loaded == null) {
-      loaded = load();
+      loaded = read() instanceof DecimalVector numbers ? numbers.loaded() : read();
     }
     return loaded;
+  }
+
+  /** The same, but numerics may be left as a {@link DecimalVector}. */
+  public Vector unboxed() {
+    return read();
+  }
+
+  private Vector read() {
+    if (read == null) {
+      read = load();
+    }
+    return read;
   }
 
   @Override

@@ -95,7 +95,7 @@ public final class DictionaryEvaluator extends Evaluator {
 
   private Vector read(Batch batch, int[] rows) {
     Vector values = column.evaluate(batch, rows);
-    return values instanceof LazyVector lazy && !lazy.isPoints() ? lazy.loaded() : values;
+    return values instanceof LazyVector lazy && !lazy.isPoints() ? lazy.unboxed() : values;
   }
 
   private Vector asEntries(Vector values) {

@@ -2,6 +2,7 @@ package org.geoquilt.expression.function;
 
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
@@ -18,6 +19,10 @@ public final class CastKernels {
       return arguments -> toDoubles((LongVector) arguments[0].flat());
     } else if (from == Type.DOUBLE && to.isInteger()) {
       return arguments -> toIntegers((DoubleVector) arguments[0].flat(), to);
+    } else if (from.isInteger() && to == Type.NUMERIC) {
+      return arguments -> new DecimalVector((LongVector) arguments[0].flat(), 0);
+    } else if (from == Type.NUMERIC && to == Type.DOUBLE) {
+      return DecimalKernels::toDoubles;
     } else if (from == Type.GEOMETRY && to == Type.GEOGRAPHY) {
       return PointKernels.of(PointKernels::toGeography).of(cast);
     }

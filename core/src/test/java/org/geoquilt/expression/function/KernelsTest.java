@@ -105,14 +105,24 @@ class KernelsTest {
   }
 
   private Expr ofPoint(Expr point) {
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(10)) {
       case 0 -> Expressions.call("st_x", point);
       case 1 -> Expressions.call("st_y", point);
       case 2 -> Expressions.call("st_geohash", point, integer(0, 1, 2, 7, 30));
       case 3 -> new Expr.Call("cast", List.of(point), GEOGRAPHY);
       case 4 -> Expressions.call("is_null", point);
+      case 5 -> Expressions.call("st_makeline", point, point(1));
+      case 6 -> Expressions.call("st_length", Expressions.call("st_makeline", point, point(1)));
+      case 7 -> repeating(Expressions.call("st_x", point));
       default -> point;
     };
+  }
+
+  /** It needs the measure for all rows or only for some, and then again for some. */
+  private Expr repeating(Expr measure) {
+    Expr condition = Expressions.call("<", random.nextBoolean() ? measure : X, Y);
+    return new Expr.Call(
+        "case", List.of(condition, measure, Expressions.call("-", measure, Y)), DOUBLE);
   }
 
   private Expr point(int depth) {

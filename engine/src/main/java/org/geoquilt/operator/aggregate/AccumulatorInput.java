@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
@@ -31,6 +32,9 @@ public final class AccumulatorInput {
   /** Distinct values are found faster from a dictionary, and a hull from stored coordinates. */
   private final boolean flattens;
 
+  /** Whether the accumulator may be given a {@link DecimalVector}. */
+  private final boolean sums;
+
   public AccumulatorInput(AggregateCall call) {
     columns = columns(call);
     filter =
@@ -43,6 +47,10 @@ public final class AccumulatorInput {
             : 1;
     boolean merges = call.function().startsWith(PreAggregate.MERGING);
     strictArguments = merges || SEE_NULLS.contains(call.function()) ? 0 : strict;
+    sums =
+        call.type() == Type.NUMERIC
+            && !call.distinct()
+            && Set.of("sum", "avg").contains(call.function());
     flattens =
         !merges
             && !call.distinct()
@@ -86,6 +94,10 @@ public final class AccumulatorInput {
   }
 
   private Batch prepare(Batch arguments) {
+    DecimalVector numbers = sums ? DecimalVector.of(arguments.column(0)) : null;
+    if (numbers != null) {
+      return new Batch(arguments.size(), List.of(numbers));
+    }
     return flattens ? arguments.flat() : arguments;
   }
 
@@ -144,7 +156,7 @@ public final class AccumulatorInput {
 
   /** The rows that are not NULL, or null if that is all of them. */
   static int[] notNull(Vector vector) {
-    Vector flat = vector.flat();
+    Vector flat = vector instanceof DecimalVector numbers ? numbers.unscaled() : vector.flat();
     if ((flat instanceof LongVector longs && longs.nulls() == null)
         || (flat instanceof DoubleVector doubles && doubles.nulls() == null)) {
       return null;

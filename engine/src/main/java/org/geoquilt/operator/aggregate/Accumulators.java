@@ -1,6 +1,5 @@
 package org.geoquilt.operator.aggregate;
 
-import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -114,14 +113,12 @@ public final class Accumulators {
     return switch (argument.storage()) {
       case LONG -> new IntegerSum(result);
       case DOUBLE -> new FloatSum(result, 0);
-      case OBJECT -> objectSum(argument);
+      case OBJECT -> argument == Type.NUMERIC ? new NumericSum() : intervalSum();
     };
   }
 
-  static ObjectAccumulator objectSum(Type type) {
-    return type == Type.NUMERIC
-        ? new ObjectAccumulator(type, (a, b) -> ((BigDecimal) a).add((BigDecimal) b))
-        : new ObjectAccumulator(type, (a, b) -> ((Interval) a).plus((Interval) b));
+  static ObjectAccumulator intervalSum() {
+    return new ObjectAccumulator(Type.INTERVAL, (a, b) -> ((Interval) a).plus((Interval) b));
   }
 
   private static Accumulator extreme(Type type, boolean greatest) {

@@ -12,6 +12,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.operator.key.RowsByCode;
@@ -21,7 +22,7 @@ import org.geoquilt.plan.SortKey;
 
 /**
  * A holistic aggregate: one that needs all its rows at once, and in order. A group's state is those
- * rows: the arguments, then the columns to order by.
+ * rows: the arguments, then the columns to order by. Without rows, it is NULL.
  */
 final class CollectingAccumulator implements Accumulator {
   private final AggregateCall call;
@@ -91,11 +92,22 @@ final class CollectingAccumulator implements Accumulator {
 
   @Override
   public void merge(int[] groups, List<Vector> states) {
+    int[] present = AccumulatorInput.notNull(states.getFirst());
+    if (present != null) {
+      merge(
+          RowNumbers.take(groups, present),
+          new Batch(groups.length, states).take(present).columns());
+      return;
+    }
     List<PackedValues.Unpacked> columns =
         IntStream.range(0, types.size())
             .mapToObj(i -> PackedValues.unpack(types.get(i), states.get(i), groups))
             .toList();
     add(columns.getFirst().groups(), columns.stream().map(PackedValues.Unpacked::values).toList());
+  }
+
+  boolean isEmpty() {
+    return groupOfRow.isEmpty();
   }
 
   private Batch rowsOf(int group) {
@@ -110,9 +122,9 @@ final class CollectingAccumulator implements Accumulator {
   @Override
   public List<Vector> states(int from, int to) {
     Object[][] packed = new Object[types.size()][to - from];
-    for (int group = from; group < to; group++) {
+    for (int group = from; group < to && !isEmpty(); group++) {
       Batch own = rowsOf(group);
-      for (int i = 0; i < packed.length; i++) {
+      for (int i = 0; i < packed.length && own.size() > 0; i++) {
         packed[i][group - from] = PackedValues.pack(types.get(i), own.column(i));
       }
     }

@@ -5,21 +5,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
-import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.IncrementalHull;
-import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.plan.AggregateCall;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -32,27 +31,28 @@ import org.locationtech.jts.geom.Geometry;
  * keeps its first row. Shapes that are empty, not finite, or have Z or M are collected as they are.
  */
 final class HullAccumulator implements Accumulator {
-  /** A boxed row and its lists. */
-  private static final int FIRST_ROW_BYTES = 512;
-
   private final AggregateCall call;
 
-  /** Of the shape, and then of the columns to order by. */
-  private final List<Type> types;
+  /** Of a first row: the x of its first vertex, the columns to order by, and the vertex's y. */
+  private final List<Type> firstTypes;
 
-  private final RowComparator order;
+  private final GroupHulls hulls = new GroupHulls();
+  private final FirstRows firsts;
   private final CollectingAccumulator odd;
-  private IncrementalHull[] hulls = {};
-  private int[] srids = {};
-  private Batch[] firstRows = {};
-  private long bytes;
 
   HullAccumulator(AggregateCall call, List<Type> types, boolean unordered, Runnable checkpoint) {
     this.call = call;
-    this.types = types;
-    this.order = new RowComparator(CollectingAccumulator.sortKeys(call, false), types);
+    this.firstTypes = asFirstRow(types, Type.DOUBLE, Type.DOUBLE);
+    this.firsts = new FirstRows(firstTypes, CollectingAccumulator.sortKeys(call, false));
     this.odd =
         new CollectingAccumulator(call, types, unordered, CollectedResults::values, checkpoint);
+  }
+
+  private static <T> List<T> asFirstRow(List<T> arguments, T x, T y) {
+    List<T> columns = new ArrayList<>(arguments);
+    columns.set(0, x);
+    columns.add(y);
+    return columns;
   }
 
   static boolean computes(AggregateCall call) {
@@ -60,19 +60,21 @@ final class HullAccumulator implements Accumulator {
         || call.function().equals(AggregateCall.HULL_OF_UNION);
   }
 
-  /** The hull's vertices, their SRID, the first row, and the odd rows. */
+  /**
+   * The hull's vertices (NULL if there is only the first row's), their SRID, the first row, and the
+   * odd rows.
+   */
   @Override
   public List<Type> stateTypes() {
-    return Stream.of(List.of(Type.BYTEA, Type.INTEGER), types, odd.stateTypes())
+    return Stream.of(List.of(Type.BYTEA, Type.INTEGER), firstTypes, odd.stateTypes())
         .flatMap(List::stream)
         .toList();
   }
 
   @Override
   public void grow(int capacity) {
-    hulls = Arrays.copyOf(hulls, capacity);
-    srids = Arrays.copyOf(srids, capacity);
-    firstRows = Arrays.copyOf(firstRows, capacity);
+    hulls.grow(capacity);
+    firsts.grow(capacity);
     odd.grow(capacity);
   }
 
@@ -81,21 +83,21 @@ final class HullAccumulator implements Accumulator {
   public void add(int[] groups, List<Vector> arguments) {
     Batch rows = new Batch(groups.length, arguments);
     PointColumn points = PointColumn.of(arguments.getFirst());
-    int[] plain = points == null ? addShapes(groups, rows) : addPoints(groups, points);
-    noteFirstRows(groups, rows, plain);
-  }
-
-  private int[] addPoints(int[] groups, PointColumn points) {
-    for (int row = 0; row < groups.length; row++) {
-      addVertex(groups[row], points.x()[row], points.y()[row], points.srid());
+    if (points == null) {
+      addShapes(groups, rows);
+      return;
     }
-    return RowNumbers.range(0, groups.length);
+    for (int row = 0; row < groups.length; row++) {
+      hulls.add(groups[row], points.x()[row], points.y()[row], points.srid());
+    }
+    noteFirstRows(
+        groups, asFirstRow(arguments, new DoubleVector(points.x()), new DoubleVector(points.y())));
   }
 
-  /** Returns the rows whose vertices went into a hull. */
-  private int[] addShapes(int[] groups, Batch rows) {
+  private void addShapes(int[] groups, Batch rows) {
     Vector shapes = rows.column(0).flat();
-    IntArrayList plain = new IntArrayList();
+    Object[] firstX = new Object[groups.length];
+    Object[] firstY = new Object[groups.length];
     IntArrayList others = new IntArrayList();
     for (int row = 0; row < groups.length; row++) {
       if (shapes.get(row) instanceof Geometry shape) {
@@ -105,112 +107,97 @@ final class HullAccumulator implements Accumulator {
                 && Dimensions.of(shape) == Dimensions.XY
                 && Stream.of(vertices).allMatch(Coordinate::isValid);
         for (int i = 0; isPlain && i < vertices.length; i++) {
-          addVertex(groups[row], vertices[i].x, vertices[i].y, shape.getSRID());
+          hulls.add(groups[row], vertices[i].x, vertices[i].y, shape.getSRID());
         }
-        (isPlain ? plain : others).add(row);
+        if (isPlain) {
+          firstX[row] = vertices[0].x;
+          firstY[row] = vertices[0].y;
+        } else {
+          others.add(row);
+        }
       }
     }
     int[] kept = others.toIntArray();
     odd.add(RowNumbers.take(groups, kept), rows.take(kept).columns());
-    return plain.toIntArray();
-  }
-
-  private void addVertex(int group, double x, double y, int srid) {
-    IncrementalHull hull = hulls[group];
-    if (hull == null) {
-      hull = new IncrementalHull();
-      hulls[group] = hull;
-      srids[group] = srid;
-      bytes += hull.bytes();
-    } else if (srids[group] != srid) {
-      ShapeChecks.requireSameSrid(
-          Geometries.point(x, y, srids[group]), Geometries.point(x, y, srid));
-    }
-    bytes -= hull.bytes();
-    hull.add(x, y);
-    bytes += hull.bytes();
+    noteFirstRows(
+        groups,
+        asFirstRow(rows.columns(), Vector.of(Type.DOUBLE, firstX), Vector.of(Type.DOUBLE, firstY)));
   }
 
   /** Only here are the columns of the order read, and only for groups that need them. */
-  private void noteFirstRows(int[] groups, Batch rows, int[] candidates) {
-    if (call.order().isEmpty()) {
-      return;
-    }
-    int[] wanted =
-        Arrays.stream(candidates).filter(row -> hulls[groups[row]].hasFewPlaces()).toArray();
-    Batch few = rows.take(wanted).flat();
-    for (int i = 0; i < wanted.length; i++) {
-      Batch first = firstRows[groups[wanted[i]]];
-      if (first == null || order.compare(few, i, first, 0) < 0) {
-        firstRows[groups[wanted[i]]] = few.slice(i, i + 1);
-        bytes += first == null ? FIRST_ROW_BYTES : 0;
+  private void noteFirstRows(int[] groups, List<Vector> columns) {
+    IntArrayList wanted = new IntArrayList();
+    for (int row = 0; row < groups.length; row++) {
+      if (hulls.mayHaveFewPlaces(groups[row]) && !columns.getFirst().isNull(row)) {
+        wanted.add(row);
       }
     }
+    int[] rows = wanted.toIntArray();
+    firsts.offer(
+        RowNumbers.take(groups, rows), new Batch(groups.length, columns).take(rows).flat());
   }
 
   @Override
   public void merge(int[] groups, List<Vector> states) {
+    int end = 2 + firstTypes.size();
+    long[] srids = ((LongVector) states.get(1).flat()).values();
+    DoubleVector x = (DoubleVector) states.get(2).flat();
+    DoubleVector y = (DoubleVector) states.get(end - 1).flat();
     for (int row = 0; row < groups.length; row++) {
       if (states.getFirst().get(row) instanceof byte[] packed) {
-        int srid = ((Long) states.get(1).get(row)).intValue();
         for (ByteBuffer in = ByteBuffer.wrap(packed); in.hasRemaining(); ) {
-          addVertex(groups[row], in.getDouble(), in.getDouble(), srid);
+          hulls.add(groups[row], in.getDouble(), in.getDouble(), (int) srids[row]);
         }
+      } else if (!x.isNull(row)) {
+        hulls.add(groups[row], x.values()[row], y.values()[row], (int) srids[row]);
       }
     }
-    int end = 2 + types.size();
-    Batch firsts = new Batch(groups.length, states.subList(2, end));
-    noteFirstRows(
-        groups,
-        firsts,
-        IntStream.range(0, groups.length).filter(row -> !firsts.column(0).isNull(row)).toArray());
+    noteFirstRows(groups, states.subList(2, end));
     odd.merge(groups, states.subList(end, states.size()));
   }
 
   @Override
   public List<Vector> states(int from, int to) {
+    long[] srids = new long[to - from];
+    Arrays.setAll(srids, i -> hulls.srid(from + i));
     List<Vector> states = new ArrayList<>();
     states.add(Accumulator.tabulate(Type.BYTEA, from, to, this::packedVertices));
-    states.add(Accumulator.tabulate(Type.INTEGER, from, to, group -> (long) srids[group]));
-    for (int i = 0; i < types.size(); i++) {
-      int column = i;
-      states.add(Accumulator.tabulate(types.get(i), from, to, group -> ofFirstRow(group, column)));
-    }
+    states.add(new LongVector(srids));
+    states.addAll(firsts.rows().take(RowNumbers.range(from, to)).columns());
     states.addAll(odd.states(from, to));
     return states;
   }
 
-  private Object ofFirstRow(int group, int column) {
-    return firstRows[group] != null && hulls[group].hasFewPlaces()
-        ? firstRows[group].column(column).get(0)
-        : null;
-  }
-
   private byte[] packedVertices(int group) {
-    if (hulls[group] == null) {
+    if (!hulls.hasSeveralVertices(group)) {
       return null;
     }
-    double[] vertices = hulls[group].vertices();
+    double[] vertices = hulls.hull(group).vertices();
     ByteBuffer out = ByteBuffer.allocate(Double.BYTES * vertices.length);
     out.asDoubleBuffer().put(vertices);
     return out.array();
   }
 
+  /** Only a grouping uses this aggregate, and it adds no row once it has asked for results. */
   @Override
   public Vector results(int from, int to) {
-    return Accumulator.tabulate(Type.GEOMETRY, from, to, this::result);
+    return new DeferredResults(RowNumbers.range(from, to), this::result);
   }
 
   private Object result(int group) {
     List<Geometry> parts = new ArrayList<>();
-    if (ofFirstRow(group, 0) instanceof Geometry first) {
-      parts.add(Geometries.point(first.getCoordinate().x, first.getCoordinate().y, srids[group]));
+    IncrementalHull hull = hulls.hull(group);
+    List<Vector> first = firsts.rows().columns();
+    if (!call.order().isEmpty()
+        && hull.hasFewPlaces()
+        && first.getFirst().get(group) instanceof Double x) {
+      parts.add(Geometries.point(x, (Double) first.getLast().get(group), hulls.srid(group)));
     }
-    double[] vertices = hulls[group] == null ? new double[0] : hulls[group].vertices();
+    double[] vertices = hull.vertices();
     for (int i = 0; i < vertices.length; i += 2) {
-      parts.add(Geometries.point(vertices[i], vertices[i + 1], srids[group]));
+      parts.add(Geometries.point(vertices[i], vertices[i + 1], hulls.srid(group)));
     }
-    if (!(odd.results(group, group + 1).get(0) instanceof List<?> others)) {
+    if (odd.isEmpty() || !(odd.results(group, group + 1).get(0) instanceof List<?> others)) {
       return parts.isEmpty() ? null : ShapeBuilders.collect(GeometryType.MULTIPOINT, parts);
     }
     others.forEach(shape -> parts.add((Geometry) shape));
@@ -221,6 +208,6 @@ final class HullAccumulator implements Accumulator {
 
   @Override
   public long bytes() {
-    return bytes + 3L * Integer.BYTES * hulls.length + odd.bytes();
+    return hulls.bytes() + firsts.bytes() + odd.bytes();
   }
 }

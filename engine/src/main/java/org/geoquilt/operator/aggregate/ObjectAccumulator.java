@@ -55,12 +55,15 @@ final class ObjectAccumulator implements Accumulator {
     for (int row = 0; row < groups.length; row++) {
       Object state = more.isNull(row) ? null : toState.apply(more.get(row));
       if (state != null) {
-        Object before = values[groups[row]];
-        Object after = before == null ? state : combine.apply(before, state);
-        values[groups[row]] = after;
-        valueBytes += HeapSize.ofValue(after) - HeapSize.ofValue(before);
+        combine(groups[row], state);
       }
     }
+  }
+
+  void combine(int group, Object state) {
+    Object before = values[group];
+    values[group] = before == null ? state : combine.apply(before, state);
+    valueBytes += HeapSize.ofValue(values[group]) - HeapSize.ofValue(before);
   }
 
   @Override

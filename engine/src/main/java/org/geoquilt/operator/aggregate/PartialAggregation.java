@@ -1,9 +1,12 @@
 package org.geoquilt.operator.aggregate;
 
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.IntermediateAggregate;
@@ -22,17 +25,31 @@ public final class PartialAggregation extends ConcatenatedSource {
 
   private static final double WORTHWHILE_ROWS_PER_GROUP = 1.25;
 
+  /** So many batches skip the table after a small one has not reduced its rows either. */
+  private static final int BATCHES_BETWEEN_TRIALS = 16;
+
   private final GroupingSpec grouping;
   private final BiConsumer<GroupTable, Batch> adder;
+
+  /** Makes a state row of each row. */
+  private final UnaryOperator<Batch> unmerged;
+
   private final BatchSource input;
   private final MemoryReservation memory;
   private int mostGroups = MAX_GROUPS;
+  private int batchesToSkip;
   private boolean drained;
 
   public PartialAggregation(PartialAggregate plan, BatchSource input, MemoryBudget budget) {
+    this(GroupingSpec.of(plan.input(), plan.keys(), plan.calls()), plan.keys(), input, budget);
+  }
+
+  private PartialAggregation(
+      GroupingSpec grouping, List<Integer> keys, BatchSource input, MemoryBudget budget) {
     this(
-        GroupingSpec.of(plan.input(), plan.keys(), plan.calls()),
-        (table, rows) -> table.addRows(rows, plan.keys()),
+        grouping,
+        (table, rows) -> table.addRows(rows, keys),
+        rows -> rows.select(keys).flat().beside(statesOfEach(grouping, rows)),
         input,
         budget);
   }
@@ -42,6 +59,7 @@ public final class PartialAggregation extends ConcatenatedSource {
     this(
         new GroupingSpec(plan.rowTypes(), plan.types().subList(0, plan.keyCount()), plan.calls()),
         GroupTable::addStates,
+        UnaryOperator.identity(),
         states,
         budget);
   }
@@ -49,10 +67,12 @@ public final class PartialAggregation extends ConcatenatedSource {
   private PartialAggregation(
       GroupingSpec grouping,
       BiConsumer<GroupTable, Batch> adder,
+      UnaryOperator<Batch> unmerged,
       BatchSource input,
       MemoryBudget budget) {
     this.grouping = grouping;
     this.adder = adder;
+    this.unmerged = unmerged;
     this.input = input;
     this.memory = budget.reserve("an aggregation");
   }
@@ -62,6 +82,13 @@ public final class PartialAggregation extends ConcatenatedSource {
     memory.close();
     if (drained) {
       return null;
+    } else if (batchesToSkip > 0) {
+      batchesToSkip--;
+      Batch rows = input.next();
+      drained = rows == null;
+      return drained
+          ? null
+          : BatchSource.of(rows.size() == 0 ? List.of() : List.of(unmerged.apply(rows)));
     }
     GroupTable table = new GroupTable(grouping, false, () -> {});
     long rowCount = 0;
@@ -73,8 +100,17 @@ public final class PartialAggregation extends ConcatenatedSource {
         rowCount += rows.size();
       }
     } while (!drained && table.size() < mostGroups && memory.tryResize(table.peakBytes()));
-    mostGroups = rowCount < WORTHWHILE_ROWS_PER_GROUP * table.size() ? FEW_GROUPS : MAX_GROUPS;
+    boolean reduced = rowCount >= WORTHWHILE_ROWS_PER_GROUP * table.size();
+    batchesToSkip = !reduced && mostGroups == FEW_GROUPS ? BATCHES_BETWEEN_TRIALS : 0;
+    mostGroups = reduced ? MAX_GROUPS : FEW_GROUPS;
     return table.states(Batch.TARGET_ROWS);
+  }
+
+  private static Batch statesOfEach(GroupingSpec grouping, Batch rows) {
+    GroupStates states = new GroupStates(grouping, false, () -> {});
+    states.makeRoom(rows.size());
+    states.add(rows, RowNumbers.range(0, rows.size()));
+    return states.states(0, rows.size());
   }
 
   @Override

@@ -25,12 +25,14 @@ final class VarianceAccumulators {
       IntFunction<Object> mean = group -> Numerics.divide(sum.exact(group), decimal(count, group));
       return over(count, 1, Type.NUMERIC, mean, sum);
     }
-    ObjectAccumulator sum = Accumulators.objectSum(argument);
+    if (argument == Type.NUMERIC) {
+      NumericSum sum = new NumericSum();
+      IntFunction<Object> mean = group -> Numerics.divide(sum.of(group), decimal(count, group));
+      return over(count, 1, argument, mean, sum);
+    }
+    ObjectAccumulator sum = Accumulators.intervalSum();
     IntFunction<Object> mean =
-        group ->
-            sum.of(group) instanceof Interval total
-                ? total.dividedBy((double) count.of(group))
-                : Numerics.divide(decimal(sum.of(group)), decimal(count, group));
+        group -> ((Interval) sum.of(group)).dividedBy((double) count.of(group));
     return over(count, 1, argument, mean, sum);
   }
 

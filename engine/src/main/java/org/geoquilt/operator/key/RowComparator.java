@@ -1,14 +1,17 @@
 package org.geoquilt.operator.key;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.SortKey;
 
@@ -86,13 +89,50 @@ public final class RowComparator {
 
   /** The rows, of a batch that need not be flat, that come strictly before a given one. */
   public int[] before(Batch rows, Batch bound, int rowOfBound) {
-    Batch comparable = withFlatKeys(rows);
+    int[] candidates = notAfterByFirstKey(rows, bound, rowOfBound);
+    if (candidates.length == 0) {
+      return candidates;
+    }
+    Batch comparable =
+        withFlatKeys(candidates.length == rows.size() ? rows : rows.take(candidates));
     IntArrayList earlier = new IntArrayList();
-    for (int row = 0; row < rows.size(); row++) {
+    for (int row = 0; row < candidates.length; row++) {
       if (compare(comparable, row, bound, rowOfBound) < 0) {
-        earlier.add(row);
+        earlier.add(candidates[row]);
       }
     }
     return earlier.toIntArray();
+  }
+
+  /** Rules most rows out by a loop over primitives, so that their other keys are never read. */
+  private int[] notAfterByFirstKey(Batch rows, Batch bound, int rowOfBound) {
+    if (keys.length == 0
+        || !(bound.column(keys[0].column()).get(rowOfBound) instanceof Number limit)) {
+      return RowNumbers.range(0, rows.size());
+    }
+    Vector column = rows.column(keys[0].column());
+    if (limit instanceof BigDecimal exact) {
+      DecimalVector numbers = DecimalVector.of(column);
+      return numbers == null
+          ? RowNumbers.range(0, rows.size())
+          : notAfter(numbers.unscaled(), exact.scaleByPowerOfTen(numbers.scale()).doubleValue());
+    }
+    return notAfter(column.flat(), limit.doubleValue());
+  }
+
+  /** Rounding to a double can make two values equal, but never reverses their order. */
+  private int[] notAfter(Vector flat, double limit) {
+    double sign = keys[0].descending() ? -1 : 1;
+    IntArrayList kept = new IntArrayList();
+    for (int row = 0; row < flat.size(); row++) {
+      double value =
+          flat instanceof LongVector longs
+              ? (double) longs.values()[row]
+              : ((DoubleVector) flat).values()[row];
+      if (!(sign * value > sign * limit) || flat.isNull(row)) {
+        kept.add(row);
+      }
+    }
+    return kept.toIntArray();
   }
 }

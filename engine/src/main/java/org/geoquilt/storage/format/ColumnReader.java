@@ -74,6 +74,11 @@ final class ColumnReader {
     if (selection.highest() < 0) {
       return new ObjectVector(read);
     }
+    Vector decimals =
+        type == Type.NUMERIC ? ShortDecimals.read(objects, selection.existing(), isNull) : null;
+    if (decimals != null) {
+      return decimals;
+    }
     PackedBlobs.Extents extents = objects.extents(selection);
     HeapGuard guard = new HeapGuard();
     for (int i = 0; i < rows.length; i++) {

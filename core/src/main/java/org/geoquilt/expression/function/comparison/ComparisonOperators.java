@@ -23,7 +23,9 @@ import org.geoquilt.expression.eval.ConstantValue;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.eval.RangeCheck;
 import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.DecimalKernels;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.Kernel;
 import org.geoquilt.expression.ir.Expr;
 
 /** The six comparison operators. */
@@ -107,7 +109,10 @@ public final class ComparisonOperators extends Evaluator {
       return BoxedCall.strict(
           call,
           operands,
-          row -> truth(outcomes, Integer.signum(ValueOrder.compare(type, row.get(0), row.get(1)))));
+          row -> truth(outcomes, Integer.signum(ValueOrder.compare(type, row.get(0), row.get(1)))),
+          type == Type.NUMERIC
+              ? DecimalKernels.comparing(sign -> truth(outcomes, sign))
+              : Kernel.NONE);
     }
     Evaluator range = asRange(outcomes, operands.getFirst(), operands.getLast());
     if (range == null) {

@@ -12,7 +12,9 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.DecimalKernels;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.Kernel;
 
 /** Operators and functions of numerics, with the scale that PostgreSQL 15 gives each result. */
 public final class NumericFunctions {
@@ -27,9 +29,9 @@ public final class NumericFunctions {
   private NumericFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
-    binary(registry, "+", BigDecimal::add);
-    binary(registry, "-", BigDecimal::subtract);
-    binary(registry, "*", NumericFunctions::product);
+    binary(registry, "+", BigDecimal::add, DecimalKernels::add);
+    binary(registry, "-", BigDecimal::subtract, DecimalKernels::subtract);
+    binary(registry, "*", NumericFunctions::product, DecimalKernels::multiply);
     binary(registry, "/", Numerics::divide);
     binary(registry, "div", NumericFunctions::quotient);
     binary(registry, "% mod", (a, b) -> a.subtract(quotient(a, b).multiply(b)));
@@ -66,8 +68,14 @@ public final class NumericFunctions {
 
   private static void binary(
       FunctionRegistry registry, String names, BinaryOperator<BigDecimal> function) {
+    binary(registry, names, function, Kernel.NONE);
+  }
+
+  private static void binary(
+      FunctionRegistry registry, String names, BinaryOperator<BigDecimal> function, Kernel kernel) {
     registry
         .define(names, NUMERIC, NUMERIC)
+        .kernel(_ -> kernel)
         .returns(NUMERIC, row -> Numerics.checked(function.apply(row.numeric(0), row.numeric(1))));
   }
 

@@ -18,6 +18,7 @@ import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.ComputedLines;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.Casts;
@@ -120,6 +121,7 @@ public final class GeometryConstructors {
     registry.define("st_points", GEOMETRY).returns(GEOMETRY, row -> points(row.shape(0)));
     registry
         .define("st_makeline", GEOMETRY, GEOMETRY)
+        .kernel(_ -> ends -> ComputedLines.between(ends[0], ends[1]))
         .returns(GEOMETRY, row -> line(row.shape(0), row.shape(1)));
     registry
         .define("st_makeline", GEOMETRY_ARRAY)

@@ -12,6 +12,7 @@ import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.ComputedLines;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
@@ -42,6 +43,7 @@ public final class GeometryMeasures {
     registry.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
     registry
         .define("st_length st_length2d", GEOMETRY)
+        .kernel(_ -> shapes -> shapes[0] instanceof ComputedLines lines ? lines.lengths() : null)
         .returns(DOUBLE, row -> length(row.shape(0), 1));
     registry
         .define("st_perimeter st_perimeter2d", GEOMETRY)
