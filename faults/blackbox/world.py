@@ -85,7 +85,7 @@ class World:
         for table in load.adds:
             steps += self._filling(load, table)
         if load.spoiled == "bad row":
-            steps[-1] = (steps[-1][0], steps[-1][1] + '0,0,0,"POLYGON((0 0,2 2,2 0,0 2,0 0))"\n')
+            steps[-1] = (steps[-1][0], steps[-1][1] + '0,0,0,"POLYGON((0 0,2 2,2 NaN,0 2,0 0))"\n')
         if len(steps) > 1 or load.spoiled == "rollback":
             end = "ROLLBACK" if load.spoiled == "rollback" else "COMMIT"
             steps = [("BEGIN", None), *steps, (end, None)]

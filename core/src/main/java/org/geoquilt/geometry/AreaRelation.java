@@ -1,5 +1,8 @@
 package org.geoquilt.geometry;
 
+import org.locationtech.jts.algorithm.CGAlgorithmsDD;
+import org.locationtech.jts.geom.Coordinate;
+
 /**
  * A fast path for DE-9IM predicates: how a small shape lies to an area, where their edges leave no
  * doubt. That settles every named predicate, for which RelateNG would first index all the area's
@@ -18,8 +21,10 @@ public enum AreaRelation {
   /** Beyond this, squares of distances could overflow. */
   private static final double GREATEST_COORDINATE = 1e100;
 
+  private static final double CROSSING_MARGIN = 1e-14;
+
   /**
-   * For valid shapes.
+   * For shapes that {@linkplain EdgeChains#suit chains suit}.
    *
    * @param small with one fragment
    * @param area with at least all its fragments that meet the small one's box
@@ -31,7 +36,7 @@ public enum AreaRelation {
         || new EdgeDistance(0, around).ofShapes(small, area) != EdgeDistance.Verdict.FARTHER) {
       return UNKNOWN;
     } else if (area.any(fragment.box, fragment::crosses)) {
-      return ASTRIDE;
+      return area.any(fragment.box, near -> crossAlone(fragment, near)) ? ASTRIDE : UNKNOWN;
     }
     // No edges meet, so each chain of either is wholly inside or outside the other.
     int inside = 0;
@@ -51,5 +56,49 @@ public enum AreaRelation {
     return inside < fragment.chainEnds().length || area.any(fragment.box, fragment::holdsVertexOf)
         ? ASTRIDE
         : INSIDE;
+  }
+
+  /**
+   * Whether two edges cross where no third one passes. In an invalid shape an edge may run back
+   * along another, or cross it, and then the inside need not change there.
+   */
+  private static boolean crossAlone(PreparedFragment small, PreparedFragment area) {
+    return small.anyEdge(
+        area.box,
+        edge ->
+            area.anyEdge(
+                EdgePredicates.box(small.xy, edge),
+                other -> {
+                  if (!EdgePredicates.meet(small.xy, edge, area.xy, other)) {
+                    return false;
+                  }
+                  Box place = crossing(small.xy, edge, area.xy, other);
+                  return area.box.intersects(place)
+                      && (area.cell().level() == 0 || area.cell().box().contains(place))
+                      && isAlone(small, edge, place)
+                      && isAlone(area, other, place);
+                }));
+  }
+
+  /** A box that holds the crossing of two edges, with room for the rounding of double-doubles. */
+  private static Box crossing(double[] xy, int edge, double[] otherXy, int other) {
+    Coordinate at =
+        CGAlgorithmsDD.intersection(
+            vertex(xy, edge),
+            vertex(xy, edge + 2),
+            vertex(otherXy, other),
+            vertex(otherXy, other + 2));
+    Box around = EdgePredicates.box(xy, edge).union(EdgePredicates.box(otherXy, other));
+    double margin = CROSSING_MARGIN * around.magnitude();
+    return at == null ? Box.EMPTY : new Box(at.x, at.y, at.x, at.y).widen(margin, margin);
+  }
+
+  private static Coordinate vertex(double[] xy, int offset) {
+    return new Coordinate(xy[offset], xy[offset + 1]);
+  }
+
+  private static boolean isAlone(PreparedFragment fragment, int edge, Box place) {
+    return !fragment.anyEdge(
+        place, other -> other != edge && EdgePredicates.touches(fragment.xy, other, place));
   }
 }

@@ -4,6 +4,8 @@ import static org.locationtech.jts.geom.Location.BOUNDARY;
 import static org.locationtech.jts.geom.Location.EXTERIOR;
 import static org.locationtech.jts.geom.Location.INTERIOR;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -52,7 +54,9 @@ public final class Arrangement {
     /** The polygons that are on one side only. */
     final IntSet alongside = new IntOpenHashSet(1);
 
-    int rings;
+    /** For each ring that runs along the piece, its polygon. */
+    final IntList rings = new IntArrayList(1);
+
     int lines;
 
     Walk(IntSet onTheLeft) {
@@ -62,7 +66,11 @@ public final class Arrangement {
     /** An edge of the shape starts (1) or stops (-1) running along the one that is walked. */
     void runAlong(Edge edge, int change) {
       if (edge.isOfRing()) {
-        rings += change;
+        if (change > 0) {
+          rings.add(edge.polygon());
+        } else {
+          rings.rem(edge.polygon());
+        }
         IndexedEdges.toggle(alongside, edge.polygon());
       } else {
         lines += change;
@@ -77,10 +85,15 @@ public final class Arrangement {
       return onTheLeft.equals(alongside) ? EXTERIOR : INTERIOR;
     }
 
+    /** A ring that runs into its polygon and back is still its boundary, as in PostGIS. */
+    private boolean isSlit() {
+      return alongside.isEmpty() && rings.containsAll(onTheLeft);
+    }
+
     Label label() {
       Label label = new Label();
-      label.touchesOutside = left() == EXTERIOR || right() == EXTERIOR;
-      label.onRing = rings > 0;
+      label.touchesOutside = left() == EXTERIOR || right() == EXTERIOR || isSlit();
+      label.onRing = !rings.isEmpty();
       label.onLine = lines > 0;
       return label;
     }

@@ -13,7 +13,6 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryComponentFilter;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
-import org.locationtech.jts.geom.Polygon;
 
 /**
  * Flattens a geometry into chains of edges, as the one {@link Fragment} of the root cell. A point
@@ -34,6 +33,9 @@ public final class EdgeChains {
   private static final int HAS_SRID = 0x20000000;
   private static final int HAS_Z_OR_M = 0xC0000000;
 
+  /** A spare flag of EWKB's type word, which readers of geometries ignore. */
+  private static final int UNSUITED = 0x10000000;
+
   private final DoubleArrayList coordinates;
   private final IntArrayList chainEnds = new IntArrayList(1);
 
@@ -42,13 +44,14 @@ public final class EdgeChains {
   }
 
   /**
-   * Whether parity and orientation can be trusted on its chains. That is so for all that can be
-   * stored as a geometry, but for a collection.
+   * Whether parity and orientation can be trusted on its chains. That is so for every valid shape
+   * but a collection, and for most invalid ones. The answer is part of the stored format, because
+   * it decides a row's {@link Presence}, which its tombstone must repeat.
    */
   public static boolean suit(Geometry geometry) {
     return !geometry.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION)
         && Irregularities.isFinite(geometry)
-        && !(geometry instanceof Polygon && !geometry.isEmpty() && Box.of(geometry).margin() == 0)
+        && !Irregularities.hasPointRing(geometry)
         && !Irregularities.partsMayOverlap(geometry)
         && !Irregularities.holesMayStray(geometry);
   }
@@ -71,10 +74,19 @@ public final class EdgeChains {
     return chains.toFragment(Cell.ROOT, geometry.getDimension(), false);
   }
 
-  /** The same from little-endian EWKB, making no object for each vertex. */
+  /** Marks the little-endian EWKB of a shape that chains do not suit, before it is stored. */
+  public static void markUnsuited(byte[] ewkb) {
+    MemorySegment bytes = MemorySegment.ofArray(ewkb);
+    bytes.set(INT, 1, bytes.get(INT, 1) | UNSUITED);
+  }
+
+  /**
+   * Reads the chains of little-endian EWKB, making no object for each vertex. Returns null for a
+   * collection, and for a shape that is {@linkplain #markUnsuited marked}.
+   */
   public static Fragment of(MemorySegment ewkb) {
     int type = ewkb.get(INT, 1) & TYPE_MASK;
-    if (type == COLLECTION) {
+    if (type == COLLECTION || (ewkb.get(INT, 1) & UNSUITED) != 0) {
       return null;
     }
     EdgeChains chains = new EdgeChains((int) (ewkb.byteSize() / (2 * Double.BYTES)));

@@ -1,19 +1,30 @@
 package org.geoquilt.geometry;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.DoublePredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryComponentFilter;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.MultiPolygon;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.util.GeometryFixer;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
-/** What a stored geometry never has, but a literal, a computed shape or a geography may. */
+/**
+ * Finds the defects for which the parity of a shape's rings is not its area: parts that overlap,
+ * holes that stray, and coordinates that are not finite. A ring that only crosses itself is not
+ * one.
+ */
 public final class Irregularities {
   private Irregularities() {}
 
@@ -25,15 +36,31 @@ public final class Irregularities {
     if (!(shape instanceof MultiPolygon) || shape.getNumGeometries() < 2) {
       return false;
     }
-    Box[] boxes = Geodesy.simpleParts(shape).stream().map(Box::of).toArray(Box[]::new);
-    PackedRTree tree = PackedRTree.over(boxes);
-    for (int part = 0; part < boxes.length; part++) {
-      int own = part;
-      if (tree.any(boxes[own], other -> other != own)) {
-        return !shape.isValid();
-      }
+    return !areApart(Geodesy.simpleParts(shape)) && !shape.isValid();
+  }
+
+  /** True only if no two of the polygons share a point. */
+  private static boolean areApart(List<Geometry> polygons) {
+    if (polygons.size() < 2) {
+      return true;
+    } else if (!polygons.stream().allMatch(Irregularities::isFinite)) {
+      return false;
     }
-    return false;
+    List<Geometry> sorted = new ArrayList<>(polygons);
+    sorted.sort(Comparator.comparingLong(polygon -> Grid.keyOfCentre(Box.of(polygon))));
+    Box[] boxes = sorted.stream().map(Box::of).toArray(Box[]::new);
+    List<Supplier<PreparedShape>> edges =
+        sorted.stream()
+            .<Supplier<PreparedShape>>map(
+                each -> Suppliers.memoize(() -> PreparedShape.ofValid(each)))
+            .toList();
+    PackedRTree tree = PackedRTree.over(boxes);
+    return IntStream.range(0, boxes.length)
+        .noneMatch(
+            own ->
+                tree.any(
+                    boxes[own],
+                    other -> other > own && edges.get(own).get().meets(edges.get(other).get())));
   }
 
   /**
@@ -47,26 +74,62 @@ public final class Irregularities {
   private static boolean hasStrayHoles(Geometry part) {
     return part instanceof Polygon polygon
         && polygon.getNumInteriorRing() > 0
+        && !holesAreApartAndInside(polygon)
         && !polygon.isValid();
+  }
+
+  private static boolean holesAreApartAndInside(Polygon polygon) {
+    if (!isFinite(polygon)) {
+      return false;
+    }
+    List<Geometry> rings = filledRings(polygon);
+    List<Geometry> holes = rings.subList(1, rings.size());
+    PreparedShape shell = PreparedShape.ofValid(rings.getFirst());
+    for (Geometry hole : holes) {
+      PreparedFragment edges = PreparedShape.uncut(hole).fragments().getFirst();
+      if (!shell.holds(edges.xy[0], edges.xy[1]) || shell.any(edges.box, edges::crosses)) {
+        return false;
+      }
+    }
+    return areApart(holes);
+  }
+
+  /** A polygon for each ring that is not empty, with the shell first. */
+  private static List<Geometry> filledRings(Geometry polygon) {
+    return Geodesy.paths(polygon).stream()
+        .filter(ring -> ring.size() > 0)
+        .<Geometry>map(polygon.getFactory()::createPolygon)
+        .toList();
+  }
+
+  /** Whether it has a ring whose vertices are all the same. */
+  static boolean hasPointRing(Geometry shape) {
+    boolean[] found = {false};
+    shape.apply(
+        (GeometryComponentFilter)
+            part ->
+                found[0] |=
+                    part instanceof LinearRing && !part.isEmpty() && Box.of(part).margin() == 0);
+    return found[0];
   }
 
   /**
    * With such holes cut out by an overlay. All of the shell stays a part of the shape. A polygon
-   * with a ring that crosses itself is left as it is.
+   * with a ring that crosses itself is left as it is, unless a hole leaves its box.
    */
   public static Geometry withHolesCutOut(Geometry shape) {
     GeometryFactory factory = shape.getFactory();
     List<Geometry> kept = new ArrayList<>();
     for (Geometry part : Geodesy.simpleParts(shape)) {
-      List<Geometry> rings =
-          hasStrayHoles(part)
-              ? Geodesy.paths(part).stream().<Geometry>map(factory::createPolygon).toList()
-              : List.of();
-      if (rings.isEmpty() || !rings.stream().allMatch(Geometry::isValid)) {
+      List<Geometry> rings = hasStrayHoles(part) ? filledRings(part) : List.of();
+      boolean staysInBox = rings.stream().allMatch(ring -> Box.of(part).contains(Box.of(ring)));
+      if (rings.isEmpty() || (staysInBox && !rings.stream().allMatch(Geometry::isValid))) {
         kept.add(part);
       } else {
-        Geometry holes = OverlayNGRobust.union(rings.subList(1, rings.size()));
-        kept.add(OverlayNGRobust.overlay(rings.getFirst(), holes, OverlayNG.DIFFERENCE));
+        List<Geometry> areas =
+            rings.stream().map(ring -> ring.isValid() ? ring : GeometryFixer.fix(ring)).toList();
+        Geometry holes = OverlayNGRobust.union(areas.subList(1, areas.size()));
+        kept.add(OverlayNGRobust.overlay(areas.getFirst(), holes, OverlayNG.DIFFERENCE));
         kept.add(rings.getFirst().getBoundary());
       }
     }

@@ -3,22 +3,44 @@ package org.geoquilt.geometry;
 import java.util.List;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygonal;
 
 /**
  * The keys at which a row is present, as its {@link SpatialForm} describes.
  *
  * @param fragments in key order; only a giant has any
  * @param footprint for a giant, a few ranges that hold all its fragments; otherwise none
+ * @param unsuited whether it is a geometry that {@linkplain EdgeChains#suit chains do not suit}.
+ *     Such a shape is ordinary whatever its size, and joins leave its tests to SQL's functions
  */
 public record Presence(
-    SpatialForm form, long homeKey, Box box, List<Fragment> fragments, KeyRanges footprint) {
+    SpatialForm form,
+    long homeKey,
+    Box box,
+    List<Fragment> fragments,
+    KeyRanges footprint,
+    boolean unsuited) {
 
   /** Above this, copying a shape whole to each worker that its box touches costs too much. */
   public static final int ORDINARY_VERTICES = 1024;
 
   private static final int MOST_FOOTPRINT_RANGES = 128;
 
-  /** For a geometry that may be null. */
+  public Presence(
+      SpatialForm form, long homeKey, Box box, List<Fragment> fragments, KeyRanges footprint) {
+    this(form, homeKey, box, fragments, footprint, false);
+  }
+
+  /** For a value of the type geometry, which may be null or invalid. */
+  public static Presence onPlane(Geometry geometry, long rowId) {
+    if (!(geometry instanceof Polygonal) || geometry.isEmpty() || EdgeChains.suit(geometry)) {
+      return of(geometry, rowId);
+    }
+    Presence whole = of(geometry, rowId, Integer.MAX_VALUE, Fragmenter.EDGES_PER_FRAGMENT);
+    return new Presence(whole.form, whole.homeKey, whole.box, List.of(), KeyRanges.NONE, true);
+  }
+
+  /** For a geography, or a geometry that chains suit. It may be null. */
   public static Presence of(Geometry geometry, long rowId) {
     return of(geometry, rowId, ORDINARY_VERTICES, Fragmenter.EDGES_PER_FRAGMENT);
   }

@@ -1,6 +1,7 @@
 package org.geoquilt.geometry;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.locationtech.jts.geom.Coordinate;
@@ -71,6 +72,50 @@ public final class AwkwardShapes {
         return shape;
       }
     }
+  }
+
+  /** An invalid polygon or multipolygon, with one or two of the defects that real data has. */
+  public Geometry invalid() {
+    while (true) {
+      Geometry shape =
+          switch (random.nextInt(5)) {
+            case 0 -> FACTORY.createMultiPolygon(new Polygon[] {polygon(), polygon()});
+            case 1 -> FACTORY.createMultiPolygon(new Polygon[] {polygon(), damaged()});
+            default -> damaged();
+          };
+      if (!shape.isValid()) {
+        return shape;
+      }
+    }
+  }
+
+  private Polygon damaged() {
+    int x = random.nextInt(-8, 9);
+    int y = random.nextInt(-8, 9);
+    int radius = random.nextInt(2, 9);
+    LinearRing[] holes = new LinearRing[Math.max(0, random.nextInt(-1, 3))];
+    for (int hole = 0; hole < holes.length; hole++) {
+      holes[hole] =
+          damaged(ring(x + random.nextInt(-3, 4), y + random.nextInt(-3, 4), random.nextInt(1, 3)));
+    }
+    return FACTORY.createPolygon(damaged(ring(x, y, radius)), holes);
+  }
+
+  /** The ring may cross itself, have a spike, be collapsed to a line or a point, or be intact. */
+  private LinearRing damaged(LinearRing ring) {
+    List<Coordinate> vertices = new ArrayList<>(List.of(ring.getCoordinates()));
+    vertices.removeLast();
+    Coordinate first = vertices.getFirst();
+    switch (random.nextInt(12)) {
+      case 0, 1, 2 -> Collections.swap(vertices, 0, random.nextInt(1, vertices.size()));
+      case 3, 4, 5 -> vertices.addAll(1, List.of(point().getCoordinate(), first));
+      case 6 -> vertices.addAll(List.copyOf(vertices.reversed()));
+      case 7 -> vertices.addAll(List.copyOf(vertices));
+      case 8 -> vertices.replaceAll(_ -> first);
+      default -> {}
+    }
+    vertices.add(vertices.getFirst());
+    return FACTORY.createLinearRing(vertices.toArray(Coordinate[]::new));
   }
 
   public Point point() {

@@ -30,6 +30,11 @@ public record SegmentSchema(List<Type> types, int tiled, Optional<LayerHeader> l
     return layer.isEmpty() ? this : new SegmentSchema(types.subList(0, types.size() - 1), tiled);
   }
 
+  /** Whether a geography decides where rows are. */
+  public boolean isOnGlobe() {
+    return tiled >= 0 && types.get(tiled) == Type.GEOGRAPHY;
+  }
+
   public static SegmentSchema of(List<Column> columns) {
     return new SegmentSchema(
         columns.stream().map(Column::type).toList(), Column.tiledAmong(columns));

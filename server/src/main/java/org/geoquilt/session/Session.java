@@ -294,14 +294,16 @@ public final class Session implements Backend.Target, AutoCloseable {
         context.transaction().keep(command.keptCharacters());
       }
 
-      return switch (statement) {
-        case null -> new StatementResult.Done("");
-        // Nothing may stop a commit halfway, or fail it once it is made.
-        case Statement.Commit _ -> run(statement, context);
-        case Statement step when StatementKinds.tidiesUp(step) -> run(statement, context);
-        case Statement.Change _ -> change(command, parameters, context);
-        default -> interruptibly(() -> run(statement, context));
-      };
+      StatementResult result =
+          switch (statement) {
+            case null -> new StatementResult.Done("");
+            // Nothing may stop a commit halfway, or fail it once it is made.
+            case Statement.Commit _ -> run(statement, context);
+            case Statement step when StatementKinds.tidiesUp(step) -> run(statement, context);
+            case Statement.Change _ -> change(command, parameters, context);
+            default -> interruptibly(() -> run(statement, context));
+          };
+      return context.invalidShapes().reportAfter(result, client::notice);
     }
   }
 

@@ -146,18 +146,24 @@ class FilesTest {
   @Test
   void aBadRowInTheLastFileIsNamedAndNothingIsLoaded() throws Exception {
     Path good = workspace.write("good.csv", "id,wkt\n" + "1,POINT(1 1)\n".repeat(20_000));
-    Path bad = workspace.write("bad.csv", "id,wkt\n2,\"POINT\n(2 2)\"\n3," + BOW_TIE + "\n");
+    Path bad =
+        workspace.write(
+            "bad.csv", "id,wkt\n2,\"POINT\n(2 2)\"\n3," + "\"LINESTRING(0 0,1 NaN)\"\n");
+    Path tied = workspace.write("tied.csv", "id,wkt\n2,POINT(2 2)\n3," + BOW_TIE + "\n");
     assertThatThrownBy(() -> workspace.load("atomic", good, bad))
-        .hasMessageStartingWith(bad + ", line 4: column geom: invalid polygon: Self-intersection");
+        .hasMessageStartingWith(bad + ", line 4: column geom: coordinate (1.0 NaN) is not finite");
     assertThat(workspace.csv("SELECT 1 FROM pg_class WHERE relname = 'atomic'")).isEmpty();
 
-    workspace.run(workspace.request("atomic", good, bad).makingValid());
+    workspace.load("as_given", tied);
+    assertThat(workspace.csv("SELECT id FROM as_given WHERE NOT ST_IsValid(geom)"))
+        .containsExactly("3");
+    workspace.run(workspace.request("atomic", good, tied).makingValid());
     assertThat(workspace.csv("SELECT ST_Area(geom) FROM atomic WHERE id = 3")).containsExactly("2");
     assertThatThrownBy(() -> workspace.run(workspace.request("atomic", good, bad).replacing()))
         .isInstanceOf(SqlException.class);
     assertThat(workspace.csv("SELECT count(*) FROM atomic")).containsExactly("20002");
 
-    workspace.run(workspace.request("atomic", bad).makingValid().replacing());
+    workspace.run(workspace.request("atomic", tied).makingValid().replacing());
     assertThat(workspace.csv("SELECT count(*) FROM atomic")).containsExactly("2");
   }
 

@@ -71,7 +71,7 @@ class CommitAnswersTest {
         "SELECT * FROM pg_catalog.pg_largeobject_metadata",
         "SELECT * FROM pg_largeobject_metadata",
         "INSERT INTO spatial_ref_sys (srid) VALUES (900001)",
-        "INSERT INTO nests VALUES (2, 'POLYGON((0 0,2 2,2 0,0 2,0 0))')"
+        "INSERT INTO nests VALUES (2, 'POINT(1 NaN)')"
       })
   void testCommitOfFailedBlockWithWritesFails(String refused) throws SQLException {
     ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL); SAVEPOINT marked");

@@ -93,10 +93,10 @@ class TransactionsTest {
 
   @Test
   void aBadRowLeavesNothingBehind() throws SQLException {
-    String rows = "7,POINT(0 0)\n".repeat(10_000) + "8,\"POLYGON((0 0,2 2,2 0,0 2,0 0))\"\n";
+    String rows = "7,POINT(0 0)\n".repeat(10_000) + "8,\"LINESTRING(0 0,1 NaN)\"\n";
     assertThatThrownBy(() -> ann.copy("plots", rows + rows))
-        .hasMessageContainingAll("Self-intersection", "line 10001, column geom");
-    assertThat(ann.failure("INSERT INTO plots VALUES (8, 'POLYGON((0 0,2 2,2 0,0 2,0 0))')"))
+        .hasMessageContainingAll("not finite", "line 10001, column geom");
+    assertThat(ann.failure("INSERT INTO plots VALUES (8, 'LINESTRING(0 0,1 NaN)')"))
         .isEqualTo("22023");
     assertThat(ann.run(IDS)).containsExactly("1", "2");
   }

@@ -19,7 +19,9 @@ import org.locationtech.jts.geom.Polygon;
 
 /** Reads untrusted well-known binary: it never allocates more than the input could fill. */
 final class EwkbReader {
-  private static final int FLAGS = Ewkb.HAS_Z | Ewkb.HAS_M | Ewkb.HAS_SRID;
+  /** Z, M, SRID, and a fourth flag that PostGIS ignores too, which segments use as a mark. */
+  private static final int FLAGS = 0xF0000000;
+
   private static final int SMALLEST_PART = 1 + 2 * Integer.BYTES;
   private static final int LAST_CURVED_CODE = 17;
 

@@ -15,6 +15,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.plan.RowConstraints;
+import org.locationtech.jts.geom.Geometry;
 
 /** Completes a table's new rows, and refuses those that it cannot take. For one thread. */
 public final class ConstraintChecker {
@@ -52,6 +53,27 @@ public final class ConstraintChecker {
       }
     }
     return finished;
+  }
+
+  /**
+   * Counts the geometries that have an invalid polygon. A geography's edges are geodesics, about
+   * which the planar test says nothing.
+   */
+  public long countInvalidShapes(Batch rows) {
+    long count = 0;
+    for (int column = 0; column < constraints.columns().size(); column++) {
+      if (constraints.columns().get(column).type() == Type.GEOMETRY
+          && PointColumn.of(rows.column(column)) == null) {
+        Vector values = rows.column(column).flat();
+        for (int row = 0; row < rows.size(); row++) {
+          if (values.get(row) instanceof Geometry shape
+              && StoredValueCheck.hasInvalidPolygon(shape)) {
+            count++;
+          }
+        }
+      }
+    }
+    return count;
   }
 
   /** Fails unless each value of the column passes {@link StoredValueCheck}. */

@@ -91,13 +91,14 @@ public final class TableWriter extends ConcatenatedSource {
     List<Integer> old =
         PlanBuilder.positions(
             adder.map(each -> each.all.size()).orElse(0), PlanBuilder.width(plan.input()));
+    boolean onGlobe = plan.removes() && plan.input().types().getLast() == Type.GEOGRAPHY;
     for (Batch rows = input.next(); rows != null; rows = input.next()) {
       context.checkpoint();
       if (adder.isPresent()) {
         adder.get().add(rows);
       }
       if (tombstones.isPresent()) {
-        tombstones.get().appendTombstones(rows.select(old));
+        tombstones.get().appendTombstones(rows.select(old), onGlobe);
       }
       makeRoom();
     }
@@ -107,7 +108,8 @@ public final class TableWriter extends ConcatenatedSource {
         sampler.sample(),
         adder.map(each -> each.statistics.statistics()).orElse(TableStatistics.NONE),
         adder.map(each -> each.blocks).map(RowIdBlocks::first).orElse(0L),
-        adder.map(each -> each.givenValues).orElse(Map.of()));
+        adder.map(each -> each.givenValues).orElse(Map.of()),
+        adder.map(each -> each.invalidShapes).orElse(0L));
   }
 
   private PartSorter newSorter(SegmentSchema schema) {
@@ -148,6 +150,7 @@ public final class TableWriter extends ConcatenatedSource {
     final RowIdBlocks blocks;
 
     final Map<Integer, GivenValues> givenValues = new HashMap<>();
+    long invalidShapes;
 
     Adder(TableWrite.Additions additions) {
       this.additions = additions;
@@ -183,6 +186,7 @@ public final class TableWriter extends ConcatenatedSource {
               additions.constraints().columns(), additions.numbered().keySet(), rows)
           .forEach((column, values) -> givenValues.merge(column, values, GivenValues::merge));
       all.forEach(column -> checker.requireStorable(rows, column));
+      invalidShapes += checker.countInvalidShapes(rows);
       statistics.add(rows);
       sorter.append(
           rows,

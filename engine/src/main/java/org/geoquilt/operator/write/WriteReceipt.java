@@ -15,6 +15,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * @param statistics of the same
  * @param firstRowId by which receipts are put in order; 0 if ids are shifted
  * @param given the values that the rows brought for each serial column, by its position
+ * @param invalidShapes how many of the added geometries have an invalid polygon
  */
 public record WriteReceipt(
     Optional<Rows> added,
@@ -22,7 +23,8 @@ public record WriteReceipt(
     Sample sample,
     TableStatistics statistics,
     long firstRowId,
-    Map<Integer, GivenValues> given) {
+    Map<Integer, GivenValues> given,
+    long invalidShapes) {
   public static final RecordCodec<WriteReceipt> CODEC = RecordCodec.of(WriteReceipt.class);
 
   /** At least one row or tombstone. */

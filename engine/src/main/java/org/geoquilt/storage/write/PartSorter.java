@@ -93,13 +93,18 @@ public final class PartSorter implements AutoCloseable {
   }
 
   private void appendGeometries(Vector geometries, long[] rowIds) {
+    boolean onGlobe = schema.isOnGlobe();
     for (int row = 0; row < rowIds.length; row++) {
       Geometry geometry = geometries == null ? null : (Geometry) geometries.get(row);
-      Presence presence = Presence.of(geometry, rowIds[row]);
+      Presence presence = presence(geometry, rowIds[row], onGlobe);
       buffer.addRow(rowIds[row], presence, geometry);
       facts.add(geometry, presence);
       observer.added(geometry, presence);
     }
+  }
+
+  private static Presence presence(Geometry shape, long rowId, boolean onGlobe) {
+    return onGlobe ? Presence.of(shape, rowId) : Presence.onPlane(shape, rowId);
   }
 
   private static long[] keysOf(PointColumn points, long[] rowIds) {
@@ -108,8 +113,11 @@ public final class PartSorter implements AutoCloseable {
     return keys;
   }
 
-  /** Adds tombstones for rows that are given as an id and, if they have one, a tiled geometry. */
-  public void appendTombstones(Batch batch) {
+  /**
+   * Adds tombstones for rows that are given as an id and, if they have one, a tiled geometry or, on
+   * the globe, geography.
+   */
+  public void appendTombstones(Batch batch, boolean onGlobe) {
     long[] rowIds = ((LongVector) batch.column(0).flat()).values();
     Vector tiled = batch.columns().size() > 1 ? batch.column(1) : null;
     PointColumn points = tiled == null ? null : PointColumn.of(tiled);
@@ -121,7 +129,7 @@ public final class PartSorter implements AutoCloseable {
     }
     for (int row = 0; row < batch.size(); row++) {
       Geometry geometry = tiled == null ? null : (Geometry) tiled.get(row);
-      Presence presence = withoutEdges(Presence.of(geometry, rowIds[row]));
+      Presence presence = withoutEdges(presence(geometry, rowIds[row], onGlobe));
       buffer.addRow(rowIds[row], presence, null);
       facts.addTombstone(presence);
     }

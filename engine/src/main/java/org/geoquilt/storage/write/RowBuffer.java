@@ -28,6 +28,7 @@ import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
@@ -80,7 +81,11 @@ final class RowBuffer {
     } else {
       numbers[SRID].add(geometry.getSRID());
       if (presence.form() != SpatialForm.POINT || Dimensions.of(geometry) != Dimensions.XY) {
-        blobs[SHAPE].set(rows, Ewkb.write(geometry));
+        byte[] ewkb = Ewkb.write(geometry);
+        if (presence.unsuited()) {
+          EdgeChains.markUnsuited(ewkb);
+        }
+        blobs[SHAPE].set(rows, ewkb);
       }
     }
     if (presence.form() == SpatialForm.GIANT) {

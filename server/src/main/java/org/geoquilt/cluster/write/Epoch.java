@@ -113,9 +113,9 @@ final class Epoch implements AutoCloseable {
       for (Batch rows : edit.deleted()) {
         sorters.add(
             new PartSorters.Target(table.id(), true),
-            SegmentSchema.TOMBSTONES,
+            schema,
             rows,
-            PartSorter::appendTombstones);
+            PartSorters.tombstonesOf(schema));
       }
     }
   }

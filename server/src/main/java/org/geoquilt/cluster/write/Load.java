@@ -354,7 +354,7 @@ public final class Load implements AutoCloseable {
    * commit fails with 40001 if another load has deleted one of them since this one's snapshot.
    */
   public void delete(long table, Batch rows) {
-    sorters.add(new PartSorters.Target(table, true), SegmentSchema.TOMBSTONES, rows);
+    sorters.add(new PartSorters.Target(table, true), schemaOf(table), rows);
   }
 
   public GivenColumnValues givenValues() {

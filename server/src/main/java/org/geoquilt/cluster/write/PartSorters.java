@@ -77,14 +77,15 @@ final class PartSorters implements AutoCloseable {
     this.onSealed = onSealed;
   }
 
-  /** Adds tombstones, or rows that are yet to get their ids. */
+  /** A tombstone lies where its row does, which depends on the type of the tiled column. */
+  static BiConsumer<PartSorter, Batch> tombstonesOf(SegmentSchema table) {
+    return (sorter, rows) -> sorter.appendTombstones(rows, table.isOnGlobe());
+  }
+
+  /** Adds tombstones, or rows that are yet to get their ids. The schema is always the table's. */
   void add(Target target, SegmentSchema schema, Batch rows) {
     if (rows.size() > 0 && (sorting || !unsorted.add(target, schema, rows))) {
-      add(
-          target,
-          schema,
-          rows,
-          target.tombstones() ? PartSorter::appendTombstones : PartSorter::append);
+      add(target, schema, rows, target.tombstones() ? tombstonesOf(schema) : PartSorter::append);
     }
   }
 
@@ -105,7 +106,7 @@ final class PartSorters implements AutoCloseable {
             _ ->
                 new PartSorter(
                     PartIdentity.draw(catalog.cluster(), lease.newPartId()),
-                    schema,
+                    target.tombstones() ? SegmentSchema.TOMBSTONES : schema,
                     room.directory(),
                     this::weigh));
     boolean wasTorn = torn;

@@ -72,12 +72,6 @@ public final class DmlStatements {
     return context.noteRowsOf(table);
   }
 
-  /** Ends a statement that has written so many rows, unless one has a duplicate key. */
-  private long checked(long rows) {
-    context.transaction().checkKeys();
-    return rows;
-  }
-
   public StatementResult copy(Statement.CopyFrom copy) {
     if (copy.table().name().equals("spatial_ref_sys")
         && context.names().find(copy.table()).isEmpty()) {
@@ -105,11 +99,10 @@ public final class DmlStatements {
             table,
             ColumnNumbering.ofOmitted(context, load, table, reader.omitted()),
             rules.checker(),
-            NewRowPolicies.of(context, table, Policy.Command.INSERT));
-    StatementResult.CopyIn lines =
-        copyIn(reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
-    return new StatementResult.CopyIn(
-        reader.columnCount(), data -> checked(lines.receiver().applyAsLong(data)));
+            NewRowPolicies.of(context, table, Policy.Command.INSERT),
+            context.invalidShapes());
+    return copyIn(reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked))
+        .andThen(context.transaction()::checkKeys);
   }
 
   /** Every dump of a whole PostGIS database has this COPY, mostly without a line. */

@@ -9,6 +9,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.operator.write.ConstraintChecker;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.RowIds;
+import org.geoquilt.session.statement.InvalidShapeCount;
 
 /** Gives a load the rows that pass through the gateway: numbered, completed and checked. */
 final class RowSink {
@@ -18,13 +19,16 @@ final class RowSink {
   private final ConstraintChecker checker;
 
   private final Optional<NewRowPolicies> policies;
+  private final InvalidShapeCount invalidShapes;
 
   RowSink(
       Load load,
       Table table,
       ColumnNumbering numbering,
       ConstraintChecker checker,
-      Optional<NewRowPolicies> policies) {
+      Optional<NewRowPolicies> policies,
+      InvalidShapeCount invalidShapes) {
+    this.invalidShapes = invalidShapes;
     this.policies = policies;
     this.numbering = numbering;
     this.load = load;
@@ -36,6 +40,7 @@ final class RowSink {
   Batch append(Batch given, List<Integer> uncheckedColumns) {
     Batch rows = finish(given, uncheckedColumns);
     load.append(table.id(), rows);
+    invalidShapes.add(checker.countInvalidShapes(rows));
     return rows;
   }
 
@@ -60,6 +65,7 @@ final class RowSink {
     Batch stored = finish(rows.select(added), added);
     long[] oldIds = ((LongVector) rows.column(changes.oldId()).flat()).values();
     load.append(table.id(), stored, shift.get().of(oldIds));
+    invalidShapes.add(checker.countInvalidShapes(stored));
     return stored;
   }
 

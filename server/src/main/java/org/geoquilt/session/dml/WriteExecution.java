@@ -100,7 +100,12 @@ final class WriteExecution {
         };
     sink =
         new RowSink(
-            load, changes.table(), numbering, rules == null ? null : rules.checker(), policies);
+            load,
+            changes.table(),
+            numbering,
+            rules == null ? null : rules.checker(),
+            policies,
+            context.invalidShapes());
     request = context.request(changes.plan(), snapshot);
     distributed = QueryDriver.plan(request);
   }
@@ -258,6 +263,9 @@ final class WriteExecution {
           spooled > 0 && changes.adds() ? numbering.reserve(receipts, spooled) : Map.of();
       Optional<String> loser = write.finish(receipts, numbers, checkpoint);
       shunned = loser.filter(_ -> load.workers().size() > 1);
+      if (loser.isEmpty()) {
+        receipts.forEach(receipt -> context.invalidShapes().add(receipt.invalidShapes()));
+      }
       return loser.isEmpty()
           ? OptionalLong.of(resultRows - receipts.size() + spooled)
           : OptionalLong.empty();

@@ -89,6 +89,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final Instant started;
   private final String text;
   private final List<Expr.Constant> parameters;
+  private final InvalidShapeCount invalidShapes = new InvalidShapeCount();
 
   /** Whether it only shows a plan, so that planning must run no query. */
   private final boolean explaining;
@@ -228,6 +229,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Returns what the client sent, which never holds a password. */
   public String text() {
     return text;
+  }
+
+  public InvalidShapeCount invalidShapes() {
+    return invalidShapes;
   }
 
   public SessionMemory memory() {

@@ -34,7 +34,18 @@ public sealed interface StatementResult {
   }
 
   /** The receiver reads the client's data to its end, and returns the number of rows. */
-  record CopyIn(int columnCount, ToLongFunction<InputStream> receiver) implements StatementResult {}
+  record CopyIn(int columnCount, ToLongFunction<InputStream> receiver) implements StatementResult {
+    /** The same COPY, with a step that follows its last row. */
+    public CopyIn andThen(Runnable step) {
+      return new CopyIn(
+          columnCount,
+          data -> {
+            long rows = receiver.applyAsLong(data);
+            step.run();
+            return rows;
+          });
+    }
+  }
 
   record CopyOut(CopyWriter writer, BatchSource source) implements StatementResult {}
 }

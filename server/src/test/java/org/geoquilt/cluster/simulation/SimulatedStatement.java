@@ -44,7 +44,8 @@ record SimulatedStatement(World world, Load load, long table) {
                   Sample.NONE,
                   TableStatistics.NONE,
                   id,
-                  Map.of()));
+                  Map.of(),
+                  0));
         }
         for (SimulatedRow row : deleted) {
           receipts.add(
@@ -54,7 +55,8 @@ record SimulatedStatement(World world, Load load, long table) {
                   Sample.NONE,
                   TableStatistics.NONE,
                   0,
-                  Map.of()));
+                  Map.of(),
+                  0));
         }
         boolean finished = write.finish(receipts, Map.of(), () -> {}).isEmpty();
         world.referee().count(finished ? "parallel writes" : "spools lost");

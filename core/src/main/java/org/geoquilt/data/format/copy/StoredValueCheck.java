@@ -1,24 +1,22 @@
 package org.geoquilt.data.format.copy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Geodesy;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateFilter;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.operation.valid.IsValidOp;
-import org.locationtech.jts.operation.valid.TopologyValidationError;
 
 /**
- * What a value of the right type must satisfy to be stored. This is stricter than PostGIS: a join
- * has no exact answer for an invalid polygon, and a coordinate that is not finite has no tile.
+ * What a value of the right type must satisfy to be stored. This is stricter than PostGIS: a
+ * coordinate that is not finite has no tile.
  */
 public final class StoredValueCheck {
   private static final int MAX_BUILT_NESTING = 256;
@@ -74,10 +72,6 @@ public final class StoredValueCheck {
       return;
     }
     geometry.apply((CoordinateFilter) vertex -> requireFinite(vertex.x, vertex.y));
-    // A geography's edges are geodesics, about which the planar test says nothing.
-    if (column.type() == Type.GEOMETRY) {
-      requireValidPolygons(geometry);
-    }
   }
 
   private static void requireFinite(double x, double y) {
@@ -87,22 +81,12 @@ public final class StoredValueCheck {
     }
   }
 
-  private static void requireValidPolygons(Geometry geometry) {
-    if (geometry instanceof Polygonal) {
-      TopologyValidationError error = new IsValidOp(geometry).getValidationError();
-      if (error != null) {
-        Coordinate place = error.getCoordinate();
-        throw new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "invalid polygon: %s at or near (%s %s)"
-                .formatted(error.getMessage(), place.x, place.y),
-            "Repair it first, for example with ST_MakeValid.",
-            null);
-      }
-    } else if (geometry instanceof GeometryCollection) {
-      for (int part = 0; part < geometry.getNumGeometries(); part++) {
-        requireValidPolygons(geometry.getGeometryN(part));
-      }
-    }
+  /** Whether it has an invalid polygon. Such a shape is stored as given, and the user is told. */
+  public static boolean hasInvalidPolygon(Geometry geometry) {
+    return geometry instanceof Polygonal
+        ? !geometry.isValid()
+        : geometry instanceof GeometryCollection
+            && IntStream.range(0, geometry.getNumGeometries())
+                .anyMatch(part -> hasInvalidPolygon(geometry.getGeometryN(part)));
   }
 }

@@ -150,9 +150,9 @@ class CopyFormatsTest {
     assertThat(failure("1,POINT(0 0)\nx,POINT(0 0)"))
         .startsWith("22P02 COPY t, line 2, column id: \"x\"");
     assertThat(failure(",POINT(0 0)")).startsWith("23502 COPY t, line 1, column id");
-    assertThat(failure("1,\"POLYGON((0 0,2 2,\n2 0,0 2,0 0))\""))
+    assertThat(failure("1,\"POLYGON((0 0,2 2,\n2 NaN,0 2,0 0))\""))
         .startsWith("22023 COPY t, line 2, column geom")
-        .contains("Self-intersection at or near (1.0 1.0)");
+        .contains("(2.0 NaN) is not finite");
     assertThat(failure("1,0101000000000000000000F07F0000000000000000")).contains("not finite");
     assertThat(failure("1,SRID=3857;POINT(0 0)")).contains("does not match column SRID");
     assertThat(failure("1")).isEqualTo("22P04 COPY t, line 1: missing data for column \"geom\"");

@@ -40,6 +40,9 @@ public final class PreparedPair {
 
   private static final int MOST_VERTICES_KEPT = 250_000;
 
+  private static final String POINT_IN_AREA = "0FFFFF212";
+  private static final String AREA_AROUND_POINT = "0F2FF1FF2";
+
   private final IdentityHashMap<Geometry, Side> large = new IdentityHashMap<>();
   private long largeVertices;
   private Side first;
@@ -204,18 +207,21 @@ public final class PreparedPair {
     }
     Side larger = larger();
     Side smaller = opposite(larger);
-    if (first.isIrregular()
-        || second.isIrregular()
-        || !larger.parts(smaller).keepsClearOf(smaller.parts(larger))) {
+    boolean irregular = first.isIrregular() || second.isIrregular();
+    if (irregular && !intersects()) {
+      return false;
+    } else if (irregular || !keepClear()) {
       // Once areas overlap, the dimensions are sure, and so is what follows from a part of the
       // matrix.
       IntersectionMatrix matrix =
-          Arrangement.relate(
-              first.edges(),
-              second.edges(),
-              part ->
-                  part.get(Location.INTERIOR, Location.INTERIOR) == Dimension.A
-                      && informed(predicate.get(), part).isKnown());
+          irregular && smaller.shape instanceof Point && keepClear()
+              ? new IntersectionMatrix(smaller.equals(first) ? POINT_IN_AREA : AREA_AROUND_POINT)
+              : Arrangement.relate(
+                  first.edges(),
+                  second.edges(),
+                  part ->
+                      part.get(Location.INTERIOR, Location.INTERIOR) == Dimension.A
+                          && informed(predicate.get(), part).isKnown());
       TopologyPredicate answer = informed(predicate.get(), matrix);
       answer.finish();
       return answer.value();
@@ -225,6 +231,12 @@ public final class PreparedPair {
             .topology()
             .evaluate(smaller.flat(), (larger.equals(first) ? predicate : converse).get())
         : RelateNG.relate(first.flat(), second.flat(), predicate.get());
+  }
+
+  private boolean keepClear() {
+    Side larger = larger();
+    Side smaller = opposite(larger);
+    return larger.parts(smaller).keepsClearOf(smaller.parts(larger));
   }
 
   private boolean mayMeet() {
