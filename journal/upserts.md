@@ -15,6 +15,8 @@ statement. PostgreSQL makes it wait, and then applies it. Most drivers open a bl
 
 ## Two changes of one row
 
+[Row locks](row-locks.md) have since replaced the replay that this section chose.
+
 | option | verdict |
 |---|---|
 | row locks | Not built. They need a lock service that outlives gateways, deadlock detection, and a call for every change, with or without a rival |

@@ -236,10 +236,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
-    return control.replayingOnConflict(command.statement(), () -> describeOnce(command, declared));
-  }
 
-  private StatementDescription describeOnce(Command command, List<Type> declared) {
     try (StatementContext context = context(command, List.of())) {
       Descriptions descriptions = new Descriptions(context, settings, cursors);
       return interruptibly(() -> descriptions.of(command.statement(), declared));
@@ -279,16 +276,9 @@ public final class Session implements Backend.Target, AutoCloseable {
       cancellation.check();
     }
     expect(command);
-    try {
-      return control.replayingOnConflict(statement, () -> run(command, parameters));
-    } finally {
-      control.replay().ifPresent(replay -> replay.afterStatement(statement));
-    }
-  }
 
-  private StatementResult run(Command command, List<Expr.Constant> parameters) {
-    Statement statement = command.statement();
     try (StatementContext context = context(command, parameters)) {
+      control.restart().beginStatement();
       context.transaction().run(statement, control.inBlock());
       if (command.keptCharacters() > 0) {
         context.transaction().keep(command.keptCharacters());
@@ -364,15 +354,17 @@ public final class Session implements Backend.Target, AutoCloseable {
     Statement.Change change = (Statement.Change) command.statement();
     Transaction transaction = context.transaction();
     return control
-        .replay()
-        .orElseThrow()
+        .restart()
         .run(
             change,
             control.inBlock(),
-            parameters,
             context,
             () -> context(command, parameters, transaction),
-            each -> interruptibly(() -> new ChangeExecution(each, change, this::checkpoint).run()))
+            each ->
+                interruptibly(
+                    () ->
+                        new ChangeExecution(each, change, control.inBlock(), this::checkpoint)
+                            .run()))
         .forClient(memory);
   }
 

@@ -1,7 +1,6 @@
 package org.geoquilt.session;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
@@ -37,7 +36,7 @@ final class TransactionControl {
   private Transaction transaction;
 
   /** It is null exactly when the transaction is. */
-  private TransactionReplay replay;
+  private StatementRestart restart;
 
   TransactionControl(
       GatewayServices services,
@@ -95,25 +94,14 @@ final class TransactionControl {
   Transaction transaction(AccessControl access) {
     if (transaction == null) {
       transaction = new Transaction(services, settings, access, memory, queries.get());
-      replay = new TransactionReplay(transaction, memory, client);
+      restart = new StatementRestart(transaction, client);
     }
     return transaction;
   }
 
-  Optional<TransactionReplay> replay() {
-    return Optional.ofNullable(replay);
-  }
-
-  /**
-   * Runs or describes a statement, whose newer snapshot may show that the transaction has lost a
-   * race. A savepoint refers to the changes that a replay would discard, and so prevents one.
-   */
-  <T> T replayingOnConflict(Statement statement, Supplier<T> work) {
-    boolean mayRepeat =
-        statement instanceof Statement.Change
-            || statement instanceof Statement.ReturningList
-            || statement instanceof Statement.Query;
-    return replay == null || hasSavepoint() || !mayRepeat ? work.get() : replay.retrying(work);
+  /** Returns that of the open transaction. */
+  StatementRestart restart() {
+    return restart;
   }
 
   void begin() {
@@ -239,16 +227,16 @@ final class TransactionControl {
     savepoints.clear();
     lostWrites.endTransaction(false);
     client.transactionEnded();
-    try (Transaction ending = transaction;
-        TransactionReplay replaying = replay) {
+    StatementRestart restarting = restart;
+    try (Transaction ending = transaction) {
       transaction = null;
-      replay = null;
+      restart = null;
       if (ending != null) {
         if (ending.changesRows()) {
           cancellation.check();
         }
         cursors.materialise(cancellation::check);
-        replaying.commit();
+        restarting.commit();
       }
       cursors.endTransaction(true);
       settings.commit();
@@ -260,10 +248,9 @@ final class TransactionControl {
     if (status == TransactionStatus.IDLE) {
       lostWrites.endTransaction(false);
     }
-    try (Transaction _ = transaction;
-        TransactionReplay _ = replay) {
+    try (Transaction _ = transaction) {
       transaction = null;
-      replay = null;
+      restart = null;
       client.transactionEnded();
       cursors.endTransaction(false);
       settings.rollback();

@@ -60,13 +60,7 @@ class MessageOrderTest {
   }
 
   @Test
-  void testLoneUpdateRunsAgainAfterConflict() throws Exception {
-    assertThat(raceWithUpdate("UPDATE nests SET id = id * 2")).isEmpty();
-    assertThat(client.query(IDS)).containsExactly("22", "SELECT 1");
-  }
-
-  @Test
-  void testLoneUpdateFailsIfItWouldFindOtherRows() throws Exception {
+  void testLoneUpdateWhoseResultWasSentDoesNotRestart() throws Exception {
     assertThat(raceWithUpdate("UPDATE nests SET id = 2 WHERE id = 1")).containsExactly("40001");
     assertThat(client.query(IDS)).containsExactly("11", "SELECT 1");
   }
@@ -79,18 +73,25 @@ class MessageOrderTest {
   }
 
   @Test
-  void testPipelineRunsAgainAfterConflict() throws Exception {
-    client.query("ALTER TABLE nests ADD UNIQUE (note); UPDATE nests SET note = 'oak'");
-    client.open("", "INSERT INTO nests VALUES (-1)").execute("").flush();
-    assertThat(raceWithUpdate("UPDATE nests SET id = id * 2 WHERE note = 'oak'")).isEmpty();
-    assertThat(client.query(IDS)).containsExactly("-1", "22", "SELECT 2");
+  void testPipelineHoldsItsLocksUntilSync() throws Exception {
+    assertThat(client.open("", "UPDATE nests SET id = id * 2").execute("").flush())
+        .containsExactly("UPDATE 1");
+    try (BareClient other = new BareClient(CLUSTER.url(1))) {
+      String update = "UPDATE nests SET id = id + 10";
+      assertThat(other.query("SET LOCAL lock_timeout = 1; " + update)).endsWith("55P03");
+      assertThat(client.sync()).isEmpty();
+      other.query(update);
+    }
+    assertThat(client.query(IDS)).containsExactly("12", "SELECT 1");
   }
 
-  /** Returns the answers to the Sync that commits it, after another client has added 10. */
+  /**
+   * Returns the answers to the Sync that commits it, after another client has taken its lock away.
+   */
   private List<String> raceWithUpdate(String update) throws Exception {
     assertThat(client.open("", update).execute("").flush()).containsExactly("UPDATE 1");
     try (BareClient other = new BareClient(CLUSTER.url(1))) {
-      other.query("UPDATE nests SET id = id + 10");
+      other.query("SET geoquilt.lock_takeover_timeout = 0; UPDATE nests SET id = id + 10");
     }
     return client.sync();
   }

@@ -1,17 +1,20 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -21,13 +24,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under READ COMMITTED, changes of one row or key take effect one after the other. */
 class ConcurrentChangesTest {
-  private static final TestCluster CLUSTER = new TestCluster(3);
+  private static final TestCluster CLUSTER = new TestCluster(2, 3);
   private static final int CLIENTS = 4;
   private static final int TURNS = 5;
+  private static final String NO_TAKEOVER = "SET geoquilt.lock_takeover_timeout = '1h'";
   private static final String INCREMENT = "UPDATE counts SET n = n + 1 WHERE id = 1";
   private static final String UPSERT =
       "INSERT INTO counts VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET n = counts.n + 1";
@@ -38,7 +43,9 @@ class ConcurrentChangesTest {
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect(2));
+    ann.run(NO_TAKEOVER);
+    bob.run(NO_TAKEOVER);
     ann.run(
         """
         DROP TABLE IF EXISTS counts;
@@ -82,97 +89,86 @@ class ConcurrentChangesTest {
   }
 
   @Test
-  void testBlockIsReplayedAtItsCommit() throws SQLException {
-    ann.run("BEGIN; " + UPSERT.formatted(2) + "; SAVEPOINT s; " + INCREMENT);
-    bob.run(UPSERT.formatted(2) + ";" + INCREMENT);
+  void testBlocksThatReadTheirChangesAllCommit() throws Exception {
+    race("extended", _ -> "BEGIN; " + INCREMENT + " RETURNING n; TABLE counts; COMMIT");
+    assertThat(ann.run("TABLE counts")).containsExactly("1|" + CLIENTS * TURNS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        INCREMENT + " RETURNING n; TABLE counts # " + INCREMENT + " # 1|2",
+        "UPDATE counts SET n = 5 WHERE n = 0 # UPDATE counts SET n = 9 WHERE n = 0 # 1|5",
+        "SET geoquilt.small_write_rows = 0; " + INCREMENT + " # " + INCREMENT + " # 1|2",
+        INCREMENT + " # SET geoquilt.small_write_rows = 0; " + INCREMENT + " # 1|2",
+        INCREMENT + " # DELETE FROM counts; INSERT INTO counts VALUES (1, 7) # 1|7",
+        "DELETE FROM counts; INSERT INTO counts VALUES (2, 0) # " + INCREMENT + " # 2|0",
+        INCREMENT
+            + " # MERGE INTO counts USING (VALUES (1)) v (k) ON id = k"
+            + " WHEN MATCHED THEN UPDATE SET n = n * 7 # 1|7",
+        "INSERT INTO counts VALUES (2, 5) # INSERT INTO counts VALUES (2, 1)"
+            + " ON CONFLICT (id) DO UPDATE SET n = counts.n + 1 # 1|0 2|6"
+      })
+  void testSecondChangeWaitsForTheFirst(String first, String second, String rows) throws Exception {
+    ann.run("BEGIN; " + first);
+    assertThat(bob.failure("SET LOCAL lock_timeout = 1; " + second)).isEqualTo("55P03");
+    Future<?> waiting = start(bob, "BEGIN; " + second + "; TABLE counts; COMMIT");
     ann.run("COMMIT");
-    assertThat(bob.run("TABLE counts ORDER BY id")).containsExactly("1|2", "2|2");
+    waiting.get();
+    assertThat(ann.run("TABLE counts ORDER BY id")).containsExactly(rows.split(" "));
   }
 
   @Test
-  void testBlockIsReplayedAtItsNextStatement() throws SQLException {
-    ann.run("BEGIN; INSERT INTO counts VALUES (2, 7); " + INCREMENT);
+  void testRollbackToSavepointReleasesLaterLocks() throws SQLException {
+    ann.run("BEGIN; " + UPSERT.formatted(2) + "; SAVEPOINT s; " + INCREMENT + "; ROLLBACK TO s");
     bob.run(INCREMENT);
-    assertThat(ann.run("TABLE counts ORDER BY id")).containsExactly("1|2", "2|7");
+    assertThat(bob.failure("SET LOCAL lock_timeout = 1; " + UPSERT.formatted(2)))
+        .isEqualTo("55P03");
     ann.run("COMMIT");
-    assertThat(bob.run("TABLE counts ORDER BY id")).containsExactly("1|2", "2|7");
+    assertThat(bob.run("TABLE counts ORDER BY id")).containsExactly("1|1", "2|1");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        INCREMENT + " RETURNING n",
-        INCREMENT + " AND n = 0",
-        "DELETE FROM counts WHERE n < 5",
-        INCREMENT + "; SELECT n FROM counts",
-        INCREMENT + "; SET LOCAL timezone = 'Asia/Tokyo'",
-        INCREMENT + "; SAVEPOINT s; INSERT INTO counts VALUES (5, 5); ROLLBACK TO s"
-      })
-  void testBlockThatCannotBeReplayedFails(String statements) throws SQLException {
-    ann.run("BEGIN; " + statements);
-    bob.run(INCREMENT);
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
-    assertThat(bob.run("TABLE counts")).containsExactly("1|1");
+  @Test
+  void testDeadlockCostsOneTransaction() throws Exception {
+    ann.run("INSERT INTO counts VALUES (2, 0)");
+    String other = "UPDATE counts SET n = n + 1 WHERE id = 2";
+    ann.run("BEGIN; " + INCREMENT);
+    bob.run("BEGIN; " + other);
+    List<Future<?>> both =
+        List.of(start(ann, other + "; COMMIT"), start(bob, INCREMENT + "; COMMIT"));
+    assertThat(both.stream().map(each -> catchThrowable(each::get)).filter(Objects::nonNull))
+        .singleElement()
+        .extracting(failure -> ((SQLException) failure.getCause()).getSQLState())
+        .isEqualTo("40001");
+    assertThat(race("simple", _ -> "SELECT sum(n) FROM counts")).containsOnly("2");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "UPDATE counts SET n = 50 WHERE n = 0",
-        "MERGE INTO counts USING (VALUES (0)) v (m) ON n = m WHEN MATCHED THEN UPDATE SET n = 50"
-      })
-  void testUpdateByConditionSparesLaterRows(String update) throws SQLException {
-    ann.run("BEGIN; " + update);
-    bob.run(INCREMENT + "; INSERT INTO counts VALUES (2, 0)");
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
-    assertThat(bob.run("TABLE counts ORDER BY id")).containsExactly("1|1", "2|0");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"lastval()", "currval('notes_id_seq')"})
-  void testReplayBeginsWithTheSameCurrentValues(String parent) throws SQLException {
-    ann.run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id serial, parent bigint)");
-    ann.run("INSERT INTO notes DEFAULT VALUES");
-    ann.run("BEGIN; INSERT INTO notes (parent) VALUES (" + parent + "); " + INCREMENT);
-    bob.run(INCREMENT);
-    ann.run("COMMIT");
-    assertThat(bob.run("SELECT parent FROM notes WHERE id > 1")).containsExactly("1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "TRUNCATE counts",
-        "DROP TABLE counts; CREATE TABLE counts (id int PRIMARY KEY, n int)"
-      })
-  void testReplaySparesReloadedTable(String emptying) throws SQLException {
-    ann.run("BEGIN; DELETE FROM counts WHERE id = 1");
-    bob.run(emptying + "; INSERT INTO counts VALUES (1, 7)");
+  @Test
+  void testBlockThatLostItsLockSparesTheNewRow() throws SQLException {
+    ann.run("BEGIN; " + INCREMENT);
+    bob.ignoringLocks().run("DELETE FROM counts; INSERT INTO counts VALUES (1, 7)");
     assertThat(ann.failure("COMMIT")).isEqualTo("40001");
     assertThat(bob.run("TABLE counts")).containsExactly("1|7");
   }
 
   @Test
-  void testDeleteByKeyIsReplayed() throws SQLException {
-    ann.run("BEGIN; DELETE FROM counts WHERE id = 1");
-    bob.run(INCREMENT);
-    ann.run("COMMIT");
-    assertThat(bob.run("TABLE counts")).isEmpty();
+  void testLoneStatementsNeedNoLocks() throws Exception {
+    race("simple", _ -> "SET geoquilt.lock_takeover_timeout = 0; " + INCREMENT);
+    assertThat(ann.run("TABLE counts")).containsExactly("1|" + CLIENTS * TURNS);
   }
 
   @Test
-  void testReplayMeetsConstraint() throws SQLException {
-    ann.run("BEGIN; " + INCREMENT);
-    bob.run("UPDATE counts SET n = 99");
-    assertThat(ann.failure("COMMIT")).isEqualTo("23514");
-    assertThat(bob.run("TABLE counts")).containsExactly("1|99");
-  }
-
-  @Test
-  void testRepeatableReadIsNotReplayed() throws SQLException {
-    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; " + UPSERT.formatted(2));
+  void testRepeatableReadDoesNotRestart() throws SQLException {
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE counts");
     bob.run(UPSERT.formatted(2));
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    assertThat(ann.failure(UPSERT.formatted(2) + "; COMMIT")).isEqualTo("40001");
+  }
+
+  private static Future<?> start(SqlClient client, String sql) {
+    FutureTask<?> task = new FutureTask<>(() -> client.run(sql));
+    Thread.startVirtualThread(task);
+    return task;
   }
 
   /** Returns all the rows that the clients got. They begin each turn together. */
@@ -184,6 +180,7 @@ class ConcurrentChangesTest {
     Callable<Void> work =
         () -> {
           try (SqlClient client = new SqlClient(DriverManager.getConnection(url))) {
+            client.run(NO_TAKEOVER);
             for (int turn = 0; turn < TURNS; turn++) {
               start.await(2, TimeUnit.MINUTES);
               rows.addAll(client.run(statement.apply(turn)));

@@ -88,7 +88,7 @@ class CursorsTest {
   @Test
   void aCommitAfterTheRollbackOfAFailedReadFails() throws SQLException {
     try (SqlClient qgis = new SqlClient(CLUSTER.connect());
-        SqlClient bob = new SqlClient(CLUSTER.connect())) {
+        SqlClient bob = new SqlClient(CLUSTER.connect()).ignoringLocks()) {
       bob.run("CREATE TABLE edited AS SELECT 1 AS n");
       qgis.run("BEGIN; SAVEPOINT s; UPDATE edited SET n = 2");
       bob.run("UPDATE edited SET n = 3");

@@ -25,7 +25,7 @@ class IsolationLevelsTest {
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
     bob.run(
         """
         DROP TABLE IF EXISTS nests, notes, copies, late CASCADE;

@@ -28,7 +28,7 @@ class SavepointsTest {
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"));
-    bob = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
     bob.run(
         """
         DROP TABLE IF EXISTS t, u CASCADE;

@@ -53,6 +53,7 @@ public final class Load implements AutoCloseable {
 
   private Sample expected = Sample.NONE;
   private LongConsumer onCommit = _ -> {};
+  private Optional<WrittenItems> recorded = Optional.empty();
   private boolean closed;
 
   Load(
@@ -311,6 +312,7 @@ public final class Load implements AutoCloseable {
   public void append(long table, Batch rows) {
     sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows);
     keys.noteRows(table, rows);
+    recorded.ifPresent(items -> items.noteAdded(writes.edit(table).table(), rows));
     if (sorters.unsorted().isPresent()) {
       writes.statistics().addLazily(writes.edit(table).table(), rows);
     } else {
@@ -355,6 +357,22 @@ public final class Load implements AutoCloseable {
    */
   public void delete(long table, Batch rows) {
     sorters.add(new PartSorters.Target(table, true), schemaOf(table), rows);
+    recordDeleted(table, rows);
+  }
+
+  /** Runs a statement's write, and records the rows and keys that the statement must lock. */
+  public long recording(WrittenItems items, Supplier<Long> write) {
+    recorded = Optional.of(items);
+    try {
+      return write.get();
+    } finally {
+      recorded = Optional.empty();
+    }
+  }
+
+  /** Records the ids of rows that the statement has deleted, here or on the workers. */
+  public void recordDeleted(long table, Batch rowIds) {
+    recorded.ifPresent(items -> items.noteDeleted(table, rowIds));
   }
 
   public GivenColumnValues givenValues() {

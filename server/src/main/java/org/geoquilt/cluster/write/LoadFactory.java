@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
@@ -24,6 +25,8 @@ public final class LoadFactory {
   private final LoadPreparation preparation;
   private final SortSpace room;
   private final RpcCommitters committers;
+  private final RpcLockServers lockServers;
+  private final CommitterLocator locator;
 
   /** Loads that outgrow their share of the heap spill to the scratch directory. */
   public LoadFactory(
@@ -35,12 +38,21 @@ public final class LoadFactory {
     Map<String, Long> openBytes = new ConcurrentHashMap<>();
     EpochCommitter own =
         new EpochCommitter(catalog, preparation, () -> new EpochTransport(client, openBytes), room);
-    committers = new RpcCommitters(catalog, client, new EpochQueue(own::commit));
+    locator = new CommitterLocator(catalog.members());
+    committers = new RpcCommitters(locator, client, new EpochQueue(own::commit));
+    lockServers = new RpcLockServers(locator, client, catalog.members());
   }
 
   /** Lets the gateway of this name share one committer of small loads with the others. */
   public void serveOn(RpcServer server, String name) {
-    committers.serveOn(server, name);
+    committers.serveOn(server);
+    lockServers.serveOn(server);
+    locator.setSelf(name);
+  }
+
+  /** Returns the locks of a new transaction, which the committer's gateway keeps. */
+  public TransactionLocks newLocks() {
+    return new TransactionLocks(lockServers::current);
   }
 
   /**

@@ -1,13 +1,9 @@
 package org.geoquilt.cluster.write;
 
-import com.google.common.collect.Comparators;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
@@ -16,11 +12,7 @@ import org.geoquilt.rpc.RpcServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Sends a gateway's small loads to the cluster's committer, which is that of the first gateway that
- * is up. It needs no election, since two committers are only slower than one. A gateway that has
- * not answered is passed over for a while. Thread-safe.
- */
+/** Sends a gateway's small loads to the cluster's committer. Thread-safe. */
 final class RpcCommitters implements Committers {
   private static final Logger LOG = LoggerFactory.getLogger(RpcCommitters.class);
 
@@ -34,39 +26,22 @@ final class RpcCommitters implements Committers {
    */
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
-  /** A gateway is passed over for this long, and twice as long after each further failure. */
-  private static final Duration FIRST_BACKOFF = Duration.ofSeconds(4);
-
-  private static final Duration LONGEST_BACKOFF = Duration.ofMinutes(1);
-
   /** Beyond so many bytes of loads without a verdict, this gateway's writers wait their turn. */
   private static final int MAX_OUTSTANDING_BYTES = 8 << 20;
 
-  /** One start of a gateway is passed over until that time. */
-  private record Backoff(long incarnation, long until, Duration length) {
-    boolean isOver() {
-      return System.nanoTime() - until >= 0;
-    }
-  }
-
-  private final Catalog catalog;
+  private final CommitterLocator locator;
   private final RpcClient client;
   private final EpochQueue own;
   private final Semaphore outstanding = new Semaphore(MAX_OUTSTANDING_BYTES, true);
-  private final Map<String, Backoff> backoffs = new ConcurrentHashMap<>();
 
-  /** This gateway's name. It is null while it does not serve, and then commits its own loads. */
-  private volatile String self;
-
-  RpcCommitters(Catalog catalog, RpcClient client, EpochQueue own) {
-    this.catalog = catalog;
+  RpcCommitters(CommitterLocator locator, RpcClient client, EpochQueue own) {
+    this.locator = locator;
     this.client = client;
     this.own = own;
   }
 
-  void serveOn(RpcServer server, String name) {
+  void serveOn(RpcServer server) {
     server.serve(COMMIT, load -> new Answer(own.submit(load)));
-    self = name;
   }
 
   @Override
@@ -74,24 +49,11 @@ final class RpcCommitters implements Committers {
     int bytes = Math.toIntExact(load.bytes());
     outstanding.acquireUninterruptibly(bytes);
     try {
-      Optional<Member> other = locally || self == null ? Optional.empty() : otherCommitter();
+      Optional<Member> other = locally ? Optional.empty() : locator.otherCommitter();
       return other.isPresent() ? call(other.get(), load) : own.submit(load);
     } finally {
       outstanding.release(bytes);
     }
-  }
-
-  private Optional<Member> otherCommitter() {
-    return catalog.members().all().stream()
-        .takeWhile(member -> !member.name().equals(self))
-        .filter(
-            member -> member.role() == Member.Role.GATEWAY && member.up() && !isPassedOver(member))
-        .findFirst();
-  }
-
-  private boolean isPassedOver(Member gateway) {
-    Backoff backoff = backoffs.get(gateway.name());
-    return backoff != null && backoff.incarnation() == gateway.incarnation() && !backoff.isOver();
   }
 
   private CommitVerdict call(Member gateway, SmallLoad load) {
@@ -103,24 +65,10 @@ final class RpcCommitters implements Committers {
       verdict = new CommitVerdict.InDoubt();
     }
     if (verdict instanceof CommitVerdict.InDoubt || verdict instanceof CommitVerdict.EpochFailed) {
-      backoffs.compute(gateway.name(), (_, last) -> next(last, gateway));
+      locator.noteFailure(gateway);
     } else if (verdict instanceof CommitVerdict.Committed) {
-      backoffs.remove(gateway.name());
+      locator.noteSuccess(gateway);
     }
     return verdict;
-  }
-
-  private static Backoff next(Backoff last, Member gateway) {
-    boolean again = last != null && last.incarnation() == gateway.incarnation();
-    if (again && !last.isOver()) {
-      return last;
-    }
-    Duration length =
-        again ? Comparators.min(last.length().multipliedBy(2), LONGEST_BACKOFF) : FIRST_BACKOFF;
-    LOG.info(
-        "{} does not commit, so small loads go elsewhere for {} s",
-        gateway.name(),
-        length.toSeconds());
-    return new Backoff(gateway.incarnation(), System.nanoTime() + length.toNanos(), length);
   }
 }

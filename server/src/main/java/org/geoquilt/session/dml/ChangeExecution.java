@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
@@ -16,6 +17,7 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.statement.Statement;
@@ -30,10 +32,12 @@ public final class ChangeExecution {
   private final Runnable checkpoint;
   private final Load load;
   private final Table table;
-  private boolean changesByCondition;
+  private final boolean inBlock;
+  private boolean isOutdated;
 
   public ChangeExecution(
-      StatementContext context, Statement.Change statement, Runnable checkpoint) {
+      StatementContext context, Statement.Change statement, boolean inBlock, Runnable checkpoint) {
+    this.inBlock = inBlock;
     this.context = context;
     this.statement = statement;
     this.checkpoint = checkpoint;
@@ -55,23 +59,31 @@ public final class ChangeExecution {
     String command = verb(statement).equals("INSERT") ? "INSERT 0" : verb(statement);
     if (!(statement instanceof Statement.Returning clause)) {
       long count = write(statement, Optional.empty());
-      return new ChangeResult(
-          command,
-          count,
-          List.of(),
-          List.of(),
-          List.of(),
-          changesByCondition,
-          ChangeResult.Generation.of(table));
+      return new ChangeResult(command, count, List.of(), List.of(), List.of(), isOutdated);
     }
     Returning returning = new Returning(context, clause.outputs(), table);
     long count = write(clause.change(), Optional.of(returning::keep));
-    return returning.result(command, count, changesByCondition, checkpoint);
+    return returning.result(command, count, isOutdated, checkpoint);
   }
 
   private long write(Statement.Change change, Optional<Consumer<Batch>> changedRows) {
-    long count = prepare(change, changedRows).get();
-    context.transaction().checkKeys();
+    Transaction transaction = context.transaction();
+    Supplier<Long> write = prepare(change, changedRows);
+    WrittenItems written = new WrittenItems();
+    long count;
+    if (!(change instanceof Statement.Insert)) {
+      count = load.recording(written, write);
+      isOutdated = !transaction.lock(written.toArray(), checkpoint);
+    } else if (inBlock && transaction.locks().mayOffer()) {
+      // An insert waits for nobody, but an upsert of one of its keys must wait for its block.
+      count = load.recording(written, write);
+      transaction.locks().offer(written.toArray());
+    } else {
+      count = write.get();
+    }
+    if (!isOutdated) {
+      transaction.checkKeys();
+    }
     return count;
   }
 
@@ -103,8 +115,7 @@ public final class ChangeExecution {
   private Supplier<Long> prepareWrite(
       Statement.Change change, RowChanges.Kind kind, Optional<Consumer<Batch>> changedRows) {
     RowChanges changes = RowChanges.of(table, kind, context.plan(change).plan());
-    changesByCondition |=
-        kind != RowChanges.Kind.INSERT && !KeyedRows.areSelectedBy(changes.plan(), table);
+
     WriteExecution execution = new WriteExecution(context, load, changes, checkpoint);
     return changedRows.isEmpty()
         ? execution::run

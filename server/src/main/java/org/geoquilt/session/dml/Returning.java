@@ -96,19 +96,12 @@ final class Returning {
     }
   }
 
-  ChangeResult result(String command, long count, boolean changesByCondition, Runnable checkpoint) {
+  ChangeResult result(String command, long count, boolean isOutdated, Runnable checkpoint) {
     List<Batch> rows =
         plainColumns()
             .map(positions -> changed.stream().map(batch -> batch.select(positions)).toList())
             .orElseGet(() -> evaluate(checkpoint));
-    return new ChangeResult(
-        command,
-        count,
-        ofTable.columns(),
-        ofTable.origins(),
-        rows,
-        changesByCondition,
-        ChangeResult.Generation.of(table));
+    return new ChangeResult(command, count, ofTable.columns(), ofTable.origins(), rows, isOutdated);
   }
 
   /** Returns the positions of the listed columns, if nothing else is listed. */

@@ -17,6 +17,7 @@ import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
+import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -29,6 +30,7 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.RowIds;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -139,8 +141,21 @@ final class WriteExecution {
         break;
       }
       rows = attemptWithinRange(route.get());
+      rows.ifPresent(this::recordDeleted);
     }
     return rows.orElseGet(() -> throughGateway((_, _) -> {}));
+  }
+
+  /** The workers do not say which rows they have deleted, so a query finds those to lock. */
+  private void recordDeleted(long count) {
+    if (changes.removes() && count > 0 && count <= WrittenItems.MAX_ROWS) {
+      Plan ids =
+          new Project(
+              changes.plan(), List.of(PlanBuilder.columns(changes.plan()).get(changes.oldId())));
+      drain(
+          Optimizer.plan(ids, request.snapshot()),
+          rows -> load.recordDeleted(changes.table().id(), rows));
+    }
   }
 
   private boolean isSorted() {

@@ -35,6 +35,11 @@ public record Setting(
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
   public static final String IDLE_TIMEOUT = "idle_session_timeout";
   public static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
+  static final String LOCK_TIMEOUT = "lock_timeout";
+
+  /** How long a statement waits for one transaction's row locks, before it takes them away. */
+  static final String LOCK_TAKEOVER = "geoquilt.lock_takeover_timeout";
+
   public static final String GATHER_ROWS = "geoquilt.gather_rows";
 
   /**
@@ -84,6 +89,11 @@ public record Setting(
               // Off, as in PostgreSQL. Set it to end statements that overrun. Its gain was not
               // measured; how they are stopped is in journal/checkpoints.md.
               free(STATEMENT_TIMEOUT, "0", DURATION.pattern()),
+              // Off, as in PostgreSQL. Set it to fail with 55P03 instead of waiting for a row.
+              // There
+              // is no gain to measure; see journal/row-locks.md.
+              free(LOCK_TIMEOUT, "0", DURATION.pattern()),
+              free(LOCK_TAKEOVER, "10s", DURATION.pattern()),
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
@@ -227,7 +237,11 @@ public record Setting(
   }
 
   private static boolean isDuration(String name) {
-    return name.equals(STATEMENT_TIMEOUT) || name.equals(IDLE_TIMEOUT) || name.equals(BUSY_TIMEOUT);
+    return name.equals(STATEMENT_TIMEOUT)
+        || name.equals(IDLE_TIMEOUT)
+        || name.equals(LOCK_TIMEOUT)
+        || name.equals(LOCK_TAKEOVER)
+        || name.equals(BUSY_TIMEOUT);
   }
 
   /** An accepted value as {@code pg_settings} has it: a duration is in milliseconds. */

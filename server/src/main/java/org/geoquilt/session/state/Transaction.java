@@ -1,5 +1,7 @@
 package org.geoquilt.session.state;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadQueries;
 import org.geoquilt.data.format.Quoting;
@@ -33,8 +36,8 @@ import org.slf4j.LoggerFactory;
  * each statement pins the latest snapshot, on top of which the load then puts its changes; while it
  * only reads, it holds nothing between statements. Under REPEATABLE READ the first snapshot stays.
  *
- * <p>There are no locks, so where PostgreSQL would wait, the later of two transactions fails with
- * 40001. None removes rows that it has not seen.
+ * <p>Only rows are locked. Where PostgreSQL would wait for a table, the later of two transactions
+ * fails with 40001. None removes rows that it has not seen.
  */
 public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
@@ -49,6 +52,7 @@ public final class Transaction implements AutoCloseable {
   private final LoadQueries queries;
   private final TransactionLabel label;
   private final TransactionAudit audit;
+  private final TransactionLocks locks;
   private Instant started = Instant.now();
   private boolean hadStatement;
 
@@ -83,6 +87,7 @@ public final class Transaction implements AutoCloseable {
     this.services = services;
     this.settings = settings;
     audit = new TransactionAudit(access);
+    locks = services.loader().newLocks();
     label = new TransactionLabel(services.catalog(), settings);
     snapshots =
         new TransactionSnapshots(
@@ -309,6 +314,27 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  public TransactionLocks locks() {
+    return locks;
+  }
+
+  /** Waits for the locks of the statement at hand, and returns false if it must be run again. */
+  public boolean lock(long[] items, Runnable checkpoint) {
+    Duration timeout = settings.duration(Setting.LOCK_TIMEOUT);
+    Stopwatch waited = Stopwatch.createStarted();
+    Runnable whileWaiting =
+        () -> {
+          checkpoint.run();
+          if (timeout.isPositive() && waited.elapsed().compareTo(timeout) >= 0) {
+            throw new SqlException(
+                SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+          }
+        };
+    Duration takeover = settings.duration(Setting.LOCK_TAKEOVER);
+    return locks.acquire(items, snapshots.current().version(), takeover, whileWaiting)
+        || isRepeatable();
+  }
+
   /** Fails with 23505 if the statement at hand has written a duplicate key. */
   public void checkKeys() {
     if (load == null) {
@@ -401,6 +427,12 @@ public final class Transaction implements AutoCloseable {
 
   /** Returns what undoes all that follows. */
   public Runnable savepoint() {
+    List<Runnable> steps = List.of(savepointKeepingLocks(), locks.savepoint());
+    return () -> steps.forEach(Runnable::run);
+  }
+
+  /** A statement that restarts keeps its locks, and so its place before other waiters. */
+  public Runnable savepointKeepingLocks() {
     Load loadThen = load;
     UserChanges usersThen = userChanges;
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
@@ -469,6 +501,7 @@ public final class Transaction implements AutoCloseable {
     String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
       LoadRecord stored = load.commit(request, queries);
+      locks.noteCommit(stored.version());
       LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
       services.activity().loaded(stored.rows());
     } catch (SqlException e) {
@@ -489,7 +522,8 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     memory.release(this);
-    try (snapshots;
+    try (locks;
+        snapshots;
         Load _ = load) {
       load = null;
     } catch (RuntimeException failure) {

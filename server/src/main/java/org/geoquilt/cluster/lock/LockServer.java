@@ -1,0 +1,11 @@
+package org.geoquilt.cluster.lock;
+
+/**
+ * The {@link LockTable} of one gateway, as seen from any. Both calls return within a bounded time,
+ * and neither fails: a server that cannot be reached counts as having granted the locks.
+ */
+public interface LockServer {
+  LockOutcome acquire(LockRequest request);
+
+  void release(LockRelease release);
+}
