@@ -7,6 +7,7 @@ import org.geoquilt.cli.local.ClusterTopology;
 import org.geoquilt.cli.local.LocalCluster;
 import org.geoquilt.node.Relocation;
 import org.geoquilt.node.command.ClientPorts;
+import org.geoquilt.node.command.HistoryVariable;
 import org.geoquilt.node.command.MemorySize;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,6 +80,8 @@ final class UpCommand implements Callable<Integer> {
     if (forceRecover && (only == null || !only.startsWith("coordinator-"))) {
       throw new IllegalArgumentException("--force-recover needs --only coordinator-K");
     }
+    // A bad value is refused here, and not in a coordinator's log.
+    HistoryVariable.read();
     LocalCluster cluster = target.cluster();
     ClusterTopology shape =
         cluster.up(

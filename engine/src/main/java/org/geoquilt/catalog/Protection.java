@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -98,5 +99,19 @@ public record Protection(
         || policies.stream().anyMatch(each -> each.roles().contains(role))
         || defaults.stream()
             .anyMatch(each -> each.creator().equals(role) || each.grant().grantee().equals(role));
+  }
+
+  /** Leaves out the grants, and the roles of policies, that name any other role than these. */
+  public Protection forRoles(Predicate<String> roles) {
+    Predicate<String> kept = roles.or(Set.of(Grant.PUBLIC, Grant.OWNER)::contains);
+    return withGrants(
+            grants.stream()
+                .filter(each -> kept.test(each.grantee()) && kept.test(each.grantor()))
+                .toList())
+        .withPolicies(
+            policies.stream()
+                .map(each -> each.forRoles(kept))
+                .filter(each -> !each.roles().isEmpty())
+                .toList());
   }
 }

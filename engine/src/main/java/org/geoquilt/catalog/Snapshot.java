@@ -3,6 +3,7 @@ package org.geoquilt.catalog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -13,11 +14,13 @@ import org.geoquilt.tiling.Layout;
  *
  * @param committedAt by the clock of the node that wrote the version, but never before the time of
  *     an earlier version. It is the epoch if the release that wrote it recorded no times
+ * @param history what is kept of earlier versions
  */
-public record Snapshot(long version, Instant committedAt, Namespace namespace, Layout layout) {
+public record Snapshot(
+    long version, Instant committedAt, Namespace namespace, Layout layout, History history) {
   /** A snapshot of nothing but these tables, which is all that a task needs. */
   public Snapshot(long version, List<Table> tables, Layout layout) {
-    this(version, Instant.EPOCH, Namespace.EMPTY.replace(List.of(), tables), layout);
+    this(version, Instant.EPOCH, Namespace.EMPTY.replace(List.of(), tables), layout, History.NONE);
   }
 
   /** The tables and views of all schemas. */
@@ -54,14 +57,14 @@ public record Snapshot(long version, Instant committedAt, Namespace namespace, L
     return tables().stream().map(Table::log).filter(log -> !log.isEmpty()).toList();
   }
 
-  /** The same, without the listed changes that came after this version. */
-  public List<ChangeLog> logsAsOf(long earlier) {
-    return earlier >= version ? logs() : logs().stream().map(log -> log.asOf(earlier)).toList();
+  /** The logs of all that the workers must keep: those of the tables, and then those of history. */
+  public List<ChangeLog> keptLogs() {
+    return Stream.concat(logs().stream(), history.logs().stream()).toList();
   }
 
-  /** The parts of the changes that the tables' logs list. */
+  /** The parts of the changes that the kept logs list. */
   public List<PartRef> listedParts() {
-    return logs().stream().flatMap(ChangeLog::listedParts).toList();
+    return keptLogs().stream().flatMap(ChangeLog::listedParts).toList();
   }
 
   /** With this table in place of the one that has its oid, or added. */
@@ -82,14 +85,18 @@ public record Snapshot(long version, Instant committedAt, Namespace namespace, L
   }
 
   public Snapshot withNamespace(Namespace other) {
-    return new Snapshot(version, committedAt, other, layout);
+    return new Snapshot(version, committedAt, other, layout, history);
   }
 
   public Snapshot withLayout(Layout other) {
-    return new Snapshot(version, committedAt, namespace, other);
+    return new Snapshot(version, committedAt, namespace, other, history);
   }
 
   public Snapshot withVersion(long other) {
-    return new Snapshot(other, committedAt, namespace, layout);
+    return new Snapshot(other, committedAt, namespace, layout, history);
+  }
+
+  public Snapshot withHistory(History other) {
+    return new Snapshot(version, committedAt, namespace, layout, other);
   }
 }

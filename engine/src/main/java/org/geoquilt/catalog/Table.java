@@ -137,6 +137,21 @@ public record Table(
     return defined(other, columns, columnIds, rules);
   }
 
+  /** The same rows under another id, so that one query can read two states of a storage. */
+  Table withId(long other) {
+    return new Table(
+        other,
+        identity,
+        columns,
+        columnIds,
+        rules,
+        committed,
+        pending,
+        deletions,
+        keyWrites,
+        statistics);
+  }
+
   public Table named(String other) {
     return withIdentity(identity.named(other));
   }

@@ -43,6 +43,7 @@ public final class Catalog implements AutoCloseable {
   private final Members members;
   private final UserStore users;
   private final AuditLog audit;
+  private final CommitTimes times;
   private final CatalogMigration migration;
   private volatile UUID cluster;
   private final DefinitionQuota definitions = new DefinitionQuota();
@@ -60,6 +61,7 @@ public final class Catalog implements AutoCloseable {
     members = new Members(entries);
     users = new UserStore(entries, versions);
     audit = new AuditLog(entries);
+    times = new CommitTimes(entries);
     migration = new CatalogMigration(entries);
   }
 
@@ -173,6 +175,7 @@ public final class Catalog implements AutoCloseable {
   public void invalidateCaches() {
     versions.forgetNewest();
     loads.invalidateCaches();
+    times.invalidateCache();
   }
 
   /** A snapshot that shows every commit that ended before this call began. */
@@ -237,6 +240,10 @@ public final class Catalog implements AutoCloseable {
 
   public UserStore users() {
     return users;
+  }
+
+  public CommitTimes times() {
+    return times;
   }
 
   public AuditLog audit() {
@@ -513,9 +520,12 @@ public final class Catalog implements AutoCloseable {
 
   /** Deletes the versions that nobody has pinned, but for so many. It is as safe. */
   public void trimVersions(int spare) {
-    long head = versions.head().value().getVersion();
+    Snapshot latest = latest();
+    long head = latest.version();
     SnapshotPins.Pinned open = pins.anywhere(head);
-    versions.forgetBefore(head - spare, copyPins.with(open)::includes, open.oldest());
+    if (times.archive(head - spare, latest.history())) {
+      versions.forgetBefore(head - spare, copyPins.with(open)::includes, open.oldest());
+    }
   }
 
   /** Ends this node's pins, leases and membership at once. */

@@ -2,6 +2,8 @@ package org.geoquilt.metadata;
 
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.storage.layer.CatalogView;
@@ -49,12 +51,7 @@ final class CatalogHistory implements CatalogView {
   @Override
   public Optional<ChangeLog> changes(VersionSpan wanted, long snapshot) {
     Function<CatalogVersion, Optional<ChangeLog>> logIn =
-        version ->
-            version
-                .snapshot()
-                .table(wanted.storage())
-                .map(Table::log)
-                .filter(log -> log.version() >= wanted.through());
+        version -> logWith(wanted, version.snapshot());
     return versions
         .newest()
         .flatMap(logIn)
@@ -67,5 +64,17 @@ final class CatalogHistory implements CatalogView {
                   .or(() -> logIn.apply(head));
             })
         .map(log -> log.abridgedAfter(wanted.from()));
+  }
+
+  /** A truncated storage has several logs, of which the oldest that reaches far enough is meant. */
+  private static Optional<ChangeLog> logWith(VersionSpan wanted, Snapshot snapshot) {
+    Optional<ChangeLog> live = snapshot.table(wanted.storage()).map(Table::log);
+    Stream<ChangeLog> retired =
+        live.filter(log -> log.floor() <= wanted.from()).isPresent()
+            ? Stream.empty()
+            : snapshot.history().logs().stream();
+    return Stream.concat(retired, live.stream())
+        .filter(log -> log.storage() == wanted.storage() && log.version() >= wanted.through())
+        .findFirst();
   }
 }

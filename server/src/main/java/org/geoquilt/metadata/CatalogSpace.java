@@ -55,6 +55,10 @@ public final class CatalogSpace {
     }
   }
 
+  public boolean isFull() {
+    return isRaised(FULL);
+  }
+
   private boolean isRaised(String flag) {
     return entries.store().read(flag).isPresent();
   }

@@ -69,7 +69,7 @@ final class ChangeMessages {
     return message.build();
   }
 
-  private static Change change(CatalogProto.Change change) {
+  static Change change(CatalogProto.Change change) {
     return new Change(
         change.getPrevious(),
         change.getVersion(),

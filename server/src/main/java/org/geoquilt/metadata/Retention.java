@@ -14,11 +14,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.VersionHorizon;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -64,7 +67,10 @@ public record Retention(
         firstOpenId,
         Lists.transform(
             snapshots,
-            each -> pinned.test(each.version()) ? each : each.withNamespace(Namespace.EMPTY)),
+            each ->
+                pinned.test(each.version())
+                    ? each
+                    : each.withNamespace(Namespace.EMPTY).withHistory(History.NONE)),
         others,
         skippedIds);
   }
@@ -85,16 +91,57 @@ public record Retention(
   /** The logs of all the snapshots. */
   public Stream<ChangeLog> logs() {
     Set<ChangeLog> seen = Sets.newIdentityHashSet();
-    return snapshots.stream().flatMap(snapshot -> snapshot.logs().stream()).filter(seen::add);
+    return snapshots.stream().flatMap(snapshot -> snapshot.keptLogs().stream()).filter(seen::add);
   }
 
-  /** For each storage, the version of its last change in the oldest snapshot that has it. */
-  public Map<Long, Long> horizons() {
-    Map<Long, Long> horizons = new HashMap<>();
+  /** For each storage, the versions that the snapshots read, or can read in their history. */
+  public Map<Long, VersionHorizon> horizons() {
+    Map<Long, VersionHorizon> horizons = new HashMap<>();
     for (Snapshot snapshot : snapshots) {
-      snapshot.tables().forEach(table -> horizons.putIfAbsent(table.id(), table.log().version()));
+      horizonsOf(snapshot)
+          .forEach((storage, horizon) -> horizons.merge(storage, horizon, VersionHorizon::union));
     }
     return horizons;
+  }
+
+  private static Map<Long, VersionHorizon> horizonsOf(Snapshot snapshot) {
+    History history = snapshot.history();
+    Map<Long, VersionHorizon> horizons = new HashMap<>();
+    for (Table table : snapshot.tables()) {
+      ChangeLog log = table.log();
+      horizons.put(
+          table.id(),
+          snapshot.namespace().isTemporary(table)
+              ? VersionHorizon.at(log.version())
+              : new VersionHorizon(
+                  log.version(), log.at(history.oldest()).version(), namedVersions(log, history)));
+    }
+    for (Revision revision : history.revisions().reversed()) {
+      if (revision.keepsRows()) {
+        ChangeLog log = revision.retired().orElseThrow().log();
+        VersionHorizon later =
+            horizons.getOrDefault(log.storage(), VersionHorizon.at(log.version()));
+        // A truncated table that only a named snapshot reads must not hold back its successor.
+        long oldest =
+            revision.version() > history.oldest()
+                ? log.at(history.oldest()).version()
+                : later.oldest();
+        horizons.put(
+            log.storage(),
+            later.union(new VersionHorizon(later.pinned(), oldest, namedVersions(log, history))));
+      }
+    }
+    return horizons;
+  }
+
+  /**
+   * A snapshot reads the last change before it or, once the log no longer lists that, its own
+   * version.
+   */
+  private static List<Long> namedVersions(ChangeLog log, History history) {
+    return history.snapshots().stream()
+        .flatMap(named -> Stream.of(named.version(), log.at(named.version()).version()))
+        .toList();
   }
 
   /**
@@ -113,7 +160,9 @@ public record Retention(
         layout = snapshot.layout();
         logs.clear();
       }
-      snapshot.logs().forEach(log -> logs.putIfAbsent(List.of(log.storage(), log.floor()), log));
+      snapshot
+          .keptLogs()
+          .forEach(log -> logs.putIfAbsent(List.of(log.storage(), log.floor()), log));
     }
     eras.add(new Era(layout, List.copyOf(logs.values())));
     return eras;

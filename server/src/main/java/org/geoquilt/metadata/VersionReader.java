@@ -16,8 +16,10 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -114,7 +116,13 @@ final class VersionReader {
     if (namespace.schema(Schema.PUBLIC.oid()).isEmpty()) {
       namespace = namespace.with(Schema.PUBLIC);
     }
-    CatalogVersion version = CatalogVersion.of(root, namespace, pages, layout(root.getLayout()));
+    CatalogVersion version =
+        CatalogVersion.of(
+            root,
+            namespace,
+            pages,
+            layout(root.getLayout()),
+            root.hasHistory() ? Optional.of(history(root.getHistory())) : Optional.empty());
     remember(version);
     return version;
   }
@@ -146,6 +154,7 @@ final class VersionReader {
       }
     }
     remember(version.layout());
+    version.history().ifPresent(this::remember);
     if (version.number() >= highestSeen()) {
       newest = version;
       lastLayout = version.layout();
@@ -228,6 +237,20 @@ final class VersionReader {
                 CatalogProto.Statistics.parser(),
                 message -> List.of(ChunkMessages.statistics(message))))
         : Optional.empty();
+  }
+
+  private ChunkedEntry<History, Revision> history(long id) {
+    return once(
+        id,
+        () -> {
+          CatalogProto.HistoryIndex index = chunk(id, CatalogProto.HistoryIndex.parser());
+          List<Chunk<Revision>> runs =
+              runs(
+                  index.getRevisionRunsList(),
+                  CatalogProto.RevisionRun.parser(),
+                  HistoryMessages::revisions);
+          return new ChunkedEntry<>(id, HistoryMessages.history(index, joined(runs)), runs);
+        });
   }
 
   private ChunkedEntry<Layout, Tile> layout(long id) {

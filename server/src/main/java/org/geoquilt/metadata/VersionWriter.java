@@ -18,8 +18,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
@@ -58,7 +60,7 @@ final class VersionWriter {
     ChunkedEntry<Layout, Tile> layout = store(Layout.UNPLACED, List.of());
     CatalogProto.Root root =
         storeRoot(CatalogProto.Root.newBuilder().setCommittedMicros(now()), Map.of(), layout);
-    version = CatalogVersion.of(root, Namespace.EMPTY, Map.of(), layout);
+    version = CatalogVersion.of(root, Namespace.EMPTY, Map.of(), layout, Optional.empty());
   }
 
   VersionWriter(CatalogVersion base, Snapshot decided) {
@@ -82,13 +84,26 @@ final class VersionWriter {
       layout = store(next.layout(), layout.chunks());
       layout.chunkIds().forEach(kept::add);
     }
+    Optional<ChunkedEntry<History, Revision>> history = base.history();
+    History recorded =
+        next.history().recording(base.number() + 1, base.snapshot().namespace(), next.namespace());
+    if (!recorded.equals(base.snapshot().history())) {
+      history.stream().flatMap(ChunkedEntry::chunkIds).forEach(dropped::add);
+      history =
+          Optional.of(
+              HistoryMessages.store(
+                  recorded, history.map(ChunkedEntry::chunks).orElse(List.of()), this::storeChunk));
+      history.get().chunkIds().forEach(kept::add);
+    }
     CatalogProto.Root.Builder root =
         CatalogProto.Root.newBuilder()
             .setVersion(base.number() + 1)
             .setTimeline(base.root().getTimeline())
             .setCommittedMicros(Math.max(now(), base.root().getCommittedMicros()))
             .addAllDropped(Sets.difference(dropped, kept));
-    version = CatalogVersion.of(storeRoot(root, pages, layout), next.namespace(), pages, layout);
+    history.ifPresent(stored -> root.setHistory(stored.id()));
+    version =
+        CatalogVersion.of(storeRoot(root, pages, layout), next.namespace(), pages, layout, history);
   }
 
   /** Makes the pending parts of each table a change of the new version. */

@@ -59,7 +59,7 @@ public record ClusterMetrics(Catalog catalog, ControlClient control, BooleanSupp
 
   private Map<List<String>, Long> tiles() {
     Snapshot latest = catalog.latest();
-    return Arrays.stream(control.replicaReports().healthyReplicas(latest.layout(), latest.logs()))
+    return Arrays.stream(control.replicaReports().healthyReplicas(latest))
         .mapToObj(healthy -> List.of(Integer.toString(healthy)))
         .collect(groupingBy(labels -> labels, counting()));
   }

@@ -29,6 +29,7 @@ public final class Coordinator {
    * @param number its place in the ensemble, from 1
    * @param ensemble empty if ZooKeeper runs elsewhere
    * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
+   * @param history how long replaced versions stay readable
    * @param forceRecover whether to go on without the coordinators that do not answer, even if
    *     commits are lost
    * @param firstPassword asked for if the catalog has no users; empty to leave that to another
@@ -37,6 +38,7 @@ public final class Coordinator {
       int number,
       Optional<Ensemble> ensemble,
       Duration gracePeriod,
+      Duration history,
       boolean forceRecover,
       Optional<Supplier<String>> firstPassword) {}
 
@@ -92,7 +94,8 @@ public final class Coordinator {
                 node.catalog(),
                 node.server(),
                 node.routes(),
-                new ControlSettings(node.catalog()::minTiles, options.gracePeriod)));
+                new ControlSettings(
+                    node.catalog()::minTiles, options.gracePeriod, options.history)));
     new ClusterMetrics(
             node.catalog(), new ControlClient(node.catalog(), node.client()), controller::isLeading)
         .addTo(node.metrics());

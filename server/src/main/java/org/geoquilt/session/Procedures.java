@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
+import java.util.function.Consumer;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
@@ -16,15 +17,19 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.session.ddl.TableRestore;
+import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
-record Procedures(GatewayServices services, Runnable checkpoint) {
+record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice> notices) {
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
 
@@ -36,6 +41,7 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
     transaction.access().confirm();
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
+    HistoryProcedures history = new HistoryProcedures(services.catalog(), transaction, inBlock);
     switch (signature(call)) {
       case "system.rebalance/0" -> control.rebalance(checkpoint);
       case "system.drain/1" -> control.drain(arguments.getFirst(), checkpoint);
@@ -80,6 +86,14 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
         transaction.requireAlone("system.forget_producer", inBlock);
         services.catalog().loadRecords().producers().forget(arguments.getFirst());
       }
+      case "system.create_snapshot/1" ->
+          history.createSnapshot(arguments.getFirst().strip(), context.setting(Setting.AS_OF));
+      case "system.create_snapshot/2" ->
+          history.createSnapshot(arguments.getFirst().strip(), arguments.getLast());
+      case "system.release_snapshot/1" -> history.releaseSnapshot(arguments.getFirst().strip());
+      case "system.forget_history/0" -> history.forgetHistory();
+      case "system.restore_table/2", "system.restore_table/3" ->
+          new TableRestore(context, new DmlStatements(context, checkpoint), notices).run(call);
       case "system.restore_labels/fives" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
@@ -96,6 +110,8 @@ record Procedures(GatewayServices services, Runnable checkpoint) {
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
                   + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...),"
+                  + " create_snapshot(name [, as_of]), release_snapshot(name), forget_history(),"
+                  + " restore_table(table, as_of [, new_name]),"
                   + " advance(table, serial), forget_labels(version) and forget_producer(name).",
               null);
     }

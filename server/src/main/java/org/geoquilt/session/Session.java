@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import com.google.common.base.Ascii;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.RequiredRoles;
@@ -23,6 +25,7 @@ import org.geoquilt.session.dml.CommitQueries;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.query.QueryStatements;
+import org.geoquilt.session.state.AsOf;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
@@ -83,7 +86,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.control =
         new TransactionControl(
             services, settings, cancellation, memory, cursors, client, this::commitQueries);
-    this.procedures = new Procedures(services, cancellation::check);
+    this.procedures = new Procedures(services, cancellation::check, client::notice);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
         services.backends().add(access.name(), settings.database(), application, peer, this);
@@ -399,6 +402,13 @@ public final class Session implements Backend.Target, AutoCloseable {
     if (set.name().equals("all") && set.value() == null) {
       settings.resetAll();
     } else {
+      if (Ascii.equalsIgnoreCase(set.name(), Setting.AS_OF)
+          && set.value() != null
+          && !set.value().isBlank()) {
+        try (SnapshotPin latest = access.pin()) {
+          AsOf.parse(set.value()).resolve(latest.snapshot(), services.catalog());
+        }
+      }
       settings.set(set.name(), set.value(), set.local());
     }
   }

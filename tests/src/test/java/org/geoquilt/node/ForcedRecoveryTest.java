@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ class ForcedRecoveryTest {
 
   @Test
   void theRowsThatALaggingCopyNamesAreKeptAndSoAreThoseOfTheLostLoads() throws Exception {
-    try (TestCluster cluster = new TestCluster(3, 1)) {
+    try (TestCluster cluster = TestCluster.keepingHistoryFor(Duration.ZERO, 3, 1)) {
       CatalogCopies copies = new CatalogCopies(cluster);
       run(cluster, "CREATE TABLE early AS SELECT generate_series(1, 100) AS n");
       assertThat(copies.tables(1)).contains("early");
@@ -87,7 +88,7 @@ class ForcedRecoveryTest {
 
   @Test
   void whatWasKeptForACoordinatorIsDeletedOnceItIsBack() throws Exception {
-    try (TestCluster cluster = new TestCluster(3, 1)) {
+    try (TestCluster cluster = TestCluster.keepingHistoryFor(Duration.ZERO, 3, 1)) {
       CatalogCopies copies = new CatalogCopies(cluster);
       run(cluster, "CREATE TABLE early AS SELECT 1 AS n");
       List<Path> early = segments(cluster);

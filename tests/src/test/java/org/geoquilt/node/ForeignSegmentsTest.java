@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.metadata.Catalog;
@@ -68,7 +69,7 @@ class ForeignSegmentsTest {
   void anotherClustersFilesAreNeitherServedNorDeleted() throws Exception {
     saveAnotherClustersWorker();
     Map<String, HashCode> foreign = contents(saved.resolve("segments"));
-    try (TestCluster cluster = new TestCluster(1)) {
+    try (TestCluster cluster = TestCluster.keepingHistoryFor(Duration.ZERO, 1, 1)) {
       load(cluster, 1);
       cluster.kill(WORKER);
       Files.move(cluster.directory(WORKER), cluster.directory("own"));

@@ -42,6 +42,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final Relocation relocation;
+  private final Duration history;
   private final Ensemble ensemble;
   private final int firstGatewayPort;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
@@ -76,6 +77,17 @@ public final class TestCluster implements AutoCloseable {
 
   /** On directories that another cluster wrote. Every start of a node is told so. */
   TestCluster(Path directory, int coordinators, int workers, Relocation relocation) {
+    this(directory, coordinators, workers, relocation, ControlSettings.DEFAULT_HISTORY);
+  }
+
+  /** Starts a cluster that keeps history for so long, as GEOQUILT_HISTORY makes one. */
+  public static TestCluster keepingHistoryFor(Duration history, int coordinators, int workers) {
+    return new TestCluster(newDirectory(), coordinators, workers, Relocation.NONE, history);
+  }
+
+  private TestCluster(
+      Path directory, int coordinators, int workers, Relocation relocation, Duration history) {
+    this.history = history;
     this.directory = directory;
     this.relocation = relocation;
     ensemble =
@@ -170,6 +182,7 @@ public final class TestCluster implements AutoCloseable {
             number,
             Optional.of(ensemble),
             ControlSettings.DEFAULT_GRACE_PERIOD,
+            history,
             forceRecover,
             Optional.of(() -> PASSWORD)),
         awaitGateway);

@@ -2,6 +2,7 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
@@ -16,6 +17,18 @@ public interface NameEnvironment {
   /** The stored schemas and relations. It is asked for only if the statement may name one. */
   Snapshot snapshot();
 
+  /** The earlier version that {@link #snapshot} shows, if the statement reads one. */
+  default Optional<PastSnapshot> past() {
+    return Optional.empty();
+  }
+
+  /** Returns the environment in which names mean today's tables. */
+  default NameEnvironment present() {
+    return past()
+        .<NameEnvironment>map(past -> new SnapshotEnvironment(this, past.present()))
+        .orElse(this);
+  }
+
   default SearchPath searchPath() {
     return SearchPath.PUBLIC;
   }
@@ -23,6 +36,11 @@ public interface NameEnvironment {
   /** Returns the statement's rights, to which planning adds each privilege that it needs. */
   default StatementRights rights() {
     return StatementRights.unrestricted();
+  }
+
+  /** Resolves names among the relations of another snapshot. */
+  default NameResolver namesIn(Snapshot other) {
+    return new SnapshotEnvironment(this, other).names();
   }
 
   default NameResolver names() {

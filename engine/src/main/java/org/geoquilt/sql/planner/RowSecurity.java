@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
@@ -60,13 +61,13 @@ public final class RowSecurity {
         bindings.bind(table.name(), table.columns(), List.of(rows)), current, condition, bindings);
   }
 
-  private static String condition(
+  static String condition(
       Table table,
       List<Policy.Command> commands,
       Function<Policy, String> clause,
       StatementBindings user) {
     Authority authority = user.access().authority();
-    Namespace namespace = user.environment().snapshot().namespace();
+    Namespace namespace = user.environment().present().snapshot().namespace();
     Set<String> terms = new LinkedHashSet<>();
     for (Policy.Command command : commands) {
       List<String> alternatives = new ArrayList<>();
@@ -96,7 +97,17 @@ public final class RowSecurity {
     return Token.written(query.subList(1, query.size()));
   }
 
-  private static Plan filter(Plan rows, Table table, String condition, StatementBindings user) {
+  static Plan filter(Plan rows, Table table, String condition, StatementBindings user) {
+    return filter(rows, table, condition, user, _ -> {});
+  }
+
+  /** The last argument binds any further names that the condition reads. */
+  static Plan filter(
+      Plan rows,
+      Table table,
+      String condition,
+      StatementBindings user,
+      Consumer<StatementBindings> bindOthers) {
     String name = Quoting.name(table.name());
     List<Token> query = new ArrayList<>(Lexer.tokens("SELECT %1$s.*, %1$s.".formatted(name)));
     query.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
@@ -106,11 +117,12 @@ public final class RowSecurity {
         user.forPolicyOf(
             table,
             rows instanceof Scan,
-            sourcesOf(query, user.environment().snapshot().namespace()));
+            sourcesOf(query, user.environment().present().snapshot().namespace()));
     inner.bind(CANDIDATES, table.columns(), rows);
+    bindOthers.accept(inner);
     // A reader must not move a policy's dates and times by choosing another time zone.
     return SessionZone.withUtcLiterals(
-        () -> new QueryPlanner(user.environment(), inner).untyped(new Statement.Query(query)));
+        () -> new QueryPlanner(inner.environment(), inner).untyped(new Statement.Query(query)));
   }
 
   /** Binds the names here, so that neither the reader's search path nor its schemas matter. */

@@ -263,7 +263,7 @@ final class StatementBindings implements Bindings {
 
   private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
     StatementBindings inner =
-        new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
+        new StatementBindings(reader.environment(), parameters, withRows, ColumnNames.ROW_ID);
     inner.access = reader;
     inner.boundQueries = boundQueries;
     inner.clock = clock;

@@ -56,6 +56,7 @@ public final class StatementRights {
   private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
   private boolean conceals;
+  private int outdatedMentions;
   private boolean appliesPolicies;
   private boolean readsChangedRows;
 
@@ -184,6 +185,15 @@ public final class StatementRights {
    */
   public boolean conceals() {
     return conceals;
+  }
+
+  void noteOutdatedRows() {
+    outdatedMentions++;
+  }
+
+  /** Returns how often it has so far read the past of a table whose rows have changed since. */
+  int outdatedMentions() {
+    return outdatedMentions;
   }
 
   void notePolicies() {

@@ -3,6 +3,7 @@ package org.geoquilt.sql.planner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -93,11 +94,15 @@ final class TableAccess {
           "infinite recursion detected in policy for relation \"" + table.name() + "\"");
     }
     return new TableAccess(
-        environment,
+        environment.present(),
         rights,
         role,
         ofStoredRows ? Sets.union(expanding, Set.of(table.oid())) : expanding,
         new ArrayList<>());
+  }
+
+  NameEnvironment environment() {
+    return environment;
   }
 
   StatementRights rights() {
@@ -161,8 +166,15 @@ final class TableAccess {
     if (commands.contains(Policy.Command.SELECT)) {
       checkCanRead(bound, mention);
     }
+    Optional<PastTable> past = PastTable.of(table, environment);
+    List<Integer> droppedColumns =
+        past.map(earlier -> checkCanReadPast(earlier, bound, mention)).orElse(List.of());
+    if (past.filter(PastTable::hasChanged).isPresent()) {
+      rights.noteOutdatedRows();
+    }
     String name = table.name();
-    if (!rights.canReadAll(table, environment.snapshot().namespace())) {
+    if (!droppedColumns.isEmpty()
+        || !rights.canReadAll(table, environment.snapshot().namespace())) {
       name = Scan.CONCEALED;
       rights.noteConcealedData();
       concealed.add(table);
@@ -175,10 +187,27 @@ final class TableAccess {
     boolean hidesPlaces =
         tiled >= 0
             && commands.contains(Policy.Command.SELECT)
-            && !authority().has(Privilege.SELECT, table, table.columnIds().ids().get(tiled));
+            && (!authority().has(Privilege.SELECT, table, table.columnIds().ids().get(tiled))
+                || droppedColumns.contains(table.columnIds().ids().get(tiled)));
     return hidesPlaces
         ? Fence.securityBarrier(rows, SortKey.ascending(List.of(bound.positions().size())))
         : rows;
+  }
+
+  /** Returns the ids of the columns that the role cannot read because they have been dropped. */
+  private List<Integer> checkCanReadPast(PastTable past, BoundTable bound, TableScan mention) {
+    past.checkStillExists(authority());
+    past.checkCanUseSchema(authority());
+    List<Integer> hidden = past.hiddenColumns(authority());
+    for (int column : hidden) {
+      // Row ids tell of the column by which the rows were placed, which may be this one.
+      if (!Collections.disjoint(namedColumns(bound, mention), List.of(column, Grant.WHOLE))) {
+        throw past.denied(
+            "The column \"%s\" has been dropped, so only the table's owner can read it."
+                .formatted(past.then().column(column).orElseThrow().name()));
+      }
+    }
+    return past.hiddenColumns(rights.authority());
   }
 
   /** An UPDATE or a DELETE also reads its table if it names a column, or has RETURNING. */
@@ -210,7 +239,12 @@ final class TableAccess {
     }
     rights.notePolicies();
     Plan rows =
-        RowSecurity.filterStoredRows(BoundTable.whole(table).scan(name), table, commands, bindings);
+        PastTable.of(table, environment)
+            .map(past -> PastRowSecurity.filter(past, bindings))
+            .orElseGet(
+                () ->
+                    RowSecurity.filterStoredRows(
+                        BoundTable.whole(table).scan(name), table, commands, bindings));
     List<Expr> all = PlanBuilder.columns(rows);
     return PlanBuilder.project(
         rows,
@@ -221,11 +255,19 @@ final class TableAccess {
   /** See {@link Bindings#enterView}. */
   Supplier<Bindings.Barrier> enterView(Table view, ViewQuery query, TableScan mention) {
     checkCanRead(BoundTable.whole(view), mention);
+    Optional<PastTable> past = PastTable.of(rights.current(view), environment);
+    past.ifPresent(earlier -> checkCanReadPast(earlier, BoundTable.whole(view), mention));
+    int outdatedBefore = rights.outdatedMentions();
     int before = concealed.size();
     return () -> {
       List<Table> hidden = concealed.subList(before, concealed.size());
       if (hidden.isEmpty() || readerOf(view).equals(rights.role())) {
         return Bindings.Barrier.NONE;
+      } else if (rights.outdatedMentions() > outdatedBefore
+          && rights.current(view).protection().has(Protection.Option.SECURITY_BARRIER)) {
+        throw new PastTable(environment.past().orElseThrow(), view)
+            .denied(
+                "It is a security barrier whose tables have changed since, so it might show what it hides today.");
       }
       List<Long> placed =
           new ArrayList<>(

@@ -12,7 +12,7 @@ public final class DiskErrors {
 
   public static SqlException of(String action, Path directory, IOException cause) {
     String reason = reason(cause);
-    boolean full = reason.contains("No space left") || reason.contains("quota exceeded");
+    boolean full = meansFull(cause);
     return new SqlException(
         full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
         "could not " + action + " in " + directory + ": " + reason,
@@ -25,5 +25,9 @@ public final class DiskErrors {
     String reason =
         failure instanceof FileSystemException named ? named.getReason() : failure.getMessage();
     return reason == null ? failure.toString() : reason;
+  }
+
+  static boolean meansFull(IOException failure) {
+    return reason(failure).contains("No space left") || reason(failure).contains("quota exceeded");
   }
 }

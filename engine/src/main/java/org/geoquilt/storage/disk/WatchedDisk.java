@@ -41,6 +41,12 @@ public final class WatchedDisk {
 
   static final int HUNG_TICKS = 16;
 
+  /** A write that found no room is remembered this long, since its file is soon deleted. */
+  private static final int FULL_TICKS = 80;
+
+  /** A disk is short of space with less than this free, or less than a fifth if that is less. */
+  private static final long AMPLE_BYTES = 1L << 30;
+
   /** Larger transfers are cut up, so that each is prompt, and needs no large native buffer. */
   private static final int TRANSFER_BYTES = 1 << 17;
 
@@ -77,6 +83,7 @@ public final class WatchedDisk {
   private final Set<Path> undeleted = ConcurrentHashMap.newKeySet();
   private final AtomicLong ticks = new AtomicLong();
   private volatile long oldestAge;
+  private volatile long fullUntilTick;
 
   public WatchedDisk(DiskFile.Opener opener) {
     this.opener = opener;
@@ -108,6 +115,11 @@ public final class WatchedDisk {
     timers.add(timer);
     try {
       return untimed(operation);
+    } catch (IOException e) {
+      if (DiskErrors.meansFull(e)) {
+        fullUntilTick = ticks.get() + FULL_TICKS;
+      }
+      throw e;
     } finally {
       timers.remove(timer);
     }
@@ -233,5 +245,15 @@ public final class WatchedDisk {
     if (sparedBytes > 0 && timed(directory.toFile()::getUsableSpace) - bytes < sparedBytes) {
       throw new IOException("No space left but what is kept for the catalog");
     }
+  }
+
+  /**
+   * Whether a write has just found no room, or soon may. A node that stores so many bytes needs as
+   * many again for its merges.
+   */
+  public boolean isShortOfSpace(Path directory, long storedBytes) {
+    long wanted =
+        Math.min(directory.toFile().getTotalSpace() / 5, Math.max(AMPLE_BYTES, storedBytes));
+    return ticks.get() < fullUntilTick || directory.toFile().getUsableSpace() < wanted;
   }
 }

@@ -80,6 +80,20 @@ public record ChangeLog(
             pending);
   }
 
+  /** The same log, as if it had no rows outside these keys. */
+  public ChangeLog within(KeyRanges keys) {
+    return new ChangeLog(
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint.intersection(keys),
+        version,
+        footprint.intersection(keys),
+        changes,
+        pending);
+  }
+
   private ChangeLog listing(List<Change> some) {
     return new ChangeLog(
         storage, timeline, floor, base, baseFootprint, version, footprint, some, pending);
@@ -132,6 +146,23 @@ public record ChangeLog(
     long last = kept.isEmpty() ? base : kept.getLast().version();
     return new ChangeLog(
         storage, timeline, floor, base, baseFootprint, last, footprint, kept, List.of());
+  }
+
+  /** The log as it was at any version from its floor on, even one before its base. */
+  public ChangeLog at(long earlier) {
+    long last = Math.max(floor, earlier);
+    return last >= base
+        ? asOf(last)
+        : new ChangeLog(
+            storage,
+            timeline,
+            floor,
+            last,
+            baseFootprint,
+            last,
+            baseFootprint,
+            List.of(),
+            List.of());
   }
 
   /** Names the same rows, without listing the changes up to this version. */

@@ -1,10 +1,12 @@
 package org.geoquilt.storage.layer;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.PartRef;
@@ -38,9 +40,14 @@ public record Layer(KeyRanges keys, LayerHeader header, List<Piece> pieces) {
       layer.pieces.forEach(
           piece -> pieces.merge(piece.at(KeyRanges.NONE), piece.keys(), KeyRanges::union));
     }
+    List<Long> named =
+        layers.stream()
+            .flatMap(layer -> layer.header.named().stream())
+            .filter(version -> layers.stream().allMatch(layer -> layer.header.answers(version)))
+            .toList();
     return new Layer(
         keys,
-        new LayerHeader(from, through, oldest),
+        new LayerHeader(from, through, oldest, named),
         pieces.entrySet().stream().map(piece -> piece.getKey().at(piece.getValue())).toList());
   }
 
@@ -56,10 +63,22 @@ public record Layer(KeyRanges keys, LayerHeader header, List<Piece> pieces) {
     return Lists.transform(pieces, Piece::part);
   }
 
-  /** The same keys and versions, in merged parts that hold nothing else. */
-  public Layer storedAs(List<PartRef> merged) {
-    return new Layer(
-        keys, header, merged.stream().map(part -> Piece.whole(part, Piece.OWN_VERSIONS)).toList());
+  /** The same keys and versions, in other pieces. */
+  public Layer storedAs(List<Piece> others) {
+    return new Layer(keys, header, others);
+  }
+
+  /** Leaves out the archived pieces whose rows had all been deleted at this version. */
+  Layer withoutDeletedBy(long version) {
+    Predicate<Piece> isDead = piece -> piece.isArchived() && piece.deletedBy() <= version;
+    return Iterables.any(pieces, isDead::test)
+        ? storedAs(pieces.stream().filter(isDead.negate()).toList())
+        : this;
+  }
+
+  /** The pieces that queries of the present read. */
+  List<Piece> unarchived() {
+    return withoutDeletedBy(Long.MAX_VALUE).pieces;
   }
 
   /** The share of the layer at these keys, which may be none. */
@@ -91,16 +110,8 @@ public record Layer(KeyRanges keys, LayerHeader header, List<Piece> pieces) {
     long newest = through() <= through ? Long.MAX_VALUE : through;
     return new Layer(
         keys,
-        new LayerHeader(Math.max(from, from()), Math.min(through, through()), header.oldest()),
+        new LayerHeader(
+            Math.max(from, from()), Math.min(through, through()), header.oldest(), header.named()),
         pieces.stream().flatMap(piece -> piece.cut(after, newest).stream()).toList());
-  }
-
-  /** Lets a rewrite drop the rows that were deleted at or before the horizon. */
-  Layer expiring(long horizon) {
-    if (horizon <= from() || parts().stream().noneMatch(PartRef::tombstones)) {
-      return this;
-    }
-    long oldest = Math.max(header.oldest(), Math.min(horizon, through()));
-    return new Layer(keys, new LayerHeader(from(), through(), oldest), pieces);
   }
 }

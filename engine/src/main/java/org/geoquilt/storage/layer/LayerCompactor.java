@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.slf4j.Logger;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@link #mergeRecent} keeps a feed's changes in few segments, in memory and without a sync.
  *   <li>{@link #checkpoint} takes the changes into synced layers. Small ones are rewritten as one,
  *       and large ones keep their files.
- *   <li>{@link #mergeSynced} merges those layers, and drops deleted rows.
+ *   <li>{@link #mergeSynced} merges those layers, and archives or drops deleted rows.
  * </ol>
  *
  * <p>Each reads its interval through a {@link LayerMap}, so it cannot cross a change that is
@@ -87,7 +89,7 @@ public final class LayerCompactor {
     Set<Long> usedParts = set.usedParts();
     Map<Long, List<Layer>> synced = new HashMap<>();
     Map<Long, KeyRanges> unsound = new HashMap<>();
-    Map<Long, Long> horizons = new HashMap<>();
+    Map<Long, VersionHorizon> horizons = new HashMap<>();
     for (TableLayers table : set.tables()) {
       synced.put(table.storage, new ArrayList<>());
       for (Layer layer : table.synced) {
@@ -100,7 +102,7 @@ public final class LayerCompactor {
       Optional.ofNullable(table.checkpoint)
           .ifPresent(last -> horizons.put(table.storage, last.horizon()));
     }
-    return new LayerReport(synced, unsound, usedParts, horizons);
+    return new LayerReport(synced, unsound, usedParts, horizons, files.isShortOfSpace());
   }
 
   /**
@@ -164,11 +166,8 @@ public final class LayerCompactor {
     try {
       reserve(table, log.version());
       absorb(log, keys);
-      TableCheckpoint last = table.checkpoint == null ? order : table.checkpoint;
-      table.checkpoint =
-          new TableCheckpoint(
-              log.version() >= last.log().version() ? log : last.log(),
-              Math.max(order.horizon(), last.horizon()));
+      store.splitAtFloor(log);
+      table.checkpoint = table.checkpoint == null ? order : order.after(table.checkpoint);
       table.settled = false;
       table.changes.forget(0, log.base());
     } finally {
@@ -298,38 +297,31 @@ public final class LayerCompactor {
     }
   }
 
-  private record Choice(Layer layer, boolean rewrites) {}
-
   private boolean mergeOnce(TableLayers table, MergePolicy policy, Runnable pause) {
     TableCheckpoint checkpoint = table.checkpoint;
-    Choice choice;
+    MergePlan plan;
     synchronized (merging) {
-      choice = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);
-      if (choice == null) {
+      plan = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);
+      if (plan == null) {
         return false;
       }
-      merging.put(table.storage, choice.layer.through());
+      merging.put(table.storage, plan.rewrite().layer().through());
     }
     long began = set.now();
     try {
-      ChangeLog log = checkpoint.log();
-      Layer merged =
-          choice.rewrites
-              ? rewritten(log, choice.layer.expiring(checkpoint.horizon()), false, pause)
-              : choice.layer;
-      store.install(log, List.of(merged));
+      store.install(checkpoint.log(), List.of(plan.execute(files, pause)));
       return true;
     } catch (RuntimeException | OutOfMemoryError e) {
       long rest =
           Math.clamp(REST_RATIO * (set.now() - began), REST.toNanos(), LONGEST_REST.toNanos());
-      rests.put(table.storage, new Rest(set.now() + rest, bytes(choice.layer) / SMALLER_RATIO));
+      rests.put(table.storage, new Rest(set.now() + rest, plan.bytes(files) / SMALLER_RATIO));
       throw e;
     } finally {
-      merging.remove(table.storage, choice.layer.through());
+      merging.remove(table.storage, plan.rewrite().layer().through());
     }
   }
 
-  private Optional<Choice> choose(
+  private Optional<MergePlan> choose(
       TableLayers table, TableCheckpoint checkpoint, MergePolicy policy) {
     ChangeLog log = checkpoint.log();
     long busyThrough = merging.get(table.storage).stream().reduce(0L, Math::max);
@@ -342,34 +334,40 @@ public final class LayerCompactor {
             .toList();
     if (slices.stream().anyMatch(slice -> slice.from() < busyThrough)) {
       return Optional.empty();
-    } else if (busyThrough == 0
-        && policy.isWorthPurging(slices, checkpoint.horizon(), files::size)
-        && bytes(Layer.joining(slices)) <= mostBytes) {
-      return Optional.of(new Choice(Layer.joining(slices), true));
     }
-    return policy
-        .upTo(mostBytes)
-        .choose(slices, files::size)
+    VersionHorizon horizon = checkpoint.horizon();
+    Function<Layer, MergePlan> rewriting = layer -> MergePlan.ofRows(log, layer, horizon, files);
+    Predicate<MergePlan> isAffordable = plan -> plan.bytes(files) <= mostBytes;
+    List<Layer> sound =
+        table.synced.stream()
+            .filter(
+                layer ->
+                    layer.from() >= Math.max(log.floor(), busyThrough)
+                        && layer.held(files::coverage).equals(layer))
+            .toList();
+    boolean purges =
+        busyThrough == 0 && policy.isWorthPurging(slices, horizon.pinned(), files::size);
+    return sound.stream()
+        .flatMap(layer -> MergePlan.ofArchives(log, layer, horizon, files).stream())
+        .filter(isAffordable)
+        .findFirst()
         .or(
             () ->
-                table.synced.stream()
-                    .filter(
-                        layer ->
-                            layer.from() >= Math.max(log.floor(), busyThrough)
-                                && layer.held(files::coverage).equals(layer))
-                    .filter(
-                        layer ->
-                            MergePolicy.isWorthShrinking(layer, files) && bytes(layer) <= mostBytes)
+                purges
+                    ? Optional.of(rewriting.apply(Layer.joining(slices))).filter(isAffordable)
+                    : Optional.empty())
+        .or(() -> policy.upTo(mostBytes).choose(slices, files::size).map(rewriting))
+        .or(
+            () ->
+                sound.stream()
+                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files))
+                    .map(rewriting)
+                    .filter(isAffordable)
                     .findFirst())
-        .map(layer -> new Choice(layer, true))
         .or(
             () ->
                 MergePolicy.chooseBlank(slices, files::size)
-                    .map(layer -> new Choice(layer, false)));
-  }
-
-  private long bytes(Layer layer) {
-    return layer.pieces().stream().mapToLong(piece -> files.size(piece).bytes()).sum();
+                    .map(layer -> MergePlan.unchanged(log, layer)));
   }
 
   private Layer rewritten(ChangeLog log, Layer layer, boolean inMemory, Runnable pause) {

@@ -28,12 +28,14 @@ public interface LayerFiles {
   /** Whether merged segments take little enough of the heap for another to be kept there. */
   boolean hasRoomInMemory();
 
+  /** Whether the disk is so full that history should give way. */
+  boolean isShortOfSpace();
+
   /**
-   * Writes a layer as at most one part of rows and one of tombstones, without the rows that were
-   * deleted at or before its oldest version, and returns those parts. They are synced unless they
-   * are in memory.
+   * Writes the outputs of a rewrite that are not empty, and returns them. They are synced unless
+   * they are in memory.
    */
-  List<PartRef> rewrite(Rewrite rewrite, boolean inMemory, Runnable pause);
+  List<Piece> rewrite(Rewrite rewrite, boolean inMemory, Runnable pause);
 
   /** Replaces the storage's manifest atomically and durably. One without layers is deleted. */
   void save(LayerManifest manifest);

@@ -19,10 +19,12 @@ import org.geoquilt.storage.PartRef;
  * Manifest  := Storage:i64 Timelines Count:i32 Layer*
  * Timelines := Catalog:utf Count:i32 Fork:i64* Version:i64 Count:i32 Start*
  * Start     := Number:i64 Token:i64 Version:i64
- * Layer     := Keys From:i64 Through:i64 Oldest:i64 Count:i32 Piece*
- * Piece     := Part:i64 Nonce:i64 Tombstones:i8 Keys Version:i64 After:i64 Newest:i64
+ * Layer     := Keys From:i64 Through:i64 Oldest:i64 Count:i32 Named:i64* Count:i32 Piece*
+ * Piece     := Part:i64 Nonce:i64 Tombstones:i8 Keys Version:i64 After:i64 Newest:i64 DeletedBy:i64
  * Keys      := Count:i32 Bound:i64*
  * </pre>
+ *
+ * <p>Version 1 has no list of named versions, and no DeletedBy.
  *
  * @param history that of the catalog which committed all the layers' changes
  * @param layers the newest first
@@ -45,12 +47,14 @@ public record LayerManifest(long storage, Timelines history, List<Layer> layers)
     for (Layer layer : layers) {
       write(out, layer.keys());
       write(out, layer.from(), layer.through(), layer.header().oldest());
+      out.writeInt(layer.header().named().size());
+      layer.header().named().forEach(out::writeLong);
       out.writeInt(layer.pieces().size());
       for (Piece piece : layer.pieces()) {
         write(out, piece.part().id(), piece.part().nonce());
         out.writeBoolean(piece.part().tombstones());
         write(out, piece.keys());
-        write(out, piece.version(), piece.after(), piece.newest());
+        write(out, piece.version(), piece.after(), piece.newest(), piece.deletedBy());
       }
     }
     return out.toByteArray();
@@ -66,7 +70,7 @@ public record LayerManifest(long storage, Timelines history, List<Layer> layers)
   }
 
   /** Reads bytes that have passed their checksum. */
-  public static LayerManifest decode(byte[] bytes) {
+  public static LayerManifest decode(byte[] bytes, int version) {
     ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
     return new LayerManifest(
         in.readLong(),
@@ -75,19 +79,24 @@ public record LayerManifest(long storage, Timelines history, List<Layer> layers)
             list(in, in::readLong),
             in.readLong(),
             list(in, () -> new Timelines.Start(in.readLong(), in.readLong(), in.readLong()))),
-        list(in, () -> layer(in)));
+        list(in, () -> layer(in, version > 1)));
   }
 
-  private static Layer layer(ByteArrayDataInput in) {
+  private static Layer layer(ByteArrayDataInput in, boolean hasHistory) {
     return new Layer(
         keys(in),
-        new LayerHeader(in.readLong(), in.readLong(), in.readLong()),
-        list(in, () -> piece(in)));
+        new LayerHeader(
+            in.readLong(),
+            in.readLong(),
+            in.readLong(),
+            hasHistory ? list(in, in::readLong) : List.of()),
+        list(in, () -> piece(in, hasHistory)));
   }
 
-  private static Piece piece(ByteArrayDataInput in) {
+  private static Piece piece(ByteArrayDataInput in, boolean hasHistory) {
     PartRef part = new PartRef(in.readLong(), in.readLong(), in.readBoolean(), keys(in));
-    return new Piece(part, in.readLong(), in.readLong(), in.readLong());
+    return new Piece(
+        part, in.readLong(), in.readLong(), in.readLong(), hasHistory ? in.readLong() : 0);
   }
 
   private static KeyRanges keys(ByteArrayDataInput in) {

@@ -78,25 +78,30 @@ public final class LayerMap {
     this.disk = disk;
     layers =
         disk.layers(log.storage()).stream()
-            .filter(layer -> layer.header().oldest() <= log.version())
+            .filter(layer -> layer.through() > log.floor() && layer.from() < log.version())
+            .filter(layer -> layer.header().answers(log.version()))
             .sorted(Comparator.comparingLong(layer -> Math.max(layer.from(), log.floor())))
             .toList();
   }
 
-  /** What a query reads. The pending parts count as the change after the last. */
+  /**
+   * What a query reads, which is without the archives of rows that it does not see. The pending
+   * parts count as the change after the last.
+   */
   public Cover snapshot() {
     KeyRanges layered = layers.stream().map(Layer::keys).reduce(KeyRanges.NONE, KeyRanges::union);
     // It would be a waste to trace these back through all the listed changes.
     KeyRanges hopeless = log.baseFootprint().minus(layered);
     Cover committed = cover(log.footprint().minus(hopeless), log.floor(), log.version());
     KeyRanges held = committed.held.union(KeyRanges.ALL.minus(log.footprint()));
+    List<Layer> slices =
+        committed.slices.stream().map(slice -> slice.withoutDeletedBy(log.version())).toList();
     if (log.pending().isEmpty()) {
-      return new Cover(held, committed.slices);
+      return new Cover(held, slices);
     }
     Layer own = layerOf(new Change(log.version(), log.version() + 1, log.pending(), List.of()));
     return Cover.of(
-        held.intersection(own.keys()),
-        Stream.concat(committed.slices.stream(), Stream.of(own)).toList());
+        held.intersection(own.keys()), Stream.concat(slices.stream(), Stream.of(own)).toList());
   }
 
   /** What a merge or a copy reads of the changes in (from, through]. */

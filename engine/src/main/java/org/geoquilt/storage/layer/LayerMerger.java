@@ -24,11 +24,8 @@ import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.write.SegmentMerger;
 
 /**
- * Writes a layer's pieces as one segment of rows and one of tombstones, each with a last column for
- * the version at which the row or tombstone came.
- *
- * <p>A row that was deleted at or before the layer's oldest version is dropped together with its
- * tombstone. The tombstone of a row in an older layer is kept.
+ * Writes the segments of a {@link Rewrite}, each with a last column for the version at which the
+ * row or tombstone came.
  */
 public final class LayerMerger {
   private static final Blobs BLANK =
@@ -66,26 +63,37 @@ public final class LayerMerger {
     header = rewrite.layer().header();
   }
 
-  /** For each segment that may have anything, whether it is the one of tombstones. */
-  public List<Boolean> kinds() {
-    boolean allExpire = rewrite.isFirst() && header.through() <= header.oldest();
-    return Stream.of(false, true)
-        .filter(tombstones -> !inputsOf(tombstones).isEmpty() && !(tombstones && allExpire))
-        .toList();
+  /** The segments that may have anything. */
+  public List<Rewrite.Output> outputs() {
+    return Stream.of(Rewrite.Output.values()).filter(this::mayHaveRows).toList();
+  }
+
+  private boolean mayHaveRows(Rewrite.Output output) {
+    return switch (output) {
+      case ROWS -> !inputsOf(false, output).isEmpty();
+      case TOMBSTONES ->
+          !tombstones(output, rewrite.isFirst() ? rewrite.horizon() : 0, Long.MAX_VALUE).isEmpty();
+      case ARCHIVED_ROWS, ARCHIVED_TOMBSTONES ->
+          header.needsRowsDeletedBy(rewrite.horizon())
+              && !inputsOf(false, output).isEmpty()
+              && !tombstones(output, 0, rewrite.horizon()).isEmpty();
+    };
   }
 
   /** The segments that the segment of rows is made from. */
   public List<Segment> sourcesOfRows() {
-    return inputsOf(false).stream().<Segment>map(Input::file).toList();
+    return inputsOf(false, Rewrite.Output.ROWS).stream().<Segment>map(Input::file).toList();
   }
 
-  /** Writes one of the two segments. It calls {@code pause} every few thousand rows. */
-  public void write(boolean tombstones, long part, OutputStream out, Runnable pause)
+  /** Writes one of the segments. It calls {@code pause} every few thousand rows. */
+  public void write(Rewrite.Output output, long part, OutputStream out, Runnable pause)
       throws IOException {
-    SegmentSchema stored = inputsOf(tombstones).getFirst().file.schema().ofTable();
+    SegmentSchema stored =
+        inputsOf(output.hasTombstones(), output).getFirst().file.schema().ofTable();
     List<Type> types = new ArrayList<>(stored.types());
     types.add(Type.BIGINT);
-    SegmentMerger merger = tombstones ? ofTombstones() : ofRows(types.size() - 1);
+    SegmentMerger merger =
+        output.hasTombstones() ? ofTombstones(output) : ofRows(output, types.size() - 1);
     merger.write(
         new PartIdentity(cluster, part, rewrite.storage()),
         new SegmentSchema(types, stored.tiled(), Optional.of(header)),
@@ -95,37 +103,54 @@ public final class LayerMerger {
         pause);
   }
 
-  private SegmentMerger ofRows(int columns) {
+  private SegmentMerger ofRows(Rewrite.Output output, int columns) {
     return new SegmentMerger(
-        sources(false, columns, 0, Long.MAX_VALUE),
-        sources(true, 0, 0, header.oldest()),
-        (_, _) -> true);
+        sources(inputsOf(false, output), columns, 0, Long.MAX_VALUE),
+        tombstones(output, 0, rewrite.horizon()),
+        (rows, row, tombstones, tombstone) ->
+            tombstones == null
+                ? !output.isArchived()
+                : rewrite.takes(
+                    output, version(rows, columns, row), version(tombstones, 0, tombstone)));
   }
 
-  private SegmentMerger ofTombstones() {
-    if (rewrite.isFirst() || header.oldest() <= header.from()) {
+  private SegmentMerger ofTombstones(Rewrite.Output output) {
+    if (!output.isArchived() && (rewrite.isFirst() || rewrite.horizon() <= header.from())) {
       return new SegmentMerger(
-          sources(true, 0, header.oldest(), Long.MAX_VALUE), List.of(), (_, _) -> true);
+          tombstones(output, rewrite.horizon(), Long.MAX_VALUE), List.of(), (_, _, _, _) -> true);
     }
-    // The roles are reversed: an expired tombstone goes if its row is in this layer.
+    // The roles are reversed: a tombstone goes where its row goes, if that is in this layer.
     return new SegmentMerger(
-        sources(true, 0, 0, Long.MAX_VALUE),
-        sources(false, 0, 0, Long.MAX_VALUE),
-        (source, row) ->
-            source.fields().number(SegmentFields.values(0)).get(row) <= header.oldest());
+        tombstones(output, 0, Long.MAX_VALUE),
+        sources(inputsOf(false, output), 0, 0, Long.MAX_VALUE),
+        (tombstones, tombstone, rows, row) ->
+            rewrite.takes(
+                output,
+                rows == null ? Rewrite.ABSENT : version(rows, 0, row),
+                version(tombstones, 0, tombstone)));
   }
 
-  private List<Input> inputsOf(boolean tombstones) {
+  private static long version(SegmentMerger.Source source, int column, int row) {
+    return source.fields().number(SegmentFields.values(column)).get(row);
+  }
+
+  private List<SegmentMerger.Source> tombstones(Rewrite.Output output, long after, long newest) {
+    return sources(inputsOf(true, output), 0, after, newest);
+  }
+
+  /** Returns the inputs of one kind that matter to an output. What is archived stays so. */
+  private List<Input> inputsOf(boolean tombstones, Rewrite.Output output) {
     return inputs.stream()
         .filter(input -> input.piece.part().tombstones() == tombstones && input.file.rows() > 0)
+        .filter(input -> output.isArchived() || !input.piece.isArchived())
         .toList();
   }
 
   /** What came in (after, newest], with so many of its columns and then the version. */
-  private List<SegmentMerger.Source> sources(
-      boolean tombstones, int columns, long after, long newest) {
+  private static List<SegmentMerger.Source> sources(
+      List<Input> inputs, int columns, long after, long newest) {
     List<SegmentMerger.Source> sources = new ArrayList<>();
-    for (Input input : inputsOf(tombstones)) {
+    for (Input input : inputs) {
       Numbers versions = input.versions();
       if (versions.least() <= newest && versions.greatest() > after) {
         IntPredicate takes =

@@ -13,13 +13,16 @@ import org.geoquilt.geometry.KeyRanges;
  * @param unsound for each storage that has any, the keys at which a layer has lost a file
  * @param usedParts the parts of loads that its layers have rows in
  * @param horizons for each storage, the horizon of its last checkpoint
+ * @param shortOfSpace whether its disk is so full that history should give way
  */
 public record LayerReport(
     Map<Long, List<Layer>> synced,
     Map<Long, KeyRanges> unsound,
     Set<Long> usedParts,
-    Map<Long, Long> horizons) {
-  public static final LayerReport NONE = new LayerReport(Map.of(), Map.of(), Set.of(), Map.of());
+    Map<Long, VersionHorizon> horizons,
+    boolean shortOfSpace) {
+  public static final LayerReport NONE =
+      new LayerReport(Map.of(), Map.of(), Set.of(), Map.of(), false);
 
   public LayerReport {
     synced = Map.copyOf(synced);

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -311,7 +312,27 @@ public final class LayerStore {
 
   /** Gives up a storage's other keys, if the order is still good at the moment when they go. */
   public void keepOnly(long storage, KeyRanges kept, BooleanSupplier stillGood) {
-    shrink(storage, layer -> Optional.of(layer.within(kept)), stillGood);
+    shrink(storage, layer -> Stream.of(layer.within(kept)), stillGood);
+  }
+
+  /**
+   * Cuts in two the layers that span a truncation. History keeps the truncated rows, and the later
+   * ones can now be rewritten without them.
+   */
+  void splitAtFloor(ChangeLog log) {
+    long floor = log.floor();
+    Predicate<Layer> spans =
+        layer ->
+            layer.from() < floor && floor < layer.through() && layer.header().oldest() <= floor;
+    if (set.table(log.storage()).synced.stream().anyMatch(spans)) {
+      shrink(
+          log.storage(),
+          layer ->
+              spans.test(layer)
+                  ? Stream.of(layer.cut(floor, layer.through()), layer.cut(0, floor))
+                  : Stream.of(layer),
+          () -> true);
+    }
   }
 
   /** Gives up changes that no snapshot reads any more, as after a DROP or a TRUNCATE. */
@@ -321,21 +342,19 @@ public final class LayerStore {
         span.storage(),
         layer -> {
           if (layer.from() < span.from()) {
-            return Optional.of(layer);
+            return Stream.of(layer);
           }
           return layer.through() <= span.through()
-              ? Optional.empty()
-              : Optional.of(layer.cut(span.through(), layer.through()));
+              ? Stream.empty()
+              : Stream.of(layer.cut(span.through(), layer.through()));
         },
         stillGood);
   }
 
   private void shrink(
-      long storage, Function<Layer, Optional<Layer>> rest, BooleanSupplier stillGood) {
+      long storage, Function<Layer, Stream<Layer>> rest, BooleanSupplier stillGood) {
     UnaryOperator<List<Layer>> shrunk =
-        layers ->
-            set.withoutCovered(
-                layers.stream().flatMap(layer -> rest.apply(layer).stream()).toList());
+        layers -> set.withoutCovered(layers.stream().flatMap(rest).toList());
     saving.lock();
     try {
       TableLayers table = set.table(storage);

@@ -50,7 +50,7 @@ record MergePolicy(
   private static final Duration COPYING = Duration.ofSeconds(10);
 
   /** Keeps a segment's row numbers inside an int. */
-  private static final long MOST_ROWS = 1 << 29;
+  static final long MOST_ROWS = 1 << 29;
 
   /** Tombstones are applied when they name this share of the table's rows. */
   private static final double MOST_DELETED = 0.1;
@@ -84,7 +84,7 @@ record MergePolicy(
     static Tally of(List<Layer> band, Function<Piece, LayerFiles.Size> sizes) {
       Tally tally = NONE;
       List<KeyRanges> ofShapes = new ArrayList<>();
-      for (Piece piece : Layer.joining(band).pieces()) {
+      for (Piece piece : Layer.joining(band).unarchived()) {
         LayerFiles.Size size = sizes.apply(piece);
         boolean tombstones = piece.part().tombstones();
         boolean splits = false;
@@ -160,7 +160,7 @@ record MergePolicy(
     long rows = 0;
     long expired = 0;
     for (Layer slice : slices) {
-      for (Piece piece : slice.pieces()) {
+      for (Piece piece : slice.unarchived()) {
         LayerFiles.Size size = sizes.apply(piece);
         long taken = size.rows() - size.surplusRows();
         rows += piece.part().tombstones() ? 0 : taken;

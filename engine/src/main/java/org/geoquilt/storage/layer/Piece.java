@@ -9,13 +9,24 @@ import org.geoquilt.storage.PartRef;
  *
  * @param version the version at which all of them came to the table, or {@link #OWN_VERSIONS}
  * @param after of a merged part, only rows whose stored version is in (after, newest] are taken
+ * @param deletedBy 0, unless the piece is {@linkplain #isArchived archived}. All its rows were then
+ *     deleted at or before this version
  */
-public record Piece(PartRef part, long version, long after, long newest) {
+public record Piece(PartRef part, long version, long after, long newest, long deletedBy) {
   /** Says that each row has its version in the part's last column. */
   public static final long OWN_VERSIONS = 0;
 
   public static Piece whole(PartRef part, long version) {
-    return new Piece(part, version, 0, Long.MAX_VALUE);
+    return new Piece(part, version, 0, Long.MAX_VALUE, 0);
+  }
+
+  /**
+   * Whether it is kept only for history. A layer's archived tombstones name exactly its archived
+   * rows with the same {@link #deletedBy}, so a read of that version or a later one leaves out
+   * both.
+   */
+  public boolean isArchived() {
+    return deletedBy > 0;
   }
 
   /** Whether some stored versions may be left out. */
@@ -33,19 +44,31 @@ public record Piece(PartRef part, long version, long after, long newest) {
 
   Piece at(KeyRanges keys) {
     return new Piece(
-        new PartRef(part.id(), part.nonce(), part.tombstones(), keys), version, after, newest);
+        new PartRef(part.id(), part.nonce(), part.tombstones(), keys),
+        version,
+        after,
+        newest,
+        deletedBy);
   }
 
   /** The same rows, as those of a table that they were attached to at this version. */
   Piece attachedAt(long other) {
-    return new Piece(part, other, after, newest);
+    return new Piece(part, other, after, newest, deletedBy);
   }
 
-  /** Only the rows that came to the table in (from, through], if there may be any. */
+  /**
+   * Only the rows that came to the table in (from, through], if there may be any. A cut through an
+   * archived piece may part rows from their tombstones, so it makes an ordinary piece.
+   */
   Optional<Piece> cut(long from, long through) {
     if (version != OWN_VERSIONS) {
       return from < version && version <= through ? Optional.of(this) : Optional.empty();
+    } else if (isArchived() && deletedBy <= from) {
+      return Optional.empty();
+    } else if (isArchived() && from == 0 && deletedBy <= through) {
+      return Optional.of(this);
     }
-    return Optional.of(new Piece(part, version, Math.max(after, from), Math.min(newest, through)));
+    return Optional.of(
+        new Piece(part, version, Math.max(after, from), Math.min(newest, through), 0));
   }
 }

@@ -36,7 +36,7 @@ final class ManifestFiles {
   /** "GQLM". */
   private static final int MAGIC = 0x47514c4d;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int FRAME_BYTES = 4 * Integer.BYTES;
   private static final int SECTOR_BYTES = 4096;
 
@@ -99,10 +99,11 @@ final class ManifestFiles {
       }
       ByteBuffer frame = ByteBuffer.wrap(bytes);
       if (frame.getInt(size - Integer.BYTES) == checksum(bytes) && frame.getInt() == MAGIC) {
-        checkState(frame.getInt() == VERSION, "a later release wrote %s", path);
+        int version = frame.getInt();
+        checkState(version <= VERSION, "a later release wrote %s", path);
         byte[] content = new byte[frame.getInt()];
         frame.get(content);
-        copies.add(LayerManifest.decode(content));
+        copies.add(LayerManifest.decode(content, version));
       }
     }
     return copies;

@@ -137,8 +137,8 @@ final class SegmentLayerFiles implements LayerFiles {
   }
 
   @Override
-  public List<PartRef> rewrite(Rewrite rewrite, boolean inMemory, Runnable pause) {
-    List<PartRef> written = new ArrayList<>();
+  public List<Piece> rewrite(Rewrite rewrite, boolean inMemory, Runnable pause) {
+    List<Piece> written = new ArrayList<>();
     try (SegmentRefs refs = store.newRefs()) {
       LayerMerger merger =
           refs.merger(rewrite)
@@ -149,33 +149,28 @@ final class SegmentLayerFiles implements LayerFiles {
       if (!inMemory) {
         requireRoom(rewrite.layer());
       }
-      for (boolean tombstones : merger.kinds()) {
-        PartRef part =
-            new PartRef(
-                newPart(rewrite.storage(), tombstones),
-                rewrite.storage(),
-                tombstones,
-                rewrite.layer().keys());
-        SegmentStore.Content content = out -> merger.write(tombstones, part.id(), out, pause);
-        written.add(part);
+      for (Rewrite.Output output : merger.outputs()) {
+        long part = newPart(rewrite.storage(), output.hasTombstones());
+        SegmentStore.Content content = out -> merger.write(output, part, out, pause);
+        written.add(rewrite.pieceOf(output, part));
         if (inMemory) {
           addInMemory(content);
         } else {
-          store.add(part.id(), content);
+          store.add(part, content);
         }
-        List<SegmentFile> files = refs.files(part.id());
+        List<SegmentFile> files = refs.files(part);
         if (files.isEmpty()) {
           throw new SqlException(SqlState.DATA_CORRUPTED, "a merged segment was damaged at once");
         } else if (files.getFirst().rows() == 0) {
-          delete(written.removeLast().id());
-        } else if (!tombstones && (!inMemory || files.getFirst().onlyPoints())) {
+          delete(written.removeLast().part().id());
+        } else if (output == Rewrite.Output.ROWS && (!inMemory || files.getFirst().onlyPoints())) {
           // The indexes of points are carried over cheaply, so that pays even for a short life.
           listener.merged(rewrite.storage(), merger.sourcesOfRows(), files.getFirst(), pause);
         }
       }
       return written;
     } catch (RuntimeException | Error e) {
-      written.forEach(part -> delete(part.id()));
+      written.forEach(piece -> delete(piece.part().id()));
       throw e;
     }
   }
@@ -195,6 +190,11 @@ final class SegmentLayerFiles implements LayerFiles {
   @Override
   public boolean hasRoomInMemory() {
     return bytesInMemory.get() < MOST_BYTES_IN_MEMORY;
+  }
+
+  @Override
+  public boolean isShortOfSpace() {
+    return store.disk().isShortOfSpace(directory.scratch().path(), store.bytes());
   }
 
   /** A merge that filled the disk before it failed would make loads fail too. */

@@ -37,23 +37,24 @@ public final class SegmentMerger {
   public record Source(
       SegmentFile file, KeyRanges keys, SegmentFields fields, IntPredicate takes) {}
 
-  /** Says whether a tombstone may remove a row of one of the sources. */
-  public interface Removable {
-    boolean test(Source source, int row);
+  /** Chooses the rows to write. */
+  public interface Selection {
+    /** The tombstone's source is null if none names the row. */
+    boolean keeps(Source source, int row, Source ofTombstone, int tombstone);
   }
 
   private final List<Source> sources;
   private final PresentRows[] cursors;
   private final int firstTombstones;
-  private final Removable removable;
+  private final Selection selection;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
 
   /** A merge that can be written once. The tombstones may be any segments that name rows by id. */
-  public SegmentMerger(List<Source> rows, List<Source> tombstones, Removable removable) {
+  public SegmentMerger(List<Source> rows, List<Source> tombstones, Selection selection) {
     sources = Stream.concat(rows.stream(), tombstones.stream()).toList();
     firstTombstones = rows.size();
-    this.removable = removable;
+    this.selection = selection;
     cursors =
         sources.stream()
             .map(source -> new PresentRows(source.file(), source.keys()))
@@ -98,7 +99,7 @@ public final class SegmentMerger {
     new SegmentMerger(
             whole(filled, coverage, change),
             whole(tombstones, coverage, UnaryOperator.identity()),
-            (_, _) -> true)
+            (_, _, ofTombstone, _) -> ofTombstone == null)
         .write(part, schema, coverage, scratch, out, pause);
   }
 
@@ -120,37 +121,40 @@ public final class SegmentMerger {
       throws IOException {
     try (ScratchFile file = new ScratchFile(scratch);
         Arena arena = Arena.ofConfined()) {
-      RowReferences selection = select(new SpillStream(file), arena, pause);
-      SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
+      RowReferences rows = select(new SpillStream(file), arena, pause);
+      SegmentWriter.write(part, schema, coverage, rows, new BlockOutput(out, pause));
     }
   }
 
   private RowReferences select(SpillStream order, Arena arena, Runnable pause) {
     int selected = 0;
-    while (!queue.isEmpty()) {
+    for (long seen = 1; !queue.isEmpty(); seen++) {
       int source = queue.firstInt();
       PresentRows cursor = cursors[source];
       long rowId = cursor.rowId();
       int row = cursor.row();
       long entry = RowReferences.entry(source, row);
       advanceFirst();
-      boolean deleted = source >= firstTombstones;
+      Source ofTombstone = null;
+      int tombstone = 0;
       while (!queue.isEmpty() && cursors[queue.firstInt()].rowId() == rowId) {
         if (queue.firstInt() < firstTombstones) {
           entry = joinCopy(entry, queue.firstInt(), selected);
         } else {
-          deleted = deleted || removable.test(sources.get(source), row);
+          ofTombstone = sources.get(queue.firstInt());
+          tombstone = cursors[queue.firstInt()].row();
         }
         advanceFirst();
       }
-      if (deleted) {
+      if (source >= firstTombstones
+          || !selection.keeps(sources.get(source), row, ofTombstone, tombstone)) {
         otherCopies.remove(selected);
       } else {
         order.writeLong(entry);
         selected = Math.incrementExact(selected);
-        if (selected % Numbers.CHUNK == 0) {
-          pause.run();
-        }
+      }
+      if (seen % Numbers.CHUNK == 0) {
+        pause.run();
       }
     }
     order.finish();

@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
@@ -48,6 +50,54 @@ class LayersTest {
       try (ThreeStores stores = new ThreeStores(seed, false)) {
         assertThat(stores.run()).isPositive();
       }
+    }
+  }
+
+  @Test
+  void testHistoryAndNamedVersionsStayReadable() throws IOException {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      try (ThreeStores stores = new ThreeStores(seed, seed % 4 == 0)) {
+        stores.oldest = stores.horizon;
+        assertThat(stores.run()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void testThePresentDoesNotReadHistoryWhoseFilesStayFewAndExpire() throws IOException {
+    try (ThreeStores stores = new ThreeStores(1, false)) {
+      stores.oldest = stores.horizon;
+      for (int load = 0; load < 150; load++) {
+        stores.load();
+        stores.horizon = stores.history.latest();
+        stores.mergeFully();
+      }
+      try (SegmentRefs refs = stores.first().newRefs()) {
+        TableSegments view = refs.view(stores.horizon.log());
+        assertThat(view.tombstones()).isEmpty();
+        assertThat(view.rows()).hasSize(1);
+        stores.horizon.rows().check(view.rows().getFirst().segment());
+      }
+      stores.history.states().forEach(state -> stores.check(stores.first(), state));
+      assertThat(TestLayers.segmentFiles(stores.path(0))).hasSizeBetween(3, 21);
+
+      TableHistory.State named = stores.history.states().get(20);
+      stores.named.add(named.log().version());
+      stores.oldest = stores.horizon;
+      stores.mergeFully();
+      assertThat(stores.check(stores.first(), named)).isPositive();
+      Set<Long> needed = new HashSet<>(Longs.asList(named.rows().ids()));
+      needed.addAll(Longs.asList(stores.horizon.rows().ids()));
+      try (SegmentRefs refs = stores.first().newRefs()) {
+        assertThat(
+                refs.all().stream()
+                    .flatMap(file -> IntStream.range(0, file.rows()).mapToObj(file::rowId)))
+            .isSubsetOf(needed);
+      }
+
+      stores.named.clear();
+      stores.mergeFully();
+      assertThat(TestLayers.segmentFiles(stores.path(0))).hasSize(1);
     }
   }
 
@@ -153,6 +203,11 @@ class LayersTest {
     private final List<SegmentStore> stores = new ArrayList<>();
     private TableHistory.State horizon;
 
+    /** Where the table's history begins, or null if it keeps none. */
+    private TableHistory.State oldest;
+
+    private final List<Long> named = new ArrayList<>();
+
     ThreeStores(int seed, boolean hasFaults) {
       this.seed = seed;
       this.hasFaults = hasFaults;
@@ -221,6 +276,7 @@ class LayersTest {
         default -> {
           history.goBack(random.nextInt(4));
           horizon = horizon.version() > history.latest().version() ? history.latest() : horizon;
+          oldest = oldest == null ? null : firstKept();
           load();
         }
       }
@@ -242,8 +298,19 @@ class LayersTest {
       store
           .compactor()
           .checkpoint(
-              new TableCheckpoint(history.latest().log().abridged(), horizon.log().version()),
+              new TableCheckpoint(
+                  history.latest().log().abridged(),
+                  new VersionHorizon(horizon.log().version(), firstKept().log().version(), named)),
               keys);
+    }
+
+    private TableHistory.State firstKept() {
+      return oldest == null || oldest.version() > horizon.version() ? horizon : oldest;
+    }
+
+    void mergeFully() {
+      checkpoint(first(), KeyRanges.ALL);
+      first().compactor().mergeLoaded(TableHistory.STORAGE, () -> {});
     }
 
     /** Fills the taker's gaps, or copies an interval that overlaps its layers in any way. */
@@ -255,15 +322,33 @@ class LayersTest {
           from < through
               ? List.of(new LayerMap.Gap(any(shards), from, through))
               : taker.layers().gaps(log, any(shards));
+      // A worker looks for its gaps before it copies, and so learns of a forced recovery.
+      taker.layers().learn(log);
       gaps.forEach(gap -> TestLayers.copy(giver, taker, log, gap));
     }
 
     private void raiseHorizon(SegmentStore store) {
       TableHistory.State state = any(history.states());
       horizon = state.version() > horizon.version() ? state : horizon;
-      store
-          .layers()
-          .drop(new VersionSpan(TableHistory.STORAGE, 0, horizon.log().floor()), () -> true);
+      if (oldest == null) {
+        store
+            .layers()
+            .drop(new VersionSpan(TableHistory.STORAGE, 0, horizon.log().floor()), () -> true);
+      } else {
+        expireSomeHistory();
+      }
+    }
+
+    private void expireSomeHistory() {
+      horizon = history.latest();
+      if (!named.isEmpty() && random.nextInt(4) == 0) {
+        named.remove(any(named));
+      }
+      if (random.nextBoolean()) {
+        named.add(oldest.log().version());
+      }
+      TableHistory.State state = any(history.states());
+      oldest = state.version() > oldest.version() ? state : oldest;
     }
 
     private void loseFile(int number) throws IOException {
@@ -278,7 +363,9 @@ class LayersTest {
       try (SegmentRefs refs = store.newRefs()) {
         refs.catchUp(state.log().abridged(), state.version());
         TableSegments view = refs.view(state.log().abridged());
-        if (!hasFaults && state.version() >= horizon.version()) {
+        if (!hasFaults
+            && (state.version() >= firstKept().version()
+                || named.contains(state.log().version()))) {
           assertThat(view.held()).as("held, with seed %d", seed).isEqualTo(KeyRanges.ALL);
         }
         return shards.stream()

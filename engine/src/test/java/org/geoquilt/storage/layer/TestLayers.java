@@ -24,13 +24,13 @@ public final class TestLayers {
     if (rewrite == null) {
       return KeyRanges.NONE;
     }
-    List<PartRef> parts = new ArrayList<>();
+    List<Piece> parts = new ArrayList<>();
     try (SegmentRefs refs = giver.newRefs()) {
       LayerMerger merger = refs.merger(rewrite).orElseThrow();
-      for (boolean tombstones : merger.kinds()) {
-        long part = taker.newMergedPart(log.storage(), tombstones);
-        taker.add(part, out -> merger.write(tombstones, part, out, () -> {}));
-        parts.add(new PartRef(part, log.storage(), tombstones, rewrite.layer().keys()));
+      for (Rewrite.Output output : merger.outputs()) {
+        long part = taker.newMergedPart(log.storage(), output.hasTombstones());
+        taker.add(part, out -> merger.write(output, part, out, () -> {}));
+        parts.add(rewrite.pieceOf(output, part));
       }
     }
     taker.compactor().installCopy(log, rewrite.layer().storedAs(parts));

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -116,7 +117,18 @@ public final class Controller implements AutoCloseable {
     Repairer repairer =
         new Repairer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
-    controller.repeat("log trimmer", () -> controller.ifLeading(logs::step));
+    HistoryExpiry history = new HistoryExpiry(catalog, settings.history(), InstantSource.system());
+    PollInterval expiring = new PollInterval(System::nanoTime);
+    controller.repeat(
+        "log trimmer",
+        () ->
+            controller.ifLeading(
+                () -> {
+                  if (expiring.isDue(0)) {
+                    history.step(logs.takeShortage());
+                  }
+                  logs.step();
+                }));
     PollInterval trimming = new PollInterval(System::nanoTime);
     controller.repeat("trimmer", () -> controller.ifLeading(() -> trim(catalog, trimming)));
     return controller;
@@ -185,6 +197,8 @@ public final class Controller implements AutoCloseable {
   private void lead(Lease lease) {
     LOG.info("{} is the controller", name);
     try (Lease term = lease) {
+      // No load is prepared before history has begun.
+      new HistoryExpiry(catalog, settings.history(), InstantSource.system()).step(false);
       fanOut.forgetSilence();
       detector.poll();
       leading = true;

@@ -64,7 +64,11 @@ final class GarbageCollection {
           .rangesByWorker()
           .forEach((worker, keys) -> assigned.merge(worker, keys, KeyRanges::union));
     }
-    endangered = endangered(latest.layout(), latest.logsAsOf(reportedAt), reports);
+    endangered =
+        endangered(
+            latest.layout(),
+            reports.requiredLogs(latest).stream().map(log -> log.asOf(reportedAt)).toList(),
+            reports);
   }
 
   private void note(ChangeLog log) {

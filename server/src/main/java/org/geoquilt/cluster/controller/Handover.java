@@ -46,7 +46,7 @@ record Handover(Layout layout, List<ChangeLog> logs, Set<String> leaving) {
     retention
         .snapshots()
         .getLast()
-        .logs()
+        .keptLogs()
         .forEach(log -> named.add(List.of(log.storage(), log.floor())));
     return retention.eras().stream()
         .filter(era -> !staying.containsAll(era.layout().workers()))

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Snapshot;
@@ -19,6 +20,7 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Retention;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.TableCheckpoint;
+import org.geoquilt.storage.layer.VersionHorizon;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -47,6 +49,7 @@ final class LogTrimmer {
   private final PollInterval pollInterval;
   private final int shortLogParts;
   private final int patientChanges;
+  private boolean shortOfSpace;
 
   /** The version of each storage at the last steps, the latest first. */
   private final List<Map<Long, Long>> ordered = new ArrayList<>(List.of(Map.of()));
@@ -73,11 +76,14 @@ final class LogTrimmer {
   /** Does whatever is due, and does not wait for the workers' checkpoints. */
   void step() {
     if (!pollInterval.isDue(catalog.members().workers().size())
-        || catalog.latest().logs().isEmpty()) {
+        || catalog.latest().keptLogs().isEmpty()) {
       return;
     }
     ReplicaReports reports = fanOut.reports();
-    if (catalog.latest().logs().stream().anyMatch(this::isDue)) {
+    shortOfSpace =
+        reports.inventories().values().stream()
+            .anyMatch(disk -> disk.layers().shortOfSpace() && disk.bytes() > 0);
+    if (catalog.latest().keptLogs().stream().anyMatch(this::isDue)) {
       try (Lease lease = catalog.openWrite()) {
         CutoverPriority.update(catalog, lease, head -> trimmed(head, reports));
       }
@@ -85,21 +91,27 @@ final class LogTrimmer {
     order(catalog.retention(), reports);
   }
 
+  /** Whether a step since the last call has found a worker with rows short of space. */
+  boolean takeShortage() {
+    boolean found = shortOfSpace;
+    shortOfSpace = false;
+    return found;
+  }
+
   private boolean isDue(ChangeLog log) {
     long through = ordered.getFirst().getOrDefault(log.storage(), 0L);
     int parts = log.changes().stream().mapToInt(change -> change.parts().size()).sum();
     return through > log.base()
-        && (parts > shortLogParts || (through == log.version() && !log.abridged().equals(log)));
+        && (parts > shortLogParts || (through >= log.version() && !log.abridged().equals(log)));
   }
 
   private CatalogChange trimmed(Snapshot head, ReplicaReports reports) {
     List<Member> reporters = reports.reporters(catalog.members().workers());
-    Snapshot next = head;
+    Function<ChangeLog, Optional<ChangeLog>> shorten =
+        log -> isDue(log) ? shortest(head.layout(), log, reports.of(reporters)) : Optional.empty();
+    Snapshot next = head.withHistory(head.history().mapLogs(log -> shorten.apply(log).orElse(log)));
     for (Table table : head.tables()) {
-      Optional<ChangeLog> shorter =
-          Optional.of(table.log())
-              .filter(this::isDue)
-              .flatMap(log -> shortest(head.layout(), log, reports.of(reporters)));
+      Optional<ChangeLog> shorter = shorten.apply(table.log());
       if (shorter.isPresent()) {
         next = next.withTable(table.withCommitted(table.committed().withLog(shorter.get())));
       }
@@ -144,11 +156,11 @@ final class LogTrimmer {
 
   private void order(Retention retention, ReplicaReports reports) {
     Snapshot latest = retention.snapshots().getLast();
-    Map<Long, Long> horizons = retention.horizons();
+    Map<Long, VersionHorizon> horizons = retention.horizons();
     // While a bulk load has reserved the layout, merging its tables would only repeat work.
     long reserved = LayoutReservation.active(catalog).orElse(Long.MAX_VALUE);
     List<ChangeLog> logs =
-        latest.logs().stream()
+        latest.keptLogs().stream()
             .filter(log -> log.storage() < reserved || log.changes().size() > PATIENT_CHANGES)
             .toList();
     new TreeMap<>(reports.inventories())
@@ -168,13 +180,14 @@ final class LogTrimmer {
               }
             });
     ordered.addFirst(
-        logs.stream().collect(Collectors.toMap(ChangeLog::storage, ChangeLog::version)));
+        logs.stream().collect(Collectors.toMap(ChangeLog::storage, ChangeLog::version, Math::max)));
     if (ordered.size() > PATIENT_STEPS + 1) {
       ordered.removeLast();
     }
   }
 
-  private static boolean isNews(ChangeLog log, Long horizon, Inventory worker, KeyRanges keys) {
+  private static boolean isNews(
+      ChangeLog log, VersionHorizon horizon, Inventory worker, KeyRanges keys) {
     return !worker.unlayered(log, keys).isEmpty()
         || (!worker.layers().of(log.storage()).isEmpty()
             && !horizon.equals(worker.layers().horizons().get(log.storage())));

@@ -3,6 +3,8 @@ package org.geoquilt.cluster.controller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -16,6 +18,13 @@ import org.geoquilt.tiling.Tile;
 public record ReplicaReports(Map<String, Inventory> inventories) {
   public ReplicaReports {
     inventories = Map.copyOf(inventories);
+  }
+
+  /**
+   * For each tile, in order, how many of its replicas answered and hold the {@link #requiredLogs}.
+   */
+  public int[] healthyReplicas(Snapshot snapshot) {
+    return healthyReplicas(snapshot.layout(), requiredLogs(snapshot));
   }
 
   /**
@@ -33,6 +42,23 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
       }
     }
     return healthy;
+  }
+
+  /**
+   * Returns the logs that a replica must hold to be healthy. Those of history count only at the
+   * keys that some worker can supply. So a lost table that has been dropped holds up no move.
+   */
+  public List<ChangeLog> requiredLogs(Snapshot snapshot) {
+    return Stream.concat(
+            snapshot.logs().stream(), snapshot.history().logs().stream().map(this::whereHeld))
+        .toList();
+  }
+
+  private ChangeLog whereHeld(ChangeLog log) {
+    return log.within(
+        inventories.values().stream()
+            .map(inventory -> inventory.held(log))
+            .reduce(KeyRanges.NONE, KeyRanges::union));
   }
 
   /** The keys at which a worker holds a log's rows. */

@@ -77,12 +77,12 @@ final class TileMover {
       fill(
           repaired,
           before.version(),
-          before.logs(),
+          before.keptLogs(),
           rate.equals(CopyRate.UNLIMITED) ? rate : CopyRate.REBUILD);
       catchUp(repaired);
     }
     Snapshot start = begin(target);
-    List<ChangeLog> logs = new ArrayList<>(start.logs());
+    List<ChangeLog> logs = new ArrayList<>(start.keptLogs());
     logs.addAll(handover(target).logs());
     // A tile's only copy is one fault from loss.
     boolean endangered = current.tiles().stream().anyMatch(tile -> tile.replicas().size() == 1);
@@ -99,7 +99,7 @@ final class TileMover {
   boolean complete(CopyRate rate) {
     Snapshot latest = catalog.latest();
     Handover handover = handover(latest.layout());
-    fill(latest.layout(), latest.version(), latest.logs(), CopyRate.UNLIMITED);
+    fill(latest.layout(), latest.version(), latest.keptLogs(), CopyRate.UNLIMITED);
     return handover.logs().isEmpty()
         || handover.isDone(fill(latest.layout(), latest.version(), handover.logs(), rate));
   }
@@ -113,7 +113,7 @@ final class TileMover {
         term,
         base -> {
           Layout layout =
-              base.logs().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
+              base.keptLogs().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
           return new CatalogChange(base.withVersion(base.version() + 1).withLayout(layout));
         });
   }
@@ -129,10 +129,12 @@ final class TileMover {
   private boolean catchUp(Layout target) {
     for (int round = 1; ; round++) {
       Snapshot copied = catalog.latest();
-      ReplicaReports reports = fill(target, copied.version(), copied.logs(), CopyRate.UNLIMITED);
+      ReplicaReports reports =
+          fill(target, copied.version(), copied.keptLogs(), CopyRate.UNLIMITED);
       Snapshot committed =
           CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports));
-      Layout ready = Cutover.towards(committed.layout(), target, copied.logs(), reports);
+      Layout ready =
+          Cutover.towards(committed.layout(), target, reports.requiredLogs(copied), reports);
       if (ready.equals(committed.layout())) {
         return ready.equals(target);
       }
@@ -150,7 +152,7 @@ final class TileMover {
     Map<String, Long> incarnations = incarnations(catalog.members().workers());
     Snapshot joined =
         CutoverPriority.update(catalog, term, base -> new CatalogChange(base.withLayout(shared)));
-    ReplicaReports reports = fill(next, joined.version(), joined.logs(), CopyRate.UNLIMITED);
+    ReplicaReports reports = fill(next, joined.version(), joined.keptLogs(), CopyRate.UNLIMITED);
     Function<Snapshot, CatalogChange> decide =
         base -> {
           // A quorum of the new replicas has synced each later change. That holds only while no
@@ -159,7 +161,8 @@ final class TileMover {
           List<Member> workers = catalog.members().workers();
           boolean noneRestarted =
               incarnations(workers).entrySet().containsAll(incarnations.entrySet());
-          List<ChangeLog> logs = noneRestarted ? logsToProve(base, joined.version()) : base.logs();
+          List<ChangeLog> all = reports.requiredLogs(base);
+          List<ChangeLog> logs = noneRestarted ? logsToProve(all, joined.version()) : all;
           Layout safe = Cutover.towards(before, next, logs, reports.of(reports.reporters(workers)));
           return new CatalogChange(base.withLayout(safe), workers);
         };
@@ -171,11 +174,8 @@ final class TileMover {
   }
 
   /** An append writes nothing, so its rows must have been copied like the older ones. */
-  private static List<ChangeLog> logsToProve(Snapshot head, long sharedAt) {
-    return head.logs().stream()
-        .flatMap(ChangeLog::withAttached)
-        .map(log -> log.asOf(sharedAt))
-        .toList();
+  private static List<ChangeLog> logsToProve(List<ChangeLog> logs, long sharedAt) {
+    return logs.stream().flatMap(ChangeLog::withAttached).map(log -> log.asOf(sharedAt)).toList();
   }
 
   /** Ends a cutover that a failure, or another controller, has left half done. */
@@ -237,7 +237,9 @@ final class TileMover {
   private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports) {
     List<Member> reporters = reports.reporters(catalog.members().workers());
     return new CatalogChange(
-        base.withLayout(Cutover.towards(base.layout(), target, base.logs(), reports.of(reporters))),
+        base.withLayout(
+            Cutover.towards(
+                base.layout(), target, reports.requiredLogs(base), reports.of(reporters))),
         reporters);
   }
 }

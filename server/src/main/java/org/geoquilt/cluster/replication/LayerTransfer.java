@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.replication;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +37,7 @@ final class LayerTransfer {
         Rewrite rewrite = store.layers().filling(share.log(), share.gap()).orElse(null);
         Optional<LayerMerger> merger = rewrite == null ? Optional.empty() : refs.merger(rewrite);
         if (merger.isPresent()) {
-          send(rewrite.layer(), merger.get(), share, call);
+          send(rewrite, merger.get(), share, call);
           return;
         }
       }
@@ -45,31 +47,28 @@ final class LayerTransfer {
   }
 
   private static void send(
-      Layer layer,
+      Rewrite rewrite,
       LayerMerger merger,
       SegmentProtocol.LayerShare share,
       Consumer<SegmentProtocol.LayerChunk> call)
       throws IOException {
-    List<PartRef> parts =
-        merger.kinds().stream()
-            .map(
-                tombstones ->
-                    new PartRef(
-                        tombstones ? share.tombstonesPart() : share.rowsPart(),
-                        share.log().storage(),
-                        tombstones,
-                        layer.keys()))
-            .toList();
-    call.accept(new SegmentProtocol.LayerChunk(Optional.of(layer.storedAs(parts)), new byte[0]));
-    for (PartRef part : parts) {
+    List<Rewrite.Output> outputs = merger.outputs();
+    Layer layer =
+        rewrite
+            .layer()
+            .storedAs(
+                Lists.transform(
+                    outputs, output -> rewrite.pieceOf(output, share.parts().get(output))));
+    call.accept(new SegmentProtocol.LayerChunk(Optional.of(layer), new byte[0]));
+    for (Rewrite.Output output : outputs) {
+      long part = share.parts().get(output);
       Consumer<SegmentProtocol.Chunk> send =
           chunk -> {
             if (chunk.bytes().length > 0) {
               call.accept(new SegmentProtocol.LayerChunk(Optional.empty(), chunk.bytes()));
             }
           };
-      merger.write(
-          part.tombstones(), part.id(), SegmentProtocol.sending(part.id(), send), () -> {});
+      merger.write(output, part, SegmentProtocol.sending(part, send), () -> {});
       call.accept(new SegmentProtocol.LayerChunk(Optional.empty(), new byte[0]));
     }
   }
@@ -79,8 +78,9 @@ final class LayerTransfer {
     return new SegmentProtocol.LayerShare(
         log,
         gap,
-        store.newMergedPart(log.storage(), false),
-        store.newMergedPart(log.storage(), true));
+        Maps.toMap(
+            List.of(Rewrite.Output.values()),
+            output -> store.newMergedPart(log.storage(), output.hasTombstones())));
   }
 
   /** The taker's end: installs the layer that the chunks bring, and returns its keys. */

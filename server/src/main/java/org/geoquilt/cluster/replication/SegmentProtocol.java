@@ -17,6 +17,7 @@ import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Layer;
 import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.Rewrite;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.Spool;
@@ -37,7 +38,7 @@ public final class SegmentProtocol {
   record Share(long part, KeyRanges ranges) {}
 
   /** Asks for a layer that fills a gap, in segments of these parts. */
-  record LayerShare(ChangeLog log, LayerMap.Gap gap, long rowsPart, long tombstonesPart) {}
+  record LayerShare(ChangeLog log, LayerMap.Gap gap, Map<Rewrite.Output, Long> parts) {}
 
   /**
    * The first has the layer. Then come the bytes of each of its parts, and an empty one after each.

@@ -115,6 +115,7 @@ public final class CoordinatorCommand extends NodeCommand {
             number,
             Optional.ofNullable(coordinators),
             Duration.ofSeconds(repairAfter),
+            HistoryVariable.read(),
             forceRecover,
             passwordFile != null || number == 1
                 ? Optional.of(this::firstPassword)

@@ -9,8 +9,11 @@ import org.geoquilt.sql.statement.Statement;
 
 /** Which role each statement needs, whatever protocol it came by. */
 public final class RequiredRoles {
+  /** A table's owner may call it, as that role may alter the table. */
+  private static final String RESTORE_TABLE = "system.restore_table";
+
   private static final Set<String> PROCEDURES_OF_LOADS =
-      Set.of("system.expect", "system.reserve", "system.append");
+      Set.of(RESTORE_TABLE, "system.expect", "system.reserve", "system.append");
 
   private RequiredRoles() {}
 
@@ -20,7 +23,8 @@ public final class RequiredRoles {
         .filter(
             role ->
                 role == Role.ADMINISTRATOR
-                    || statement instanceof Statement.Call
+                    || (statement instanceof Statement.Call call
+                        && !call.procedure().equals(RESTORE_TABLE))
                     || statement instanceof Statement.CreateSchema);
   }
 

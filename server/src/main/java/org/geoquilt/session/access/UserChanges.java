@@ -33,6 +33,7 @@ public final class UserChanges {
   private final UserStore users;
   private final AccessControl access;
   private final List<UnaryOperator<Accounts>> changes = new ArrayList<>();
+  private final List<String> created = new ArrayList<>();
   private boolean needsAdministrator;
 
   /** With the changes so far, so that a statement that cannot succeed fails by itself. */
@@ -48,10 +49,12 @@ public final class UserChanges {
   /** Returns what takes back all later changes. */
   public Runnable savepoint() {
     int count = changes.size();
+    int createdCount = created.size();
     Accounts earlier = pending;
     boolean needed = needsAdministrator;
     return () -> {
       changes.subList(count, changes.size()).clear();
+      created.subList(createdCount, created.size()).clear();
       pending = earlier;
       needsAdministrator = needed;
     };
@@ -145,6 +148,7 @@ public final class UserChanges {
     String name = access.resolve(define.name());
     if (define.isNew()) {
       note(all -> all.create(name));
+      created.add(name);
       checkNothingNames(
           List.of(name),
           "role \"%s\" cannot be created because some objects still name a dropped one");
@@ -232,6 +236,7 @@ public final class UserChanges {
 
   /** The author's right is checked on the very accounts that are replaced. */
   public void commit() {
+    created.forEach(access::forgetPastRightsOf);
     users.update(
         access.name(),
         access.role(),

@@ -45,8 +45,12 @@ record ColumnSequences(StatementContext context, RelationNames names, Load load)
 
   /** The clauses that give the identities of a table's copy the same options. */
   Map<String, SequenceClauses> identitiesLike(Table model) {
+    return identitiesOf(model, namespace());
+  }
+
+  static Map<String, SequenceClauses> identitiesOf(Table model, Namespace namespace) {
     Map<String, SequenceClauses> clauses = new HashMap<>();
-    for (Sequence owned : namespace().sequencesOwnedBy(model.oid())) {
+    for (Sequence owned : namespace.sequencesOwnedBy(model.oid())) {
       if (owned.isOfIdentityColumn()) {
         clauses.put(
             ownerOf(owned, model).orElseThrow().name(), SequenceClauses.copying(owned.options()));

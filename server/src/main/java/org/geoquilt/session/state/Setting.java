@@ -64,6 +64,13 @@ public record Setting(
    */
   public static final String RESULT_SHARD = "geoquilt.result_shard";
 
+  /**
+   * A version, a time or a snapshot's name: queries read the tables as they were then. It gains no
+   * speed. Off by default because most writes are refused meanwhile. Set it to read the past. See
+   * journal/history.md.
+   */
+  public static final String AS_OF = "geoquilt.as_of";
+
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
   public static final String USER = "session_authorization";
@@ -97,6 +104,7 @@ public record Setting(
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
+              free(AS_OF, "", "(?s).{0,200}"),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free(LOAD_DIGEST, "", "(?s).{0,200}"),
               free(RESULT_SHARD, "", "|[1-9]\\d{0,3}/[1-9]\\d{0,3}"),
@@ -220,6 +228,7 @@ public record Setting(
   /** As PostgreSQL shows it. */
   private String canonical(String value) {
     return switch (name) {
+      case AS_OF -> AsOf.canonical(value);
       case "default_" + READ_ONLY -> isOn(value) ? "on" : "off";
       case "default_" + ISOLATION, "client_min_messages" -> key(value);
       default -> isDuration(name) ? inLargestUnit(value) : value;

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.ObjectClass;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Role;
@@ -47,6 +48,7 @@ import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.system.AuditView;
 import org.geoquilt.session.system.ConfigFunctions;
+import org.geoquilt.session.system.HistoryViews;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
 import org.geoquilt.session.system.ProducersView;
@@ -111,6 +113,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   private SystemCatalog database;
   private boolean refreshing;
+
+  /**
+   * The earlier version that geoquilt.as_of asks for, and whether names mean its tables just now.
+   */
+  private final TimeTravel timeTravel;
+
   private StatementRights rights;
 
   /** Whether the queries that ran while it was planned would give any session the same rows. */
@@ -151,6 +159,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.updated = StatementKinds.updatedTable(statement).orElse(null);
     this.text = text;
     this.parameters = parameters;
+    timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
     transaction.beginStatement(statement);
     rights = rightsOf(transaction.access().role());
     transaction.access().require(rights);
@@ -197,6 +206,19 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public Snapshot snapshot() {
+    return past().map(PastSnapshot::definitions).orElseGet(this::latestDefinitions);
+  }
+
+  @Override
+  public Optional<PastSnapshot> past() {
+    return timeTravel.named();
+  }
+
+  public TimeTravel timeTravel() {
+    return timeTravel;
+  }
+
+  private Snapshot latestDefinitions() {
     Snapshot definitions = transaction.definitions();
     temporaryTables.requireNotLost(definitions);
     return definitions;
@@ -364,6 +386,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       own.add(
           new ProducersView(services.catalog().loadRecords().producers(), this::allTables).view());
       own.add(new AuditView(services.catalog().audit(), transaction.access()).view());
+      own.addAll(new HistoryViews(services.catalog().times(), this::latestDefinitions).views());
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(
@@ -406,7 +429,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   public PlannedQuery plan(Statement.Plannable statement) {
-    return Planner.plan(statement, this, parameters);
+    return timeTravel.planning(() -> Planner.plan(statement, this, parameters));
   }
 
   /** Anybody may have written the view, so it must not store what only this user may see. */
@@ -429,7 +452,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
           SqlState.INSUFFICIENT_PRIVILEGE, "query would be affected by row-level security policy");
     }
     for (long oid : rights.takeAuditedReads()) {
-      String name = names().fullName(snapshot().namespace().relation(oid).orElseThrow()).toString();
+      String name = timeTravel.fullName(oid);
       services
           .catalog()
           .audit()
@@ -442,7 +465,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
     Snapshot snapshot = NO_TABLES;
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
-      snapshot = earlier.orElseGet(transaction::contents);
+      snapshot = timeTravel.withTablesOf(plan, earlier.orElseGet(transaction::contents));
     }
     if (copying || transaction.hasWritten()) {
       noteCopies(plan);

@@ -39,7 +39,7 @@ public record AuditView(AuditLog log, AccessControl access) {
                     Strings.emptyToNull(event.detail())));
   }
 
-  private static long micros(Instant time) {
+  static long micros(Instant time) {
     return ChronoUnit.MICROS.between(Instant.EPOCH, time);
   }
 }

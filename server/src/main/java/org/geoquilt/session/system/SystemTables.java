@@ -160,8 +160,7 @@ public record SystemTables(
   private Stream<Object[]> tiles() {
     try (SnapshotPin pin = services.catalog().pin()) {
       Snapshot snapshot = pin.snapshot();
-      int[] healthy =
-          services.control().replicaReports().healthyReplicas(snapshot.layout(), snapshot.logs());
+      int[] healthy = services.control().replicaReports().healthyReplicas(snapshot);
       return IntStream.range(0, healthy.length)
           .mapToObj(at -> tile(snapshot.layout().tiles().get(at), healthy[at]));
     }

@@ -188,7 +188,8 @@ class DecisionsTest {
   private static ReplicaReports layered(String withLayer, String withPart) {
     Map<String, Inventory> inventories = new HashMap<>(reports(withPart, "").inventories());
     Layer layer = new Layer(KeyRanges.ALL, new LayerHeader(0, 2, 0), List.of());
-    LayerReport report = new LayerReport(Map.of(0L, List.of(layer)), Map.of(), Set.of(), Map.of());
+    LayerReport report =
+        new LayerReport(Map.of(0L, List.of(layer)), Map.of(), Set.of(), Map.of(), false);
     letters(withLayer)
         .forEach(
             worker -> inventories.put(worker, new Inventory(7, 1, Map.of(), Map.of(), report)));

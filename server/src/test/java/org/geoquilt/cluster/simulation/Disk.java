@@ -132,37 +132,48 @@ public final class Disk implements LayerFiles, LayerMap.Holdings {
   }
 
   /** The segments that the real merger would write. */
-  Map<PartRef, Share> merged(Rewrite rewrite) {
+  Map<Piece, Share> merged(Rewrite rewrite) {
     Layer layer = rewrite.layer();
-    Set<Long> expired =
-        ids(rowsOf(layer.pieces(), true).filter(row -> row.version() <= layer.header().oldest()));
-    if (!rewrite.isFirst()) {
-      expired.retainAll(ids(rowsOf(layer.pieces(), false)));
-    }
-    Map<PartRef, Share> merged = new LinkedHashMap<>();
-    for (boolean tombstones : List.of(false, true)) {
+    Map<Long, Long> added = versions(rowsOf(layer.pieces(), false));
+    Map<Long, Long> deleted = versions(rowsOf(layer.pieces(), true));
+    Map<Piece, Share> merged = new LinkedHashMap<>();
+    for (Rewrite.Output output : Rewrite.Output.values()) {
       Set<SimulatedRow> kept =
-          rowsOf(layer.pieces(), tombstones)
-              .filter(row -> !expired.contains(row.id()))
+          rowsOf(layer.pieces(), output.hasTombstones())
+              .filter(
+                  row ->
+                      rewrite.takes(
+                          output,
+                          added.getOrDefault(row.id(), Rewrite.ABSENT),
+                          deleted.getOrDefault(row.id(), Rewrite.ABSENT)))
               .collect(Collectors.toSet());
       if (!kept.isEmpty()) {
-        long id = MergedParts.id(rewrite.storage(), tombstones, serials.getAsInt());
-        merged.put(new PartRef(id, tombstones, layer.keys()), new Share(layer.keys(), kept));
+        long id = MergedParts.id(rewrite.storage(), output.hasTombstones(), serials.getAsInt());
+        merged.put(rewrite.pieceOf(output, id), new Share(layer.keys(), kept));
       }
     }
     return merged;
   }
 
+  private static Map<Long, Long> versions(Stream<SimulatedRow> rows) {
+    return rows.collect(Collectors.toMap(SimulatedRow::id, SimulatedRow::version, Math::min));
+  }
+
   @Override
-  public List<PartRef> rewrite(Rewrite rewrite, boolean toMemory, Runnable pause) {
-    Map<PartRef, Share> merged = merged(rewrite);
+  public boolean isShortOfSpace() {
+    return false;
+  }
+
+  @Override
+  public List<Piece> rewrite(Rewrite rewrite, boolean toMemory, Runnable pause) {
+    Map<Piece, Share> merged = merged(rewrite);
     pause.run();
     merged.forEach(
-        (part, share) -> {
+        (piece, share) -> {
           if (!toMemory) {
             atWrite.run();
           }
-          (toMemory ? inMemory : parts).put(part.id(), share);
+          (toMemory ? inMemory : parts).put(piece.part().id(), share);
         });
     return List.copyOf(merged.keySet());
   }

@@ -18,13 +18,13 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
-import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Layer;
 import org.geoquilt.storage.layer.LayerCompactor;
 import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.LayerStore;
 import org.geoquilt.storage.layer.MergedParts;
+import org.geoquilt.storage.layer.Piece;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.write.Spool;
 
@@ -152,8 +152,8 @@ public final class SimulatedWorker {
     }
   }
 
-  private void install(ChangeLog log, Layer layer, Map<PartRef, Disk.Share> parts) {
-    parts.forEach((part, share) -> store(part.id(), share));
+  private void install(ChangeLog log, Layer layer, Map<Piece, Disk.Share> parts) {
+    parts.forEach((piece, share) -> store(piece.part().id(), share));
     compactor().installCopy(log, layer.storedAs(List.copyOf(parts.keySet())));
   }
 

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The controller on a real cluster, seen through the catalog and the workers' inventories. */
 class ControllerTest {
   @TempDir Path scratch;
-  private final TestCluster cluster = new TestCluster(5);
+  private final TestCluster cluster = TestCluster.keepingHistoryFor(Duration.ZERO, 1, 5);
   private final Catalog catalog = cluster.node("coordinator-1").catalog();
   private final RpcClient client =
       new RpcClient(name -> catalog.members().named(name).map(Member::address), Optional.empty());

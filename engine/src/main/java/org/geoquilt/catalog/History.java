@@ -1,0 +1,260 @@
+package org.geoquilt.catalog;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.storage.layer.ChangeLog;
+
+/**
+ * An undo log of definitions: what the catalog must remember so that earlier versions can be read.
+ * Rows carry their own versions, so a commit that only adds and deletes rows adds nothing here. See
+ * journal/history.md.
+ *
+ * @param retention how long a version stays readable after the next one has replaced it
+ * @param oldest this version and all later ones can be read. It is {@link Long#MAX_VALUE} while the
+ *     retention is zero
+ * @param revisions in the order of their versions. Those up to {@code oldest} are kept only where a
+ *     named snapshot needs them
+ */
+public record History(
+    Duration retention, long oldest, List<Revision> revisions, List<NamedSnapshot> snapshots) {
+  public static final History NONE =
+      new History(Duration.ZERO, Long.MAX_VALUE, List.of(), List.of());
+
+  private static final int MAX_SNAPSHOTS = 100;
+
+  /** History gives way where it has more revisions than this, since every node holds them. */
+  private static final int MOST_REVISIONS = 20_000;
+
+  /** Or more dropped and truncated tables with rows, each of which has files on the workers. */
+  private static final int MOST_RETIRED_TABLES = 1000;
+
+  public History {
+    revisions = List.copyOf(revisions);
+    snapshots = List.copyOf(snapshots);
+  }
+
+  /** Returns the history after the commit of this version has made one namespace from the other. */
+  public History recording(long version, Namespace before, Namespace after) {
+    if (retention.isZero() && snapshots.isEmpty()) {
+      return this;
+    }
+    List<Namespace.Change> changes = after.changesSince(before);
+    List<Revision> added =
+        changes.stream()
+            .filter(
+                change -> !isTemporary(change.subject(), change.after() == null ? before : after))
+            .flatMap(change -> Revision.of(version, change).stream())
+            .toList();
+    if (added.isEmpty()) {
+      return this;
+    }
+    // The rows of an appended staging table live on in its target. They are not kept twice.
+    Set<Long> appended = appendedStorages(changes);
+    return withRevisions(
+        Stream.concat(
+                revisions.stream(),
+                added.stream()
+                    .map(
+                        revision ->
+                            revision
+                                    .retired()
+                                    .filter(table -> appended.contains(table.id()))
+                                    .isPresent()
+                                ? revision.withoutRows()
+                                : revision))
+            .toList());
+  }
+
+  static boolean isTemporary(CatalogObject object, Namespace namespace) {
+    return object instanceof Relation relation
+        ? namespace.isTemporary(relation)
+        : ((Schema) object).isTemporary();
+  }
+
+  private static Set<Long> appendedStorages(List<Namespace.Change> changes) {
+    return changes.stream()
+        .flatMap(
+            change ->
+                change.after() instanceof Table table
+                    ? table.log().changes().stream()
+                    : Stream.empty())
+        .flatMap(change -> change.attached().stream())
+        .map(ChangeLog::storage)
+        .collect(Collectors.toSet());
+  }
+
+  private History withRevisions(List<Revision> others) {
+    return new History(retention, oldest, others, snapshots);
+  }
+
+  /** The dropped, truncated and rewritten tables whose rows are kept, as they were at their end. */
+  public List<Table> retiredTables() {
+    return revisions.stream()
+        .filter(Revision::keepsRows)
+        .map(revision -> revision.retired().orElseThrow())
+        .toList();
+  }
+
+  /** The logs of those that have any rows or tombstones. */
+  public List<ChangeLog> logs() {
+    return retiredTables().stream().map(Table::log).filter(log -> !log.isEmpty()).toList();
+  }
+
+  /** Replaces each of the retired tables' logs by one that names the same rows. */
+  public History mapLogs(UnaryOperator<ChangeLog> change) {
+    return withRevisions(
+        revisions.stream()
+            .map(
+                revision ->
+                    revision
+                        .retired()
+                        .map(
+                            table ->
+                                revision.with(
+                                    table.withCommitted(
+                                        table.committed().withLog(change.apply(table.log()))),
+                                    true))
+                        .orElse(revision))
+            .toList());
+  }
+
+  /** Whether an earlier version than the latest can be read. */
+  public boolean keeps(long version) {
+    return version >= oldest || snapshots.stream().anyMatch(named -> named.version() == version);
+  }
+
+  /** Sets the retention. If history was off, it begins with this version. */
+  public History withRetention(Duration other, long latest) {
+    return new History(other, Math.min(oldest, latest), revisions, snapshots)
+        .expiring(other.isZero() ? Long.MAX_VALUE : 0);
+  }
+
+  /** Returns the oldest version from which on the revisions are within their limits. */
+  public long oldestWithinLimits() {
+    int count = 0;
+    int retired = 0;
+    for (Revision revision : revisions.reversed()) {
+      count++;
+      retired += revision.retired().filter(table -> !table.log().isEmpty()).isPresent() ? 1 : 0;
+      if (count > MOST_REVISIONS || retired > MOST_RETIRED_TABLES) {
+        return revision.version();
+      }
+    }
+    return 0;
+  }
+
+  /** Gives up the versions before this one, but for the named ones. */
+  public History expiring(long version) {
+    long first = Math.max(oldest, version);
+    List<Revision> kept = new ArrayList<>();
+    revisions.stream()
+        .collect(Collectors.groupingBy(Revision::oid))
+        .values()
+        .forEach(ofObject -> kept.addAll(needed(ofObject, first)));
+    kept.sort(Comparator.comparingLong(Revision::version).thenComparingLong(Revision::oid));
+    return new History(retention, first, kept, snapshots);
+  }
+
+  /**
+   * Of one object's expired revisions, a named snapshot needs the first after it, which has the
+   * definition; the one that retired its rows; and the last, which may have the final owner.
+   */
+  private List<Revision> needed(List<Revision> ofObject, long first) {
+    Map<Long, Revision> kept = new TreeMap<>();
+    for (NamedSnapshot named : snapshots) {
+      List<Revision> later =
+          ofObject.stream().filter(revision -> revision.version() > named.version()).toList();
+      if (!later.isEmpty()) {
+        kept.putIfAbsent(later.getFirst().version(), later.getFirst().withoutRows());
+      }
+      if (!later.isEmpty() && later.getFirst().before().isPresent()) {
+        kept.putIfAbsent(later.getLast().version(), later.getLast().withoutRows());
+        later.stream()
+            .filter(Revision::keepsRows)
+            .findFirst()
+            .ifPresent(revision -> kept.put(revision.version(), revision));
+      }
+    }
+    ofObject.stream()
+        .filter(revision -> revision.version() > first)
+        .forEach(revision -> kept.put(revision.version(), revision));
+    return List.copyOf(kept.values());
+  }
+
+  /** Forgets the creation of objects that are gone, and that no version which is kept has. */
+  public History withoutUnreachable(Namespace latest) {
+    Set<Long> readable =
+        revisions.stream()
+            .filter(revision -> revision.before().isPresent())
+            .map(Revision::oid)
+            .collect(Collectors.toSet());
+    return withRevisions(
+        revisions.stream()
+            .filter(
+                revision ->
+                    readable.contains(revision.oid()) || latest.object(revision.oid()).isPresent())
+            .toList());
+  }
+
+  /** Takes a dropped role's rights out of the past, so that a new role of its name gets none. */
+  public History withoutRole(String role) {
+    UnaryOperator<CatalogObject> disown =
+        object ->
+            object.withRights(
+                object.owner().equals(role) ? Role.ADMINISTRATOR.sqlName() : object.owner(),
+                object.protection().forRoles(other -> !other.equals(role)));
+    return withRevisions(
+        revisions.stream()
+            .map(
+                each ->
+                    new Revision(
+                        each.version(), each.oid(), each.before().map(disown), each.keepsRows()))
+            .toList());
+  }
+
+  /** Fails with 42704 if there is no such snapshot. */
+  public NamedSnapshot snapshot(String name) {
+    return snapshots.stream()
+        .filter(named -> named.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "snapshot \"" + name + "\" does not exist",
+                    "Give a name from system.snapshots, a version, or a time such as '2026-05-01 14:30'.",
+                    null));
+  }
+
+  /** Adds a snapshot of the latest version, or of one that is kept. */
+  public History withSnapshot(NamedSnapshot added) {
+    if (snapshots.stream().anyMatch(named -> named.name().equals(added.name()))) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT, "snapshot \"" + added.name() + "\" already exists");
+    } else if (snapshots.size() >= MAX_SNAPSHOTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "there can be at most " + MAX_SNAPSHOTS + " named snapshots",
+          "Release one with CALL system.release_snapshot(name).",
+          null);
+    }
+    return new History(
+        retention, oldest, revisions, Stream.concat(snapshots.stream(), Stream.of(added)).toList());
+  }
+
+  public History withoutSnapshot(String name) {
+    List<NamedSnapshot> others = new ArrayList<>(snapshots);
+    others.remove(snapshot(name));
+    return new History(retention, oldest, revisions, others).expiring(0);
+  }
+}

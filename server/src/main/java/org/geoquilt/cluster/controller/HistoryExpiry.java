@@ -1,0 +1,88 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import org.geoquilt.catalog.History;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the beginning of history forward: as versions grow old, and sooner where a worker's disk or
+ * the catalog runs short. The {@link LogTrimmer} and {@link GarbageCollection} then free the space.
+ */
+final class HistoryExpiry {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryExpiry.class);
+
+  /** Old versions expire so many times in one retention, which is once a minute for a day's. */
+  private static final int STEPS = 1440;
+
+  /** A history of no more versions than this is given up at once, and not by halves. */
+  private static final int FEW_VERSIONS = 64;
+
+  private final Catalog catalog;
+  private final Duration retention;
+  private final InstantSource clock;
+  private Instant nextExpiry = Instant.MIN;
+
+  HistoryExpiry(Catalog catalog, Duration retention, InstantSource clock) {
+    this.catalog = catalog;
+    this.retention = retention;
+    this.clock = clock;
+  }
+
+  /** Does whatever is due. Each call during a shortage gives up the older half of history. */
+  void step(boolean diskIsShort) {
+    Snapshot latest = catalog.latest();
+    History history = latest.history();
+    long oldest = Math.max(history.oldestWithinLimits(), oldestByAge(latest));
+    boolean isShort = diskIsShort || (!history.revisions().isEmpty() && catalog.space().isFull());
+    if (isShort && hasChanges(latest)) {
+      oldest = Math.max(oldest, history.oldest());
+      long versions = latest.version() - oldest;
+      oldest += versions <= FEW_VERSIONS ? versions : versions / 2;
+      LOG.warn(
+          "{} is short of space, so history now begins at version {}",
+          diskIsShort ? "a worker" : "the catalog",
+          oldest);
+    }
+    long first = oldest;
+    if (!expired(latest, first).equals(history)) {
+      try (Lease lease = catalog.openWrite()) {
+        CutoverPriority.update(
+            catalog, lease, head -> new CatalogChange(head.withHistory(expired(head, first))));
+      }
+    }
+  }
+
+  private History expired(Snapshot head, long oldest) {
+    History history = head.history();
+    return history.retention().equals(retention) && oldest <= history.oldest()
+        ? history
+        : history
+            .expiring(oldest)
+            .withRetention(retention, head.version())
+            .withoutUnreachable(head.namespace());
+  }
+
+  private long oldestByAge(Snapshot latest) {
+    Instant now = clock.instant();
+    if (now.isBefore(nextExpiry) || retention.isZero() || !hasChanges(latest)) {
+      return 0;
+    }
+    nextExpiry = now.plus(Comparators.max(Duration.ofSeconds(2), retention.dividedBy(STEPS)));
+    return catalog.times().versionAt(now.minus(retention), latest).orElse(0L);
+  }
+
+  /** Whether expiry could free anything. If not, it would only make an idle cluster commit. */
+  private static boolean hasChanges(Snapshot latest) {
+    long oldest = latest.history().oldest();
+    return latest.tables().stream().anyMatch(table -> table.log().version() > oldest)
+        || latest.history().revisions().stream().anyMatch(revision -> revision.version() > oldest);
+  }
+}

@@ -1,0 +1,234 @@
+package org.geoquilt.metadata;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.History;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.Times;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * Says which version was the latest at a time. A version's root has its time, and before the root
+ * is deleted that time is copied into a page here, so a commit pays nothing. The pages stay few:
+ * beyond the last 65,000 versions, only the last version of each second is kept. Thread-safe.
+ */
+public final class CommitTimes {
+  /** Pages with every version, each named by its first. */
+  private static final String EXACT = CatalogEntries.path(CatalogEntries.NOTES, "times");
+
+  /** The older pages, which have been thinned out. */
+  private static final String THINNED = CatalogEntries.path(CatalogEntries.NOTES, "thinned-times");
+
+  private static final int EXACT_PAGES = 64;
+  private static final int VERSIONS_A_PAGE = 1024;
+  private static final int REMEMBERED_ANSWERS = 64;
+
+  /** A version, and its time in microseconds since 1970. */
+  private record Commit(long version, long micros) {}
+
+  private final CatalogEntries entries;
+  private final int exactPages;
+  private final int versionsAPage;
+
+  /** Each statement of a session asks for the same time. */
+  private final Cache<Instant, Long> answers =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_ANSWERS).build();
+
+  CommitTimes(CatalogEntries entries) {
+    this(entries, EXACT_PAGES, VERSIONS_A_PAGE);
+  }
+
+  CommitTimes(CatalogEntries entries, int exactPages, int versionsAPage) {
+    this.entries = entries;
+    this.exactPages = exactPages;
+    this.versionsAPage = versionsAPage;
+  }
+
+  /**
+   * Returns the last version up to a snapshot that was committed by then, if history reaches back
+   * to it.
+   */
+  public Optional<Long> versionAt(Instant time, Snapshot latest) {
+    if (!time.isBefore(latest.committedAt())) {
+      return Optional.of(latest.version());
+    }
+    Optional<Long> version =
+        Optional.ofNullable(answers.getIfPresent(time))
+            .or(() -> last(commit -> !instant(commit).isAfter(time)).map(Commit::version));
+    version.ifPresent(found -> answers.put(time, found));
+    return version.filter(found -> found >= latest.history().oldest());
+  }
+
+  /** Returns a time from which on {@link #versionAt} finds a version. */
+  public Instant beginningOf(Snapshot latest) {
+    return Stream.concat(
+            Stream.of(THINNED, EXACT)
+                .flatMap(
+                    directory ->
+                        pagesIn(directory).stream()
+                            .flatMap(page -> read(directory, page).stream())),
+            rootsOf(entries.numbers(CatalogEntries.VERSIONS)).stream())
+        .filter(commit -> commit.version >= latest.history().oldest())
+        .findFirst()
+        .map(CommitTimes::instant)
+        .orElse(latest.committedAt());
+  }
+
+  private static Instant instant(Commit commit) {
+    return Instant.EPOCH.plus(commit.micros, ChronoUnit.MICROS);
+  }
+
+  /** Times move from roots to exact pages to thinned ones. Read in that order, none is missed. */
+  private Optional<Commit> last(Predicate<Commit> test) {
+    List<Commit> found = new ArrayList<>(rootsOf(entries.numbers(CatalogEntries.VERSIONS)));
+    for (String directory : List.of(EXACT, THINNED)) {
+      for (long page : pagesIn(directory)) {
+        List<Commit> commits = read(directory, page);
+        commits.reversed().stream().filter(test).findFirst().ifPresent(found::add);
+        if (!commits.isEmpty() && !test.test(commits.getLast())) {
+          break;
+        }
+      }
+    }
+    return found.stream().filter(test).max(Comparator.comparingLong(Commit::version));
+  }
+
+  void invalidateCache() {
+    answers.invalidateAll();
+  }
+
+  /**
+   * Copies the times of the versions before a limit, and deletes those that have expired.
+   *
+   * @return false if another writer got in the way, so that those versions' roots must stay
+   */
+  boolean archive(long limit, History history) {
+    Stream.of(THINNED, EXACT).forEach(directory -> deleteExpired(directory, history));
+    List<Long> pages = pagesIn(EXACT);
+    for (long page : pages.subList(0, Math.max(0, pages.size() - exactPages))) {
+      List<StoreOperation> steps =
+          appending(THINNED, thinned(read(EXACT, page), history.retention()));
+      steps.add(deletion(EXACT, page));
+      if (!entries.apply(steps)) {
+        return false;
+      }
+    }
+    long archived =
+        pages.isEmpty()
+            ? -1
+            : read(EXACT, pages.getLast()).stream().mapToLong(Commit::version).max().orElse(-1);
+    List<Long> versions =
+        entries.numbers(CatalogEntries.VERSIONS).stream()
+            .filter(version -> version > archived && version >= history.oldest() && version < limit)
+            .toList();
+    List<StoreOperation> steps = appending(EXACT, rootsOf(versions));
+    return steps.isEmpty() || entries.apply(steps);
+  }
+
+  private void deleteExpired(String directory, History history) {
+    List<Long> pages = pagesIn(directory);
+    for (long page : pages) {
+      if (read(directory, page).stream().anyMatch(commit -> commit.version >= history.oldest())) {
+        return;
+      }
+      entries.apply(List.of(deletion(directory, page)));
+    }
+  }
+
+  /** Keeps the last version of each second, or of so many seconds as history has days. */
+  private static List<Commit> thinned(List<Commit> commits, Duration retention) {
+    long step = Times.MICROS_PER_SECOND * Math.max(1, retention.toDays());
+    Map<Long, Commit> lastOfStep = new TreeMap<>();
+    commits.forEach(commit -> lastOfStep.put(Math.ceilDiv(commit.micros, step), commit));
+    return List.copyOf(lastOfStep.values());
+  }
+
+  /** Returns the steps that add versions to a directory's last page, and begin more as it fills. */
+  private List<StoreOperation> appending(String directory, List<Commit> added) {
+    List<StoreOperation> steps = new ArrayList<>();
+    if (added.isEmpty()) {
+      return steps;
+    } else if (entries.store().read(directory).isEmpty()) {
+      steps.add(new StoreOperation.Create(directory, CatalogEntries.NO_DATA, false));
+    }
+    var open =
+        pagesIn(directory).reversed().stream()
+            .findFirst()
+            .flatMap(
+                page ->
+                    entries.read(
+                        CatalogEntries.path(directory, page), CatalogProto.TimePage.parser()));
+    List<Commit> all = new ArrayList<>(open.map(page -> decode(page.value())).orElse(List.of()));
+    long known = all.isEmpty() ? -1 : all.getLast().version;
+    added.stream().filter(commit -> commit.version > known).forEach(all::add);
+    for (List<Commit> page : Lists.partition(all, versionsAPage)) {
+      String path = CatalogEntries.path(directory, page.getFirst().version);
+      steps.add(
+          page.getFirst().version <= known
+              ? new StoreOperation.Replace(path, encode(page), open.orElseThrow().revision())
+              : new StoreOperation.Create(path, encode(page), false));
+    }
+    return steps;
+  }
+
+  private static StoreOperation deletion(String directory, long page) {
+    return new StoreOperation.Delete(CatalogEntries.path(directory, page), StoreOperation.ANY);
+  }
+
+  private List<Commit> rootsOf(List<Long> versions) {
+    return entries
+        .values(
+            Lists.transform(
+                versions, version -> CatalogEntries.path(CatalogEntries.VERSIONS, version)),
+            CatalogProto.Root.parser())
+        .stream()
+        .map(root -> new Commit(root.getVersion(), root.getCommittedMicros()))
+        .toList();
+  }
+
+  private List<Long> pagesIn(String directory) {
+    return entries.store().read(directory).isEmpty() ? List.of() : entries.numbers(directory);
+  }
+
+  private List<Commit> read(String directory, long page) {
+    return entries
+        .value(CatalogEntries.path(directory, page), CatalogProto.TimePage.parser())
+        .map(CommitTimes::decode)
+        .orElse(List.of());
+  }
+
+  private static List<Commit> decode(CatalogProto.TimePage page) {
+    List<Commit> commits = new ArrayList<>();
+    Commit commit = new Commit(0, 0);
+    for (int at = 0; at < page.getVersionsCount(); at++) {
+      commit =
+          new Commit(commit.version + page.getVersions(at), commit.micros + page.getMicros(at));
+      commits.add(commit);
+    }
+    return commits;
+  }
+
+  private static byte[] encode(List<Commit> commits) {
+    CatalogProto.TimePage.Builder page = CatalogProto.TimePage.newBuilder();
+    Commit previous = new Commit(0, 0);
+    for (Commit commit : commits) {
+      page.addVersions(commit.version - previous.version)
+          .addMicros(commit.micros - previous.micros);
+      previous = commit;
+    }
+    return CatalogEntries.encode(page.build());
+  }
+}

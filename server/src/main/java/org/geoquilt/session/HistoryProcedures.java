@@ -1,0 +1,72 @@
+package org.geoquilt.session;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.function.Function;
+import org.geoquilt.catalog.History;
+import org.geoquilt.catalog.NamedSnapshot;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.AuditEvent;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.session.state.AsOf;
+import org.geoquilt.session.state.Transaction;
+
+/**
+ * The procedures that name and release snapshots, and give history up. Each is a commit of its own.
+ */
+record HistoryProcedures(Catalog catalog, Transaction transaction, boolean inBlock) {
+  private static final int MAX_NAME_LENGTH = 63;
+
+  /** Names a point in history, or the latest version if the point is empty. */
+  void createSnapshot(String name, String point) {
+    if (name.isEmpty() || name.length() > MAX_NAME_LENGTH || !AsOf.isName(name)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a snapshot's name must have 1 to %d characters, and must not be a number or begin with a date"
+              .formatted(MAX_NAME_LENGTH));
+    }
+    commit(
+        "system.create_snapshot",
+        name,
+        latest -> {
+          long version =
+              point.isEmpty() ? latest.version() : AsOf.parse(point).resolve(latest, catalog);
+          return latest
+              .history()
+              .withSnapshot(
+                  new NamedSnapshot(name, version, Instant.now().truncatedTo(ChronoUnit.MICROS)));
+        });
+  }
+
+  void releaseSnapshot(String name) {
+    commit("system.release_snapshot", name, latest -> latest.history().withoutSnapshot(name));
+  }
+
+  void forgetHistory() {
+    commit("system.forget_history", "", latest -> latest.history().expiring(latest.version()));
+  }
+
+  private void commit(String procedure, String snapshot, Function<Snapshot, History> change) {
+    transaction.requireUnused(procedure, inBlock);
+    transaction.audit().add(AuditEvent.Kind.SCHEMA, procedure, snapshot, "");
+    transaction.commitBy(
+        procedure,
+        List.of(),
+        request -> {
+          try (Lease lease = catalog.openLoad(request.label())) {
+            catalog.commit(
+                lease,
+                request,
+                latest ->
+                    new CatalogChange(
+                        latest.withHistory(
+                            change.apply(latest).withoutUnreachable(latest.namespace()))));
+          }
+        });
+  }
+}

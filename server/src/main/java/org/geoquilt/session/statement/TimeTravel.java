@@ -1,0 +1,98 @@
+package org.geoquilt.session.statement;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.PastSnapshot;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
+import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.session.state.AsOf;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * One statement's use of history. Under {@code geoquilt.as_of} a query's names mean the tables of
+ * that version, and so do those in the query of CREATE TABLE AS. Every other write is refused,
+ * since it would act on other rows than the session sees.
+ */
+public final class TimeTravel {
+  private final String setting;
+  private final Supplier<Snapshot> present;
+  private final Catalog catalog;
+  private boolean namesMeanThePast;
+
+  /** Null until the statement has needed it. */
+  private PastSnapshot past;
+
+  TimeTravel(Settings settings, Statement statement, Supplier<Snapshot> present, Catalog catalog) {
+    this.setting = settings.get(Setting.AS_OF);
+    this.present = present;
+    this.catalog = catalog;
+    if (!setting.isEmpty()) {
+      Optional<Role> needed = RequiredRoles.neededFor(statement, "");
+      namesMeanThePast = needed.equals(Optional.of(Role.READER));
+      boolean writes =
+          needed.equals(Optional.of(Role.LOADER)) || statement instanceof Statement.Restoration;
+      if (writes && !createsTableAs(statement)) {
+        throw new SqlException(
+            SqlState.READ_ONLY_TRANSACTION,
+            "cannot change tables while " + Setting.AS_OF + " is set",
+            "RESET " + Setting.AS_OF + " first. CREATE TABLE AS can copy rows from the past.",
+            null);
+      }
+    }
+  }
+
+  private static boolean createsTableAs(Statement statement) {
+    return (statement instanceof Statement.CreateTableAs create && create.withData())
+        || (statement instanceof Statement.Temporary temporary
+            && createsTableAs(temporary.creation()));
+  }
+
+  /** Returns the version whose tables names mean just now, unless that is the present. */
+  Optional<PastSnapshot> named() {
+    return namesMeanThePast ? Optional.of(past == null ? read(setting) : past) : Optional.empty();
+  }
+
+  /** Lets the statement's plans scan the tables at a point in history, and returns them. */
+  public PastSnapshot read(String point) {
+    Snapshot latest = present.get();
+    past = new PastSnapshot(latest, AsOf.parse(point).resolve(latest, catalog));
+    return past;
+  }
+
+  /** Plans the statement's query, with the names that the setting asks for. */
+  <T> T planning(Supplier<T> work) {
+    boolean before = namesMeanThePast;
+    namesMeanThePast = !setting.isEmpty();
+    try {
+      return work.get();
+    } finally {
+      namesMeanThePast = before;
+    }
+  }
+
+  /** Adds the tables of the past that a plan reads to the snapshot on which it runs. */
+  Snapshot withTablesOf(Plan plan, Snapshot snapshot) {
+    return past == null ? snapshot : past.addTables(snapshot, ReferencedTables.of(plan));
+  }
+
+  /**
+   * Returns a relation's name as it is today or, if it has been dropped, as the statement knows it.
+   */
+  String fullName(long oid) {
+    Namespace today = present.get().namespace();
+    Namespace namespace = today.relation(oid).isPresent() ? today : past.definitions().namespace();
+    Relation relation = namespace.relation(oid).orElseThrow();
+    return new TableName(namespace.schemaOf(relation).name(), relation.name()).toString();
+  }
+}
