@@ -1,5 +1,7 @@
 package org.geoquilt.tiling.routing;
 
+import java.util.function.Predicate;
+import java.util.DoubleSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +22,9 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
  * since every further task would only add its fixed cost. That walks no tiles. Where they are not,
  * the keys are cut among the mirrors, so that a lone query gets every core. Light work goes to as
  * few workers as can do it.
+ *
+ * <p>Among many regions, measured times overrule that. The slowest region decides when a query ends,
+ * so only the slow ones are cut.
  */
 final class MirrorAssignment {
   /** This is the fixed cost of a task, in even shares of all keys. */
@@ -29,6 +34,15 @@ final class MirrorAssignment {
   private static final double MOST_HANDICAP_FOR_A_PIECE = 2;
 
   private static final int FITTING_ROUNDS = 8;
+
+  /** Among fewer regions, cutting them all adds too few tasks to matter. */
+  private static final int MANY_REGIONS = 16;
+
+  /** Cutting a region costs the gateway two more tasks, and saves two thirds of the region's time. */
+  private static final double GATEWAY_MILLIS_FOR_A_CUT = 0.15;
+
+  /** A contended region is cut only if it takes so many times as long as the mean one. */
+  private static final double OUTLIER = 2;
 
   /** A worker that could read some of the keys, with what it has been given so far. */
   private static final class Mirror {
@@ -114,8 +128,9 @@ final class MirrorAssignment {
     work.sort(
         Comparator.comparingInt((Work each) -> each.mirrors.size())
             .thenComparingDouble(each -> -each.size));
-    for (Work each : work) {
-      if (light || each.size == 0 || each.isContended()) {
+    Predicate<Work> isWorthCutting = cuttingRule();
+ for (Work each : work) {
+ if (light || each.size == 0 || !isWorthCutting.test(each)) {
         firstToFinish(each, light).take(each.keys, each.size);
       } else {
         toSpread.add(each.withoutSlowMirrors());
@@ -133,6 +148,33 @@ final class MirrorAssignment {
       }
     }
     return new Division(shares, sizes, stranded);
+  }
+
+  private Predicate<Work> cuttingRule() {
+    DoubleSummaryStatistics known = work.stream().mapToDouble(this::expectedMillis).filter(Double::isFinite).summaryStatistics();
+    if (known.getCount() < MANY_REGIONS) {
+      return each -> !each.isContended();
+    }
+    return each -> {
+      double millis = expectedMillis(each);
+      return millis > GATEWAY_MILLIS_FOR_A_CUT * work.size()
+          && millis > known.getMax() / each.mirrors.size()
+          && (millis > OUTLIER * known.getAverage() || !each.isContended());
+    };
+  }
+
+  /** Returns the time that one mirror would need for all of it, or NaN. */
+  private double expectedMillis(Work each) {
+    double sum = 0;
+    int measured = 0;
+    for (Mirror mirror : each.mirrors) {
+      double millis = terms.millisPerShare().applyAsDouble(mirror.name);
+      if (!Double.isNaN(millis)) {
+        sum += millis;
+        measured++;
+      }
+    }
+    return each.size * sum / measured;
   }
 
   /** Light work counts for nothing beside the cost of one more task. */

@@ -1,5 +1,6 @@
 package org.geoquilt.tiling.routing;
 
+import java.util.function.ToDoubleFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,12 +32,17 @@ public final class ReplicaSelector {
    *
    * @param loads asked once for each worker that could read some of the keys
    * @param compactWeight keys of no more weight than this go to as few workers as can read them
+   * @param millisPerShare what this kind of plan takes a worker for an even share of all keys, or NaN
    */
-  public record Terms(Function<String, ReplicaLoad> loads, double compactWeight) {
+  public record Terms(Function<String, ReplicaLoad> loads, double compactWeight, ToDoubleFunction<String> millisPerShare) {
     /** This work, in points, costs about as much as starting one more task. */
     private static final double TASK_WEIGHT = 100_000;
 
     public static final Terms USUAL = new Terms(_ -> ReplicaLoad.IDLE, TASK_WEIGHT);
+
+    public Terms(Function<String, ReplicaLoad> loads, double compactWeight) {
+      this(loads, compactWeight, _ -> Double.NaN);
+    }
   }
 
   private ReplicaSelector() {}

@@ -1,5 +1,6 @@
 package org.geoquilt.tiling.routing;
 
+import java.util.function.ToDoubleFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -83,16 +84,16 @@ class ReplicaSelectorTest {
   }
 
   /** Five regions with three mirrors each, whatever placement does. */
-  private static final Layout MIRRORED = mirrored();
+  private static final Layout MIRRORED = mirrored(5);
 
-  private static Layout mirrored() {
+  private static Layout mirrored(int regions) {
     List<Tile> tiles = new ArrayList<>();
     List<Cell> cells = List.of(Cell.ROOT);
     for (int level = 0; level < 5; level++) {
       cells = cells.stream().flatMap(cell -> cell.children().stream()).toList();
     }
     for (Cell cell : cells) {
-      int first = 3 * (tiles.size() * 5 / cells.size());
+      int first = 3 * (tiles.size() * regions / cells.size());
       tiles.add(new Tile(cell, 1e5, List.of("w" + first, "w" + (first + 1), "w" + (first + 2))));
     }
     return new Layout(tiles);
@@ -133,6 +134,25 @@ class ReplicaSelectorTest {
     assertThat(readers.apply(0.0, false)).hasSize(14).doesNotContain("w0");
     assertThat(readers.apply(6.0, true)).doesNotContain("w0");
     assertThat(readers.apply(12.0, true)).contains("w0");
+  }
+
+  @Test
+  void testAmongManyRegionsOnlyTheSlowOnesAreCut() {
+    Set<String> city = Set.of("w3", "w4", "w5");
+    ToDoubleFunction<String> skewed = worker -> city.contains(worker) ? 100 : 5;
+
+    assertThat(readersOfMany(false, skewed)).hasSize(34).containsAll(city);
+    assertThat(readersOfMany(true, skewed)).hasSize(34).containsAll(city);
+    assertThat(readersOfMany(false, _ -> 1)).hasSize(32);
+    assertThat(readersOfMany(false, _ -> 100)).hasSize(96);
+    assertThat(readersOfMany(true, _ -> 100)).hasSize(32);
+    assertThat(readersOfMany(false, _ -> Double.NaN)).hasSize(96);
+  }
+
+  private static Set<String> readersOfMany(boolean contended, ToDoubleFunction<String> millisPerShare) {
+    Layout layout = mirrored(32);
+    Terms terms = new Terms(_ -> new ReplicaLoad(0, 1, contended), 0, millisPerShare);
+    return ReplicaSelector.divide(layout, KeyRanges.ALL, layout.workers(), Map.of(), terms).shares().keySet();
   }
 
   @Test

@@ -3,10 +3,7 @@ package org.geoquilt.cluster.dispatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -37,6 +34,9 @@ final class Dispatch implements BatchSource {
   private static final long MOST_TICK_NANOS = Duration.ofMillis(150).toNanos();
   private static final int TICKS_PER_AGE = 10;
 
+ /** The reader is woken when one in so many of the running attempts has ended. */
+ private static final int RUNNING_PER_NEWS = 8;
+
   /** How often all replicas of a key are tried again, after a pause, before the query fails. */
   private static final int SECOND_CHANCES = 2;
 
@@ -56,7 +56,7 @@ final class Dispatch implements BatchSource {
   private final ResourceUsage.Meter meter;
   private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
-  private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
+  private final AttemptNews news = new AttemptNews();
   private final ResultStream result;
   private final MemoryReservation planMemory;
   private boolean hasHedged;
@@ -90,6 +90,12 @@ final class Dispatch implements BatchSource {
     send(ranges);
   }
 
+  /** The same, with what such plans have cost on each worker. */
+  void start(KeyRanges ranges, PlanCosts.OfKind costs) {
+    routing.learnIn(costs);
+    send(ranges);
+  }
+
   /**
    * Sends all the keys to one worker, and to their replicas only if it is suspect or fails. A
    * shuffle does this once for each partition, and finds its shuffle files again only if the keys
@@ -118,9 +124,7 @@ final class Dispatch implements BatchSource {
   public Batch next() {
     while (true) {
       scope.checkpoint();
-      for (TaskAttempt attempt = news.poll(); attempt != null; attempt = news.poll()) {
-        settle(attempt);
-      }
+      settleNews();
       Batch batch = result.poll();
       if (batch != null) {
         return batch;
@@ -152,16 +156,26 @@ final class Dispatch implements BatchSource {
     long relaxed = Math.max(lastTick - started, hedger.usualNanos()) / TICKS_PER_AGE;
     long tick = Math.clamp(relaxed, LEAST_TICK_NANOS, MOST_TICK_NANOS);
     backpressure.readerWaits(true);
-    TaskAttempt attempt = scope.await(() -> news.poll(tick, TimeUnit.NANOSECONDS));
+    // A reader of a stream may need no more rows than the first that come.
+ int count = template.streams() ? 1 : Math.ceilDiv(running.size(), RUNNING_PER_NEWS);
+    scope.await(
+        () -> {
+          news.await(count, tick);
+          return null;
+        });
     backpressure.readerWaits(false);
-    if (attempt != null) {
-      settle(attempt);
-    }
+    settleNews();
     long now = System.nanoTime();
     if (now - lastTick >= tick) {
       lastTick = now;
       hedger.findRedundant().ifPresent(this::withdraw);
       hedger.hedgeStragglers();
+    }
+  }
+
+  private void settleNews() {
+    for (TaskAttempt attempt = news.poll(); attempt != null; attempt = news.poll()) {
+      settle(attempt);
     }
   }
 
@@ -215,6 +229,7 @@ final class Dispatch implements BatchSource {
   private void accept(TaskAttempt winner) {
     result.accept(winner.rows);
     hedger.accepted(winner);
+ routing.completed(winner);
 
     stopRivals(winner);
   }

@@ -22,7 +22,7 @@ public record Dispatcher(
     PeerMonitor peers,
     ShuffleFiles shuffleFiles,
     SharedPlans sharedPlans,
-    HedgeBudget hedges) {
+    HedgeBudget hedges, PlanCosts costs) {
   private record Ended(long query) {}
 
   private static final RpcMethod.Unary<Ended, EmptyMessage> RELEASE =
@@ -42,7 +42,7 @@ public record Dispatcher(
         peers,
         new ShuffleFiles(),
         new SharedPlans(node, rpc, peers),
-        new HedgeBudget());
+        new HedgeBudget(), new PlanCosts());
   }
 
   /** Lets other nodes fetch shared plans, and say that a query has ended. */

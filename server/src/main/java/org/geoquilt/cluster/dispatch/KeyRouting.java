@@ -29,6 +29,7 @@ final class KeyRouting {
   private final PeerMonitor peers;
   private Layout layout;
   private boolean steady;
+ private PlanCosts.OfKind costs = new PlanCosts.OfKind();
 
   KeyRouting(Layout layout, double compactWeight, PeerMonitor peers) {
     this.peers = peers;
@@ -38,6 +39,15 @@ final class KeyRouting {
 
   void follow(Layout newer) {
     layout = newer;
+  }
+
+  /** Chooses by these times from now on, and adds to them. */
+  void learnIn(PlanCosts.OfKind shared) {
+    costs = shared;
+  }
+
+  void completed(TaskAttempt attempt) {
+    costs.add(attempt.worker, attempt.cpuMillisPerShare());
   }
 
   /** Divides the same keys alike from now on, however busy the workers are. */
@@ -62,7 +72,7 @@ final class KeyRouting {
 
   /** Among the usable workers. */
   Division divide(KeyRanges ranges) {
-    Terms terms = steady ? Terms.USUAL : new Terms(peers.loads(choosesFreely()), compactWeight);
+    Terms terms = steady ? Terms.USUAL : new Terms(peers.loads(choosesFreely()), compactWeight, costs::millisPerShare);
     return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
   }
 

@@ -146,7 +146,12 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     String worker = lastDivision.get(ranges);
     return worker != null
         ? delegate(ranges, plan, worker)
-        : dispatch(ranges, plan, dispatch -> dispatch.start(ranges));
+        : dispatch(
+            ranges,
+            plan,
+            origin.depth == 0 && !isNarrow(ranges)
+                ? dispatch -> dispatch.start(ranges, dispatcher.costs().of(plan))
+                : dispatch -> dispatch.start(ranges));
   }
 
   @Override

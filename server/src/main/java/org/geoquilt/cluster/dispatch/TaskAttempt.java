@@ -39,6 +39,7 @@ final class TaskAttempt implements AutoCloseable {
   private final AtomicBoolean outstanding = new AtomicBoolean();
   private double shares;
   private boolean mustAcknowledge;
+ private long cpuNanos;
 
   /** Whether a thread of its own receives the replies. It belongs to the event loop. */
   private boolean hasThread;
@@ -146,6 +147,16 @@ final class TaskAttempt implements AutoCloseable {
     return lastArrival - started;
   }
 
+  /** Returns its worker's CPU time for an even share of all keys, once its outcome is known. */
+  double cpuMillisPerShare() {
+    return cpuNanos / 1e6 / shares;
+  }
+
+  /** Whether it has sent one reply and then ended, as nearly every task that succeeds does. */
+  boolean endedAsUsual() {
+    return ended && arrivals.get() == 2;
+  }
+
   boolean hasReported() {
     return arrivals.get() > 0;
   }
@@ -177,6 +188,7 @@ final class TaskAttempt implements AutoCloseable {
     try {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
         meter.add(reply.usage());
+ cpuNanos += reply.usage().nodes().getOrDefault(worker, NodeUsage.NONE).cpuNanos();
         share.reach(reply.progress());
         keep(reply.batches());
         if (reply.ending() != null) {

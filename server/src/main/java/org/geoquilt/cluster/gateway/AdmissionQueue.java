@@ -37,7 +37,7 @@ final class AdmissionQueue {
 
   private static final int LARGE_PER_BUDGET = 128;
 
-  private record Waiter(Thread thread, long arrived, long admittedBefore) {}
+  private record Waiter(Thread thread, long arrived, long admittedBefore, int queuedBefore) {}
 
   private static final class UserQueue {
     final Set<GatewayScope> running = new HashSet<>();
@@ -75,20 +75,22 @@ final class AdmissionQueue {
   /** Admits, queues or refuses the current thread's query. The thread is unparked at its turn. */
   void add(GatewayScope query, long now) {
     UserQueue user = users.computeIfAbsent(query.principal().user(), _ -> new UserQueue());
-    if (expectedWait(user, now) > LONGEST_WAIT.toNanos()) {
+    if (!user.queued.isEmpty() && user.queued.size() * nanosPerTurn(user, user.queued.firstEntry().getValue(), now) > LONGEST_WAIT.toNanos()) {
       throw overloaded(query, user);
     }
-    user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted));
+    user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted, user.queued.size()));
     admitAll(now);
   }
 
-  /** Looks for a free place on behalf of a queued query, and throws if it has waited too long. */
+  /** Looks for a free place on behalf of a queued query, and throws if its turn would come too late. */
   void recheck(GatewayScope query, long now) {
     if (!isQueued(query)) {
       return;
     }
     UserQueue user = users.get(query.principal().user());
-    if (now - user.queued.get(query).arrived > LONGEST_WAIT.toNanos()) {
+    Waiter waiter = user.queued.get(query);
+    long ahead = Math.clamp(waiter.queuedBefore - (user.admitted - waiter.admittedBefore), 0, user.queued.size() - 1L);
+    if (now - waiter.arrived + ahead * nanosPerTurn(user, waiter, now) > LONGEST_WAIT.toNanos()) {
       throw overloaded(query, user);
     } else if (user.queued.firstEntry().getKey().equals(query)) {
       admitAll(now);
@@ -106,16 +108,10 @@ final class AdmissionQueue {
     }
   }
 
-  /** The queue's length over the pace at which it has moved since its first query arrived. */
-  private static double expectedWait(UserQueue user, long now) {
-    if (user.queued.isEmpty()) {
-      return 0;
-    }
-    Waiter first = user.queued.firstEntry().getValue();
-    double waited = (double) (now - first.arrived);
-    return waited < LEAST_EVIDENCE.toNanos()
-        ? 0
-        : waited * user.queued.size() / (user.admitted - first.admittedBefore + 1);
+  /** The pace of a user's queue since one of its queries arrived, or 0 if it is too early to say. */
+  private static long nanosPerTurn(UserQueue user, Waiter since, long now) {
+    long waited = now - since.arrived;
+    return waited < LEAST_EVIDENCE.toNanos() ? 0 : waited / (user.admitted - since.admittedBefore + 1);
   }
 
   private void admitAll(long now) {

@@ -134,6 +134,31 @@ class AdmissionTest {
   }
 
   @Test
+  void testEndOfABurstIsRefusedOnceThePaceIsKnown() {
+    fillPlaces(AdmissionQueue.PLACES);
+    List<GatewayScope> burst = Stream.generate(() -> query("ann")).limit(5).toList();
+    List<Future<?>> entries = burst.stream().<Future<?>>map(AdmissionTest::queued).toList();
+
+    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() / 4);
+
+    assertThatThrownBy(entries.getLast()::get).hasMessageContaining("overloaded");
+    assertThat(burst.subList(0, 4)).allMatch(GatewayScope::isQueued);
+    burst.forEach(query -> query.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended")));
+  }
+
+  @Test
+  void testWideQueryKeepsItsPlaceForANarrowStage() {
+    GatewayScope first = running("ann");
+    GatewayScope second = query("ann");
+    var _ = queued(second);
+
+    first.awaitAdmission(true);
+
+    assertThat(second.isQueued()).isTrue();
+    first.leaveAdmission();
+  }
+
+  @Test
   void aQueuedQueryCanBeCancelled() {
     GatewayScope first = running("ann");
     GatewayScope second = query("ann");

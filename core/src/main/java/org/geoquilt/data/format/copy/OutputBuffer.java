@@ -1,5 +1,6 @@
 package org.geoquilt.data.format.copy;
 
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -18,7 +19,9 @@ public final class OutputBuffer {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-  private byte[] bytes = new byte[INITIAL_BYTES];
+  private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(StandardCharsets.US_ASCII);
+
+ private byte[] bytes = new byte[INITIAL_BYTES];
   private int size;
 
   public int size() {
@@ -65,6 +68,18 @@ public final class OutputBuffer {
       rest /= 10;
     }
     size += digits;
+  }
+
+  /** Appends two hexadecimal digits for each byte, in upper case. */
+  void putHex(byte[] values) {
+    reserve(Math.multiplyExact(2, values.length));
+    byte[] target = bytes;
+    int at = size;
+    for (byte value : values) {
+      target[at++] = HEX_DIGITS[(value >> 4) & 15];
+      target[at++] = HEX_DIGITS[value & 15];
+    }
+    size = at;
   }
 
   /** Forgets what was put from this position on. */

@@ -1,0 +1,62 @@
+package org.geoquilt.cluster.dispatch;
+
+import java.util.List;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.JoinSide;
+import java.util.concurrent.ConcurrentHashMap;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.PartialAggregate;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Map;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
+/**
+ * Feedback for routing: the CPU time that each kind of plan has lately taken on each worker. Plans are
+ * of one kind if they differ only in their constants. Thread-safe.
+ */
+public final class PlanCosts {
+  /** Constants can change a plan's cost a hundredfold, so only a steady stream of them is predicted. */
+  private static final Duration MEMORY = Duration.ofSeconds(10);
+
+  private static final int MOST_KINDS = 256;
+  private static final double WEIGHT_OF_LATEST = 0.25;
+
+  private final Cache<Integer, OfKind> kinds =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_KINDS).expireAfterAccess(MEMORY).build();
+
+  /** The moving averages of one kind of plan. */
+  static final class OfKind {
+    private final Map<String, Double> byWorker = new ConcurrentHashMap<>();
+
+    void add(String worker, double millisPerShare) {
+      byWorker.merge(worker, millisPerShare, (mean, latest) -> mean + WEIGHT_OF_LATEST * (latest - mean));
+    }
+
+    /** Returns NaN for a worker that has had no such task. */
+    double millisPerShare(String worker) {
+      Double known = byWorker.get(worker);
+      return known == null ? Double.NaN : known;
+    }
+  }
+
+  OfKind of(Plan plan) {
+    return kinds.get(fingerprint(plan), _ -> new OfKind());
+  }
+
+  /** It leaves out most details. Two kinds that are taken for one only get a worse prediction. */
+  private static int fingerprint(Plan plan) {
+    Object details =
+        switch (plan) {
+          case Scan scan -> List.of(scan.table(), scan.columns(), scan.filter().inputs());
+          case PartialAggregate groups -> groups.keys();
+          case SpatialJoin join ->
+              join.edge().side().withNested()
+                  .map(side -> side instanceof JoinSide.IndexedSide stored ? fingerprint(stored.scan()) : 0)
+                  .toList();
+          default -> plan.getClass().getName();
+        };
+    return Objects.hash(details, plan.inputs().stream().map(PlanCosts::fingerprint).toList());
+  }
+}
