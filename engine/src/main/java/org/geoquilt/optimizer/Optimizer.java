@@ -13,6 +13,7 @@ import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
+import org.geoquilt.optimizer.distribution.LocalKeyCounts;
 import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.optimizer.explain.PlanPrinter;
 import org.geoquilt.optimizer.holistic.HolisticRewrites;
@@ -45,7 +46,14 @@ public final class Optimizer {
 
   /** The same, with other limits to what one node is given. */
   public static Plan plan(Plan logical, Snapshot stored, ExchangeLimits limits) {
+    return plan(logical, stored, limits, (_, _) -> false);
+  }
+
+  /** The same, for a caller that knows some columns to be unique. */
+  public static Plan plan(
+      Plan logical, Snapshot stored, ExchangeLimits limits, LocalKeyCounts.Uniqueness uniqueness) {
     Snapshot snapshot = Concealment.forPlanning(logical, stored);
+    LocalKeyCounts keyCounts = new LocalKeyCounts(snapshot, uniqueness);
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
     Plan pushed =
         new CoordinateWindow(estimates)
@@ -56,10 +64,9 @@ public final class Optimizer {
         new ImpliedConditions(estimates).rewrite(new NearestRows(estimates).rewrite(pushed));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
-    return distribute(
-        EagerAggregation.rewrite(
-            new HolisticRewrites(estimates, limits.gatherRows()).rewrite(ordered), estimates),
-        snapshot);
+    Plan divided =
+        new HolisticRewrites(estimates, limits.gatherRows(), keyCounts::appliesTo).rewrite(ordered);
+    return keyCounts.rewrite(distribute(EagerAggregation.rewrite(divided, estimates), snapshot));
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

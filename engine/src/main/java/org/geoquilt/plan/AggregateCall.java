@@ -29,6 +29,12 @@ public record AggregateCall(
   /** An interval that holds a percentile, whose arguments it takes. Only the optimiser calls it. */
   public static final String PERCENTILE_BOUNDS = "bounds_of_percentile";
 
+  /**
+   * The number of distinct values of a unique column, of which a task may count some by itself.
+   * Only the optimiser calls it.
+   */
+  public static final String COUNT_OF_KEYS = "count_of_keys";
+
   /** The input columns that it reads, each once. */
   public List<Integer> columns() {
     return Stream.of(arguments.stream(), order.stream().map(SortKey::column), Stream.of(filter))

@@ -5,7 +5,8 @@ package org.geoquilt.plan;
  * planning never meets one. Each has at most one input.
  */
 public sealed interface DistributedPlan extends Plan
-    permits Broadcast,
+    permits BorderScan,
+        Broadcast,
         FewRows,
         TableWrite,
         FinalAggregate,

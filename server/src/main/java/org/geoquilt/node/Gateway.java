@@ -94,7 +94,8 @@ public final class Gateway {
             node.name(),
             node.client(),
             CachedClusterDirectory.forGateway(catalog),
-            MemoryBudget.ofNode(node.volume().resolve("spill")));
+            MemoryBudget.ofNode(node.volume().resolve("spill")),
+            catalog::pin);
     driver.serveOn(node.server());
     ChangeLogService.serve(node.server(), catalog);
     ControlClient control = new ControlClient(catalog, node.client());

@@ -126,7 +126,7 @@ public final class GroupingBenchmark {
 
   private long aggregate(PartialAggregate plan) {
     MemoryBudget memory = MemoryBudget.ofNode(Volume.of(Path.of(".")));
-    try (BatchSource states = new PartialAggregation(plan, input(), memory)) {
+    try (BatchSource states = new PartialAggregation(plan, input(), null, memory)) {
       return states.next().size();
     }
   }

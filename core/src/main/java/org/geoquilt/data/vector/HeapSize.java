@@ -58,14 +58,15 @@ public final class HeapSize {
   public static long ofValue(Object value) {
     // A switch on types costs a call for each value, and results are mostly shapes.
     if (value instanceof Geometry shape) {
-      return 3L * OBJECT_BYTES * shape.getNumGeometries() + (long) VERTEX_BYTES * shape.getNumPoints();
+      return 3L * OBJECT_BYTES * shape.getNumGeometries()
+          + (long) VERTEX_BYTES * shape.getNumPoints();
     }
     return switch (value) {
       case null -> 0;
       case String text -> OBJECT_BYTES + text.length();
       case byte[] bytes -> OBJECT_BYTES + bytes.length;
       case BigDecimal number -> OBJECT_BYTES + extraBytes(number);
-      
+
       case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(HeapSize::ofValue).sum();
       default -> OBJECT_BYTES;
     };

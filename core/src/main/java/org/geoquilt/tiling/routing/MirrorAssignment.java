@@ -1,13 +1,13 @@
 package org.geoquilt.tiling.routing;
 
-import java.util.function.Predicate;
-import java.util.DoubleSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.ReplicaSet;
@@ -23,8 +23,8 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
  * the keys are cut among the mirrors, so that a lone query gets every core. Light work goes to as
  * few workers as can do it.
  *
- * <p>Among many regions, measured times overrule that. The slowest region decides when a query ends,
- * so only the slow ones are cut.
+ * <p>Among many regions, measured times overrule that. The slowest region decides when a query
+ * ends, so only the slow ones are cut.
  */
 final class MirrorAssignment {
   /** This is the fixed cost of a task, in even shares of all keys. */
@@ -38,7 +38,9 @@ final class MirrorAssignment {
   /** Among fewer regions, cutting them all adds too few tasks to matter. */
   private static final int MANY_REGIONS = 16;
 
-  /** Cutting a region costs the gateway two more tasks, and saves two thirds of the region's time. */
+  /**
+   * Cutting a region costs the gateway two more tasks, and saves two thirds of the region's time.
+   */
   private static final double GATEWAY_MILLIS_FOR_A_CUT = 0.15;
 
   /** A contended region is cut only if it takes so many times as long as the mean one. */
@@ -129,8 +131,8 @@ final class MirrorAssignment {
         Comparator.comparingInt((Work each) -> each.mirrors.size())
             .thenComparingDouble(each -> -each.size));
     Predicate<Work> isWorthCutting = cuttingRule();
- for (Work each : work) {
- if (light || each.size == 0 || !isWorthCutting.test(each)) {
+    for (Work each : work) {
+      if (light || each.size == 0 || !isWorthCutting.test(each)) {
         firstToFinish(each, light).take(each.keys, each.size);
       } else {
         toSpread.add(each.withoutSlowMirrors());
@@ -151,7 +153,11 @@ final class MirrorAssignment {
   }
 
   private Predicate<Work> cuttingRule() {
-    DoubleSummaryStatistics known = work.stream().mapToDouble(this::expectedMillis).filter(Double::isFinite).summaryStatistics();
+    DoubleSummaryStatistics known =
+        work.stream()
+            .mapToDouble(this::expectedMillis)
+            .filter(Double::isFinite)
+            .summaryStatistics();
     if (known.getCount() < MANY_REGIONS) {
       return each -> !each.isContended();
     }

@@ -1,10 +1,10 @@
 package org.geoquilt.tiling.routing;
 
-import java.util.function.ToDoubleFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
@@ -32,9 +32,13 @@ public final class ReplicaSelector {
    *
    * @param loads asked once for each worker that could read some of the keys
    * @param compactWeight keys of no more weight than this go to as few workers as can read them
-   * @param millisPerShare what this kind of plan takes a worker for an even share of all keys, or NaN
+   * @param millisPerShare what this kind of plan takes a worker for an even share of all keys, or
+   *     NaN
    */
-  public record Terms(Function<String, ReplicaLoad> loads, double compactWeight, ToDoubleFunction<String> millisPerShare) {
+  public record Terms(
+      Function<String, ReplicaLoad> loads,
+      double compactWeight,
+      ToDoubleFunction<String> millisPerShare) {
     /** This work, in points, costs about as much as starting one more task. */
     private static final double TASK_WEIGHT = 100_000;
 

@@ -1,6 +1,5 @@
 package org.geoquilt.tiling.routing;
 
-import java.util.function.ToDoubleFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
@@ -149,10 +149,13 @@ class ReplicaSelectorTest {
     assertThat(readersOfMany(false, _ -> Double.NaN)).hasSize(96);
   }
 
-  private static Set<String> readersOfMany(boolean contended, ToDoubleFunction<String> millisPerShare) {
+  private static Set<String> readersOfMany(
+      boolean contended, ToDoubleFunction<String> millisPerShare) {
     Layout layout = mirrored(32);
     Terms terms = new Terms(_ -> new ReplicaLoad(0, 1, contended), 0, millisPerShare);
-    return ReplicaSelector.divide(layout, KeyRanges.ALL, layout.workers(), Map.of(), terms).shares().keySet();
+    return ReplicaSelector.divide(layout, KeyRanges.ALL, layout.workers(), Map.of(), terms)
+        .shares()
+        .keySet();
   }
 
   @Test

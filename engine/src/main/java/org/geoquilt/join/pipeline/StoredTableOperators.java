@@ -9,6 +9,7 @@ import org.geoquilt.join.halo.HaloScanOperator;
 import org.geoquilt.join.nearest.NearestJoinOperator;
 import org.geoquilt.join.remote.RemoteProbeHandler;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.BorderScan;
 import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
@@ -16,6 +17,7 @@ import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.scan.BorderRows;
 
 /** The operator factory for the plan nodes that read stored tables. */
 public final class StoredTableOperators {
@@ -32,6 +34,7 @@ public final class StoredTableOperators {
     JoinContext task = new JoinContext(context, opener);
     return switch (plan) {
       case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
+      case BorderScan border -> BorderRows.open(border, context);
       case NearestSearch search -> new NearestJoinOperator(search, task);
       case SpatialExchange.Step step -> new SpatialExchangeOperators(context, opener).open(step);
       case HaloScan halo ->

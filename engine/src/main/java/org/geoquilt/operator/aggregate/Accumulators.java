@@ -39,6 +39,8 @@ public final class Accumulators {
     } else if (call.function().startsWith(PreAggregate.REPEATING)) {
       String function = call.function().substring(PreAggregate.REPEATING.length());
       return new PreAggregatedInput(plain(function, types.get(1), call.type()), false);
+    } else if (call.function().equals(AggregateCall.COUNT_OF_KEYS)) {
+      return new KeyCount(types.getFirst());
     } else if (ValueCounts.computes(call)) {
       return new ValueCounts(call, types.getFirst(), checkpoint);
     } else if (call.function().equals(AggregateCall.PERCENTILE_BOUNDS)) {

@@ -18,6 +18,10 @@ public final class GroupStates {
     feeds = grouping.calls().stream().map(AccumulatorInput::new).toList();
   }
 
+  Accumulator accumulator(int call) {
+    return accumulators.get(call);
+  }
+
   public void makeRoom(int groups) {
     if (groups > capacity) {
       capacity = HashCommon.nextPowerOfTwo(groups);

@@ -58,6 +58,10 @@ final class GroupTable {
     return shown.of(RowNumbers.range(from, to), keys.decode(from, to));
   }
 
+  KeyCount keyCount(int call) {
+    return (KeyCount) values.accumulator(call);
+  }
+
   int size() {
     return keys.size();
   }

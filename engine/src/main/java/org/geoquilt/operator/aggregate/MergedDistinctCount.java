@@ -47,7 +47,12 @@ final class MergedDistinctCount implements Accumulator {
   public void add(int[] groups, List<Vector> arguments) {
     long[] added = ((LongVector) arguments.getFirst().flat()).values();
     for (int row = 0; row < groups.length; row++) {
-      append(groups[row], new long[] {added[row]});
+      int group = groups[row];
+      // Neighbouring points mostly lie in the same shape.
+      if (sizes[group] == 0 || values[group][sizes[group] - 1] != added[row]) {
+        makeRoom(group, 1);
+        values[group][sizes[group]++] = added[row];
+      }
     }
   }
 
@@ -59,27 +64,43 @@ final class MergedDistinctCount implements Accumulator {
     }
   }
 
-  private void append(int group, long[] more) {
-    if (more.length > values[group].length - sizes[group]) {
-      int room = Math.addExact(Math.multiplyExact(2, dropRepeats(group)), more.length);
+  private void makeRoom(int group, int more) {
+    if (more > values[group].length - sizes[group]) {
+      int room = Math.addExact(Math.multiplyExact(2, dropRepeats(group)), more);
       valueBytes += (long) Long.BYTES * (room - values[group].length);
       values[group] = Arrays.copyOf(values[group], room);
     }
+  }
+
+  /** Counts the values of all groups, with some repeats. */
+  long size() {
+    return Arrays.stream(sizes).asLongStream().sum();
+  }
+
+  /** Keeps only those of a group's values that pass, and returns how many distinct ones went. */
+  int retain(int group, LongPredicate test) {
+    int distinct = dropRepeats(group);
+    return distinct - filter(group, test);
+  }
+
+  private void append(int group, long[] more) {
+    makeRoom(group, more.length);
     System.arraycopy(more, 0, values[group], sizes[group], more.length);
     sizes[group] += more.length;
   }
 
   /** Returns how many values are left. */
   private int dropRepeats(int group) {
+    int size = sizes[group];
+    return size < 2 ? size : filter(group, newSetFor(values[group], size));
+  }
+
+  private int filter(int group, LongPredicate test) {
     long[] all = values[group];
     int size = sizes[group];
-    if (size < 2) {
-      return size;
-    }
-    LongPredicate isNew = newSetFor(all, size);
     int kept = 0;
     for (int i = 0; i < size; i++) {
-      if (isNew.test(all[i])) {
+      if (test.test(all[i])) {
         all[kept++] = all[i];
       }
     }

@@ -2,6 +2,8 @@ package org.geoquilt.operator.aggregate;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -9,8 +11,10 @@ import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.BorderScan;
 import org.geoquilt.plan.IntermediateAggregate;
 import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
 
 /**
  * Partial aggregation: turns rows into state rows. It never spills: when its table is full it hands
@@ -40,8 +44,22 @@ public final class PartialAggregation extends ConcatenatedSource {
   private int batchesToSkip;
   private boolean drained;
 
-  public PartialAggregation(PartialAggregate plan, BatchSource input, MemoryBudget budget) {
+  /** Applies to a table that has seen all the task's rows. */
+  private Consumer<GroupTable> whenWhole = _ -> {};
+
+  /** The opener runs the plan's {@link BorderScan}s, if they are needed. */
+  public PartialAggregation(
+      PartialAggregate plan,
+      BatchSource input,
+      Function<Plan, BatchSource> opener,
+      MemoryBudget budget) {
     this(GroupingSpec.of(plan.input(), plan.keys(), plan.calls()), plan.keys(), input, budget);
+    whenWhole =
+        table ->
+            plan.borders()
+                .forEach(
+                    (call, border) ->
+                        table.keyCount(call).countInterior(() -> opener.apply(border)));
   }
 
   private PartialAggregation(
@@ -103,6 +121,11 @@ public final class PartialAggregation extends ConcatenatedSource {
     boolean reduced = rowCount >= WORTHWHILE_ROWS_PER_GROUP * table.size();
     batchesToSkip = !reduced && mostGroups == FEW_GROUPS ? BATCHES_BETWEEN_TRIALS : 0;
     mostGroups = reduced ? MAX_GROUPS : FEW_GROUPS;
+    if (drained) {
+      whenWhole.accept(table);
+    }
+    // A later table may have values that this one has had.
+    whenWhole = _ -> {};
     return table.states(Batch.TARGET_ROWS);
   }
 

@@ -115,7 +115,7 @@ public final class OperatorFactory {
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);
       case PartialAggregate first ->
-          new PartialAggregation(first, open(first.input()), context.memory());
+          new PartialAggregation(first, open(first.input()), this::open, context.memory());
       case FewRows few -> new FewRowsOperator(few, open(few.input()), context);
       case TableWrite write -> TableWriter.open(write, open(write.input()), context);
       case IntermediateAggregate merge ->

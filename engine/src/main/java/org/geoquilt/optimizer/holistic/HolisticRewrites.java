@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.expression.ir.Expr;
@@ -23,8 +24,12 @@ import org.geoquilt.plan.Window;
  * always pay. The others read their input more than once, so they wait for large tables.
  *
  * @param mostValues of one group that one node should be given
+ * @param countedLocally whether, over some input, a call sends few of its values anyway
  */
-public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) {
+public record HolisticRewrites(
+    CardinalityEstimator estimates,
+    long mostValues,
+    BiPredicate<Plan, AggregateCall> countedLocally) {
   /** Uniting a shape costs at least as much as counting so many values. */
   private static final int VALUES_PER_SHAPE = 64;
 
@@ -122,7 +127,8 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
       if (kind.test(call)
           && !ColumnFacts.hasFewValues(
               grouping.input(), call.arguments().getFirst(), mostValues, estimates)
-          && isLarge(grouping.input(), mostValues)) {
+          && isLarge(grouping.input(), mostValues)
+          && !countedLocally.test(grouping.input(), call)) {
         calls.add(i);
       }
     }

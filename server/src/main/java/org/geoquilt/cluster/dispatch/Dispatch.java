@@ -34,8 +34,8 @@ final class Dispatch implements BatchSource {
   private static final long MOST_TICK_NANOS = Duration.ofMillis(150).toNanos();
   private static final int TICKS_PER_AGE = 10;
 
- /** The reader is woken when one in so many of the running attempts has ended. */
- private static final int RUNNING_PER_NEWS = 8;
+  /** The reader is woken when one in so many of the running attempts has ended. */
+  private static final int RUNNING_PER_NEWS = 8;
 
   /** How often all replicas of a key are tried again, after a pause, before the query fails. */
   private static final int SECOND_CHANCES = 2;
@@ -157,7 +157,7 @@ final class Dispatch implements BatchSource {
     long tick = Math.clamp(relaxed, LEAST_TICK_NANOS, MOST_TICK_NANOS);
     backpressure.readerWaits(true);
     // A reader of a stream may need no more rows than the first that come.
- int count = template.streams() ? 1 : Math.ceilDiv(running.size(), RUNNING_PER_NEWS);
+    int count = template.streams() ? 1 : Math.ceilDiv(running.size(), RUNNING_PER_NEWS);
     scope.await(
         () -> {
           news.await(count, tick);
@@ -229,7 +229,7 @@ final class Dispatch implements BatchSource {
   private void accept(TaskAttempt winner) {
     result.accept(winner.rows);
     hedger.accepted(winner);
- routing.completed(winner);
+    routing.completed(winner);
 
     stopRivals(winner);
   }

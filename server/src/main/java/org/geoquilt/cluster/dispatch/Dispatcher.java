@@ -22,7 +22,8 @@ public record Dispatcher(
     PeerMonitor peers,
     ShuffleFiles shuffleFiles,
     SharedPlans sharedPlans,
-    HedgeBudget hedges, PlanCosts costs) {
+    HedgeBudget hedges,
+    PlanCosts costs) {
   private record Ended(long query) {}
 
   private static final RpcMethod.Unary<Ended, EmptyMessage> RELEASE =
@@ -42,7 +43,8 @@ public record Dispatcher(
         peers,
         new ShuffleFiles(),
         new SharedPlans(node, rpc, peers),
-        new HedgeBudget(), new PlanCosts());
+        new HedgeBudget(),
+        new PlanCosts());
   }
 
   /** Lets other nodes fetch shared plans, and say that a query has ended. */

@@ -29,7 +29,7 @@ final class KeyRouting {
   private final PeerMonitor peers;
   private Layout layout;
   private boolean steady;
- private PlanCosts.OfKind costs = new PlanCosts.OfKind();
+  private PlanCosts.OfKind costs = new PlanCosts.OfKind();
 
   KeyRouting(Layout layout, double compactWeight, PeerMonitor peers) {
     this.peers = peers;
@@ -72,7 +72,10 @@ final class KeyRouting {
 
   /** Among the usable workers. */
   Division divide(KeyRanges ranges) {
-    Terms terms = steady ? Terms.USUAL : new Terms(peers.loads(choosesFreely()), compactWeight, costs::millisPerShare);
+    Terms terms =
+        steady
+            ? Terms.USUAL
+            : new Terms(peers.loads(choosesFreely()), compactWeight, costs::millisPerShare);
     return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
   }
 

@@ -1,37 +1,45 @@
 package org.geoquilt.cluster.dispatch;
 
-import java.util.List;
-import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.JoinSide;
-import java.util.concurrent.ConcurrentHashMap;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.PartialAggregate;
-import java.time.Duration;
-import java.util.Objects;
-import java.util.Map;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+
 /**
- * Feedback for routing: the CPU time that each kind of plan has lately taken on each worker. Plans are
- * of one kind if they differ only in their constants. Thread-safe.
+ * Feedback for routing: the CPU time that each kind of plan has lately taken on each worker. Plans
+ * are of one kind if they differ only in their constants. Thread-safe.
  */
 public final class PlanCosts {
-  /** Constants can change a plan's cost a hundredfold, so only a steady stream of them is predicted. */
+  /**
+   * Constants can change a plan's cost a hundredfold, so only a steady stream of them is predicted.
+   */
   private static final Duration MEMORY = Duration.ofSeconds(10);
 
   private static final int MOST_KINDS = 256;
   private static final double WEIGHT_OF_LATEST = 0.25;
 
   private final Cache<Integer, OfKind> kinds =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_KINDS).expireAfterAccess(MEMORY).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MOST_KINDS)
+          .expireAfterAccess(MEMORY)
+          .build();
 
   /** The moving averages of one kind of plan. */
   static final class OfKind {
     private final Map<String, Double> byWorker = new ConcurrentHashMap<>();
 
     void add(String worker, double millisPerShare) {
-      byWorker.merge(worker, millisPerShare, (mean, latest) -> mean + WEIGHT_OF_LATEST * (latest - mean));
+      byWorker.merge(
+          worker, millisPerShare, (mean, latest) -> mean + WEIGHT_OF_LATEST * (latest - mean));
     }
 
     /** Returns NaN for a worker that has had no such task. */
@@ -52,8 +60,14 @@ public final class PlanCosts {
           case Scan scan -> List.of(scan.table(), scan.columns(), scan.filter().inputs());
           case PartialAggregate groups -> groups.keys();
           case SpatialJoin join ->
-              join.edge().side().withNested()
-                  .map(side -> side instanceof JoinSide.IndexedSide stored ? fingerprint(stored.scan()) : 0)
+              join.edge()
+                  .side()
+                  .withNested()
+                  .map(
+                      side ->
+                          side instanceof JoinSide.IndexedSide stored
+                              ? fingerprint(stored.scan())
+                              : 0)
                   .toList();
           default -> plan.getClass().getName();
         };

@@ -39,7 +39,7 @@ final class TaskAttempt implements AutoCloseable {
   private final AtomicBoolean outstanding = new AtomicBoolean();
   private double shares;
   private boolean mustAcknowledge;
- private long cpuNanos;
+  private long cpuNanos;
 
   /** Whether a thread of its own receives the replies. It belongs to the event loop. */
   private boolean hasThread;
@@ -188,7 +188,7 @@ final class TaskAttempt implements AutoCloseable {
     try {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
         meter.add(reply.usage());
- cpuNanos += reply.usage().nodes().getOrDefault(worker, NodeUsage.NONE).cpuNanos();
+        cpuNanos += reply.usage().nodes().getOrDefault(worker, NodeUsage.NONE).cpuNanos();
         share.reach(reply.progress());
         keep(reply.batches());
         if (reply.ending() != null) {

@@ -75,21 +75,30 @@ final class AdmissionQueue {
   /** Admits, queues or refuses the current thread's query. The thread is unparked at its turn. */
   void add(GatewayScope query, long now) {
     UserQueue user = users.computeIfAbsent(query.principal().user(), _ -> new UserQueue());
-    if (!user.queued.isEmpty() && user.queued.size() * nanosPerTurn(user, user.queued.firstEntry().getValue(), now) > LONGEST_WAIT.toNanos()) {
+    if (!user.queued.isEmpty()
+        && user.queued.size() * nanosPerTurn(user, user.queued.firstEntry().getValue(), now)
+            > LONGEST_WAIT.toNanos()) {
       throw overloaded(query, user);
     }
-    user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted, user.queued.size()));
+    user.queued.put(
+        query, new Waiter(Thread.currentThread(), now, user.admitted, user.queued.size()));
     admitAll(now);
   }
 
-  /** Looks for a free place on behalf of a queued query, and throws if its turn would come too late. */
+  /**
+   * Looks for a free place on behalf of a queued query, and throws if its turn would come too late.
+   */
   void recheck(GatewayScope query, long now) {
     if (!isQueued(query)) {
       return;
     }
     UserQueue user = users.get(query.principal().user());
     Waiter waiter = user.queued.get(query);
-    long ahead = Math.clamp(waiter.queuedBefore - (user.admitted - waiter.admittedBefore), 0, user.queued.size() - 1L);
+    long ahead =
+        Math.clamp(
+            waiter.queuedBefore - (user.admitted - waiter.admittedBefore),
+            0,
+            user.queued.size() - 1L);
     if (now - waiter.arrived + ahead * nanosPerTurn(user, waiter, now) > LONGEST_WAIT.toNanos()) {
       throw overloaded(query, user);
     } else if (user.queued.firstEntry().getKey().equals(query)) {
@@ -108,10 +117,14 @@ final class AdmissionQueue {
     }
   }
 
-  /** The pace of a user's queue since one of its queries arrived, or 0 if it is too early to say. */
+  /**
+   * The pace of a user's queue since one of its queries arrived, or 0 if it is too early to say.
+   */
   private static long nanosPerTurn(UserQueue user, Waiter since, long now) {
     long waited = now - since.arrived;
-    return waited < LEAST_EVIDENCE.toNanos() ? 0 : waited / (user.admitted - since.admittedBefore + 1);
+    return waited < LEAST_EVIDENCE.toNanos()
+        ? 0
+        : waited / (user.admitted - since.admittedBefore + 1);
   }
 
   private void admitAll(long now) {

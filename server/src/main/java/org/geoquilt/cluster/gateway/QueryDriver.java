@@ -17,6 +17,7 @@ import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Plan;
@@ -39,13 +40,23 @@ public final class QueryDriver {
   private final Admission admission = new Admission(Admission.MOST_RUNNING);
   private final CpuShares cpuShares =
       new CpuShares(Runtime.getRuntime().availableProcessors(), HeapGuard::isFilling);
+  private final UniqueColumns uniqueColumns;
   private final QueryLog log = new QueryLog();
   private volatile Consumer<QueryStatus> whenEnded = log::ended;
   private final AtomicLong lastId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1, 9_000_000) * ID_BLOCK);
 
-  /** A driver for the gateway of this name, whose queries share the budget. */
-  public QueryDriver(String name, RpcClient rpc, ClusterDirectory directory, MemoryBudget memory) {
+  /**
+   * A driver for the gateway of this name, whose queries share the budget. The pins are for its own
+   * queries.
+   */
+  public QueryDriver(
+      String name,
+      RpcClient rpc,
+      ClusterDirectory directory,
+      MemoryBudget memory,
+      Supplier<SnapshotPin> pins) {
+    this.uniqueColumns = new UniqueColumns(pins, this::start);
     this.dispatcher = new Dispatcher(name, rpc, directory, () -> WorkerLoad.NONE);
     this.memory = memory;
   }
@@ -69,11 +80,16 @@ public final class QueryDriver {
 
   /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
   public Query start(QueryRequest request) {
-    return start(request, () -> plan(request));
+    UniqueColumns.Use proofs = uniqueColumns.forQuery(request);
+    return start(request, proofs::plan, whenEnded.andThen(proofs::ended));
   }
 
   /** Runs a distributed plan on the request's snapshot, in place of the request's own. */
   public Query start(QueryRequest request, Supplier<Plan> plan) {
+    return start(request, plan, whenEnded);
+  }
+
+  private Query start(QueryRequest request, Supplier<Plan> plan, Consumer<QueryStatus> observer) {
     long id = lastId.incrementAndGet();
     GatewayScope scope =
         new GatewayScope(
@@ -83,19 +99,19 @@ public final class QueryDriver {
             request.client().principal(),
             request.snapshot(),
             request.client().principal().budgetOn(memory));
-    Query query = new RunningQuery(id, request, scope.metered(plan), scope, whenEnded);
+    Query query = new RunningQuery(id, request, scope.metered(plan), scope, observer);
     log.started(id, query);
     return query;
   }
 
-  /** The distributed plan that {@link #start(QueryRequest)} would run. */
+  /** A distributed plan for the request, which relies on no column being unique. */
   public static Plan plan(QueryRequest request) {
     return Optimizer.plan(request.plan(), request.snapshot(), request.exchangeLimits());
   }
 
   /** The lines of EXPLAIN: the join order, what runs where and what moves. */
   public List<String> explain(QueryRequest request) {
-    return Optimizer.explain(plan(request), request.snapshot());
+    return Optimizer.explain(uniqueColumns.forQuery(request).plan(), request.snapshot());
   }
 
   /** The lines of EXPLAIN ANALYZE: reads the query to its end, and closes it. */
@@ -119,9 +135,14 @@ public final class QueryDriver {
     return QueryLog.merge(pages);
   }
 
+  /** What each reachable worker says of itself now, by name. */
+  public Map<String, WorkerStatus> workerStatuses() {
+    return askAll(dispatcher.directory().liveWorkers(), WorkerStatus.ASK);
+  }
+
   /** The CPU time that each reachable worker has spent on tasks since it started, by name. */
   public Map<String, Double> workerCpuMillis() {
-    return askAll(dispatcher.directory().liveWorkers(), WorkerStatus.ASK).entrySet().stream()
+    return workerStatuses().entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cpuNanos() / 1e6));
   }
 

@@ -143,7 +143,8 @@ class AdmissionTest {
 
     assertThatThrownBy(entries.getLast()::get).hasMessageContaining("overloaded");
     assertThat(burst.subList(0, 4)).allMatch(GatewayScope::isQueued);
-    burst.forEach(query -> query.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended")));
+    burst.forEach(
+        query -> query.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended")));
   }
 
   @Test

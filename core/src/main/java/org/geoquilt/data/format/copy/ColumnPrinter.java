@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.LocalDate;
 import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
+import org.locationtech.jts.geom.Point;
 
 /**
  * Prints one column of a batch exactly as {@link TextFormat} or {@link BinaryFormat} would, but the
@@ -40,6 +42,10 @@ public final class ColumnPrinter {
       return;
     }
     Object value = values.get(row);
+    if (!binary && value instanceof Point point) {
+      output.putHex(Ewkb.write(point));
+      return;
+    }
     if (value != previous) {
       previousBytes =
           binary ? BinaryFormat.write(type, value) : TextFormat.print(type, value).getBytes(UTF_8);

@@ -1,11 +1,11 @@
 package org.geoquilt.data.format.copy;
 
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.geoquilt.runtime.HeapGuard;
 
@@ -21,7 +21,7 @@ public final class OutputBuffer {
 
   private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(StandardCharsets.US_ASCII);
 
- private byte[] bytes = new byte[INITIAL_BYTES];
+  private byte[] bytes = new byte[INITIAL_BYTES];
   private int size;
 
   public int size() {
