@@ -73,12 +73,12 @@ public final class JoinIndex extends DerivedDataCache.Index {
   private final int[] accounts;
 
   /**
-   * Beside a feed's segment a direct test costs half a build. Its points lie far apart, and a block
-   * that lacks one index is tested with the whole side.
+   * Beside a feed's segment a block is built at its first use. That costs less than testing it
+   * directly, since a block that lacks one index is tested with the whole side.
    */
-  private final int visitsToBuild;
+  private final boolean buildsAtOnce;
 
-  private volatile SpilledIndexBlocks spilled;
+private volatile SpilledIndexBlocks spilled;
 
   /** Whether a query has used it, or the one whose place it took. */
   volatile boolean asked;
@@ -89,10 +89,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
   private JoinIndex(Segment probes, Segment shapes, Kind kind, DerivedDataCache cache) {
     this.kind = kind;
     this.cache = cache;
-    blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
-    boolean hasFew = probes.ownRows() < FEW_POINTS || shapes.ownRows() < FEW_SHAPES;
-    visitsToBuild = probes.onlyPoints() && hasFew ? 2 : VISITS_A_BUILD;
-    accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
+    blockShift = blockShiftOf(probes);
+    buildsAtOnce = probes.ownRows() < (probes.onlyPoints() ? FEW_POINTS : FEW_SHAPES) || shapes.ownRows() < FEW_SHAPES;
+accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     summaries = new IndexSummaries(this, accounts.length, cache);
     boolean byHomes = kind.pairs == Pairs.COVERED && probes.onlyPoints() && !shapes.onlyPoints();
@@ -101,7 +100,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
     clearBlocks();
   }
 
-  /** Returns the index that a join by intersection uses. */
+  static int blockShiftOf(Segment probes) { return probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT; }
+
+/** Returns the index that a join by intersection uses. */
   static JoinIndex of(Segment probes, Segment shapes, DerivedDataCache cache) {
     return of(probes, shapes, new Kind(Where.ANYWHERE, Pairs.COVERED), cache);
   }
@@ -197,8 +198,8 @@ public final class JoinIndex extends DerivedDataCache.Index {
     int rows = rowsOf(block, probes.segment);
     if (account == UNSEEN && !anyShapeNear(probes.segment, from, rows, shapes)) {
       blocks[block] = JoinIndexBlock.NONE;
-    } else if (account + wanted < rows / 2) {
-      accounts[block] = account + wanted + Math.ceilDiv(rows, visitsToBuild);
+    } else if (account + wanted < rows / 2 && !context.takesFastPath(buildsAtOnce && wanted > 0)) {
+      accounts[block] = account + wanted + Math.ceilDiv(rows, VISITS_A_BUILD);
     } else if (tierFor(blockBytes) != Tier.NOWHERE) {
       Consumer<JoinIndexBlock> keep = built -> keep(block, built, context.memory());
       return build(block, probes.segment, shapes, context::checkpoint, keep);

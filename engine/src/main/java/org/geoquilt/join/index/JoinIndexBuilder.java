@@ -23,7 +23,7 @@ import org.geoquilt.storage.Segment;
  */
 final class JoinIndexBuilder {
   /** A block with more is not worth its memory. */
-  private static final int MOST_PAIRS = 1 << 20;
+  static final int MOST_PAIRS = 1 << 20;
 
   private static final int SHAPES_A_STEP = 64;
 

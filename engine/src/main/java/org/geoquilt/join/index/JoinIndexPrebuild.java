@@ -87,15 +87,8 @@ public final class JoinIndexPrebuild {
       Collection<Segment> others,
       DerivedDataCache cache,
       Runnable checkpoint) {
-    List<Segment> sources = List.copyOf(old);
-    boolean carries =
-        heir.rows() <= CarriedBlocks.MOST_ROWS
-            && sources.stream().mapToLong(Segment::rows).sum() >= heir.rows()
-            && Stream.concat(Stream.of(heir), sources.stream())
-                .allMatch(each -> each.onlyPoints() && each.foreignRows().isEmpty());
-    Supplier<CarriedBlocks> carried =
-        Suppliers.memoize(() -> new CarriedBlocks(heir, sources, checkpoint));
-    for (PairIndex pair : cache.indexesOf(old)) {
+    CarriedBlocks carried = new CarriedBlocks(heir, List.copyOf(old), cache, checkpoint);
+for (PairIndex pair : cache.indexesOf(old)) {
       Segment probes = old.contains(pair.one()) ? heir : pair.one();
       Segment shapes = old.contains(pair.other()) ? heir : pair.other();
       if (pair.index() instanceof JoinIndex index
@@ -110,10 +103,8 @@ public final class JoinIndexPrebuild {
         next.asked = true;
         for (int block : blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)) {
           checkpoint.run();
-          if (carries && !shapes.equals(heir) && next.onHeap(block) == null) {
-            JoinIndexBlock pairs =
-                carried.get().make(block, blocksOf(sources, shapes, index.kind, cache, checkpoint));
-            if (pairs != null) {
+          if (next.onHeap(block) == null) { JoinIndexBlock pairs = carried.make(probes, shapes, index.kind, block);
+if (pairs != null) {
               next.adopt(block, pairs);
             }
           }
@@ -121,20 +112,6 @@ public final class JoinIndexPrebuild {
         }
       }
     }
-  }
-
-  /** Returns the sources' blocks with some shapes, which it builds if no query has. */
-  private static CarriedBlocks.SourceBlocks blocksOf(
-      List<Segment> sources,
-      Segment shapes,
-      JoinIndex.Kind kind,
-      DerivedDataCache cache,
-      Runnable checkpoint) {
-    return (source, block) -> {
-      JoinIndex index = JoinIndex.of(sources.get(source), shapes, kind, cache);
-      index.rebuild(block, sources.get(source), shapes, checkpoint);
-      return index.onHeap(block);
-    };
   }
 
   /** A feed makes many such pairs, and most are obsolete before a query comes to need them. */

@@ -1,5 +1,7 @@
 package org.geoquilt.join.index;
 
+import java.util.function.Supplier;
+import org.geoquilt.geometry.Grid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -64,9 +66,9 @@ class JoinIndexTest {
     JoinIndex.Lookup onDisk = index(0, PLENTY);
     JoinIndexBlock expected = onHeap.block(0, points.rows());
     assertThat(expected.lists()).isGreaterThan(1);
-    assertThat(onDisk.block(0, 1)).isNull();
+    assertThat(onDisk.block(0, 0)).isNull();
     onDisk.block(0, points.rows());
-    assertThat(onDisk.block(0, 1)).usingRecursiveComparison().isEqualTo(expected);
+    assertThat(onDisk.block(0, 0)).usingRecursiveComparison().isEqualTo(expected);
     assertThat(onDisk.context().memory().cache().indexBytes()).isZero();
     assertThat(onHeap.index().diskBytes()).isZero();
   }
@@ -96,8 +98,8 @@ class JoinIndexTest {
     StoredColumn probes = new StoredColumn(null, newPoints, points.tiledColumn(), new int[0]);
     JoinIndex.Lookup heir =
         JoinIndex.use(probes, newAreas, Where.ANYWHERE, JoinIndex.Pairs.COVERED, used.context());
-    assertThat(heir.block(1, 1).encode()).isEqualTo(expected.encode());
-    assertThat(heir.block(0, 1)).isNull();
+    assertThat(heir.block(1, 0).encode()).isEqualTo(expected.encode());
+    assertThat(heir.block(0, 0)).isNull();
     assertThat(JoinIndex.of(points, newAreas, cache).builtKeys(points)).isEqualTo(KeyRanges.NONE);
   }
 
@@ -134,6 +136,48 @@ class JoinIndexTest {
       assertThat(matches(carried.onHeap(row / BlockRows.SIZE), row))
           .isEqualTo(matches(built.block(row / BlockRows.SIZE, BlockRows.SIZE), row));
     }
+  }
+
+  @Test
+  void testCarriedBlocksOfMergedShapesEqualBuiltOnes() {
+    int carriedBlocks = 0;
+    for (int trial = 0; trial < 150; trial++) {
+      RandomTable table = new RandomTable(3, random, shapes::shape, trial % 30 == 0 ? 500 : 20);
+      long[] keys = table.homeKeys().toArray();
+      Supplier<KeyRanges> coverage =
+          () -> random.nextInt(3) > 0 ? KeyRanges.ALL : KeyRanges.of(keys[random.nextInt(2)], Grid.KEY_LIMIT);
+      List<Segment> sources = table.parts.stream().map(part -> part.covering(coverage.get())).toList();
+      Segment merged = merge(sources, sources.stream().map(Segment::coverage).reduce(coverage.get(), KeyRanges::intersection));
+      for (JoinIndex.Pairs pairs : JoinIndex.Pairs.values()) {
+        JoinIndex.Kind kind = new JoinIndex.Kind(Where.ANYWHERE, pairs);
+        carriedBlocks += compareCarried(merged, sources, merged, merged, kind);
+        carriedBlocks += compareCarried(merged, sources, merged, areas, kind);
+        carriedBlocks += compareCarried(merged, sources, areas, merged, kind);
+        carriedBlocks += compareCarried(merged, sources, points, merged, kind);
+      }
+    }
+    assertThat(carriedBlocks).isGreaterThan(100);
+  }
+
+  /** Returns how many blocks could be carried. */
+  private static int compareCarried(
+      Segment merged, List<Segment> sources, Segment probes, Segment side, JoinIndex.Kind kind) {
+    DerivedDataCache cache = new DerivedDataCache(PLENTY, 0, Duration.ofDays(1));
+    CarriedBlocks carried = new CarriedBlocks(merged, sources, cache, () -> {});
+    JoinIndex built = JoinIndex.of(probes, side, kind, cache);
+    int size = 1 << built.blockShift;
+    int count = 0;
+    for (int block = 0; block * size < probes.rows(); block++) {
+      JoinIndexBlock made = carried.make(probes, side, kind, block);
+      if (made != null) {
+        built.rebuild(block, probes, side, () -> {});
+        for (int probe = 0; probe < Math.min(size, probes.rows() - block * size); probe++) {
+          assertThat(matches(made, probe)).isEqualTo(matches(built.onHeap(block), probe));
+        }
+        count++;
+      }
+    }
+    return count;
   }
 
   private static Segment merge(List<Segment> sources, KeyRanges kept) {

@@ -1,0 +1,98 @@
+package org.geoquilt.join.index;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.SegmentIndex;
+import java.util.List;
+import java.util.Optional;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+
+/**
+ * The lineage of a merged segment's rows: the source from which each came, and its number there. A
+ * row that several sources have came from just one of them. A giant has no origin, since its
+ * fragments may have come from several.
+ */
+final class RowOrigins {
+  static final int NONE = -1;
+
+  /** For each row, its source or else {@link #NONE}, and its number there. */
+  final int[] sourceOfRow;
+
+  final int[] rowInSource;
+
+  private final Segment merged;
+  private final List<Segment> sources;
+
+  RowOrigins(Segment merged, List<Segment> sources, Runnable checkpoint) {
+    this.merged = merged;
+    this.sources = sources;
+    sourceOfRow = new int[merged.rows()];
+    rowInSource = new int[merged.rows()];
+    int[] next = new int[sources.size()];
+    long[] nextIds = new long[sources.size()];
+    Arrays.setAll(nextIds, source -> idAt(source, 0));
+    for (int row = 0; row < merged.rows(); row++) {
+      if (row % BlockRows.SIZE == 0) {
+        checkpoint.run();
+      }
+      // A merge keeps the order of rows, so each row is usually the next one of some source.
+      int source = Longs.indexOf(nextIds, merged.rowId(row));
+      source = source == NONE ? search(row, next) : source;
+      if (source != NONE) {
+        rowInSource[row] = next[source]++;
+        nextIds[source] = idAt(source, next[source]);
+      }
+      sourceOfRow[row] = !merged.onlyPoints() && merged.form(row) == SpatialForm.GIANT ? NONE : source;
+    }
+  }
+
+  /** Beyond the source's end it returns a number that is no row's id. */
+  private long idAt(int source, int row) {
+    Segment segment = sources.get(source);
+    return row < segment.rows() ? segment.rowId(row) : Long.MIN_VALUE;
+  }
+
+  /** Returns the first source that has the row, and moves that source's next row to it. */
+  private int search(int row, int[] next) {
+    for (int source = 0; source < sources.size(); source++) {
+      int there = SegmentIndex.find(sources.get(source), merged.homeKey(row), merged.rowId(row));
+      if (there >= 0) {
+        next[source] = there;
+        return source;
+      }
+    }
+    return NONE;
+  }
+
+  /**
+   * Returns, for each row of each source, the merged row that came from it, or else {@link #NONE}.
+   * It returns nothing unless every merged row has an origin, and is present at the same covered
+   * keys in both. Only then does an index of the source have just the row's pairs.
+   */
+  Optional<int[][]> destinations() {
+    int[][] destinations = new int[sources.size()][];
+    KeyRanges[] coveredByOne = new KeyRanges[sources.size()];
+    for (int source = 0; source < sources.size(); source++) {
+      destinations[source] = new int[sources.get(source).rows()];
+      Arrays.fill(destinations[source], NONE);
+      KeyRanges own = sources.get(source).coverage();
+      coveredByOne[source] = own.minus(merged.coverage()).union(merged.coverage().minus(own));
+    }
+    for (int row = 0; row < merged.rows(); row++) {
+      Checkpoint.poll();
+      int source = sourceOfRow[row];
+      if (source == NONE || reaches(row, coveredByOne[source])) {
+        return Optional.empty();
+      }
+      destinations[source][rowInSource[row]] = row;
+    }
+    return Optional.of(destinations);
+  }
+
+  private boolean reaches(int row, KeyRanges keys) {
+    return !keys.isEmpty() && merged.form(row) != SpatialForm.PLACELESS && keys.intersects(SegmentIndex.box(merged, row));
+  }
+}
