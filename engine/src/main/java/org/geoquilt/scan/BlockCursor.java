@@ -51,18 +51,18 @@ public final class BlockCursor {
   }
 
   /** Selects the rows that the row filters and the scan's filter keep, and returns their number. */
-  public int select(boolean anyOrder) {
+  public int select() { if (rows.skips(block)) { return 0; }
     for (RowFilter filter : filters) {
       filter.narrow(block, wanted);
       if (RowBitmaps.isEmpty(wanted, 0, wanted.length)) {
         return 0;
       }
     }
-    return rows.select(block, wanted, anyOrder);
+    return rows.select(block, wanted);
   }
 
   /** The same without the row filters. */
   public int selectUnnarrowed() {
-    return rows.select(block, wanted, true);
+    return rows.select(block, wanted);
   }
 }

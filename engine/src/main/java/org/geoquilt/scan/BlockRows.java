@@ -25,17 +25,9 @@ public final class BlockRows {
 
   private final SegmentScan scan;
   private final int[] offsets;
-  private OrderedRows ordered;
+  private PostingsFilter postings;
   private int firstRow;
   private int count;
-
-  /**
-   * Counts the changes of the selection. A batch of an earlier one can no longer use the copies.
-   */
-  private long selections;
-
-  /** Whether the rows are in the order of {@link #ordered}, and not ascending. */
-  private boolean isReordered;
 
   public BlockRows(SegmentScan scan) {
     this.scan = scan;
@@ -46,12 +38,11 @@ public final class BlockRows {
    * Selects the wanted rows that pass the filter and are not deleted, and returns their count.
    *
    * @param wanted a bit for each row of the block, in {@link #WORDS} words, which this may change
-   * @param anyOrder whether the rows need not ascend
+   * 
    */
-  public int select(int block, long[] wanted, boolean anyOrder) {
+  public int select(int block, long[] wanted) {
     firstRow = block * SIZE;
-    isReordered = false;
-    selections++;
+    
     Bitmaps.clearFrom(wanted, WORDS, scan.segment.rows() - firstRow);
     scan.keepLive(firstRow, wanted, WORDS);
     SegmentFilter filter = scan.filter();
@@ -60,50 +51,44 @@ public final class BlockRows {
     int wantedRows = Bitmaps.count(wanted, WORDS);
     if (wantedRows == 0 || condition.isAlwaysFalse()) {
       count = 0;
-    } else if (condition.isAlwaysTrue()) {
-      count = Bitmaps.toOffsets(wanted, WORDS, 0, offsets);
     } else {
-      count = selectPacked(condition, block, wanted, wantedRows, anyOrder);
+      if (!condition.isAlwaysTrue()) {
+        keepPacked(condition, block, wanted, wantedRows);
+      }
+      count = Bitmaps.toOffsets(wanted, WORDS, 0, offsets);
     }
-    if (count > 0 && filter.hasResidual()) {
+if (count > 0 && filter.hasResidual()) {
       retain(filter.selectResidual(batch()));
     }
     return count;
   }
 
-  private int selectPacked(
-      PackedCondition condition, int block, long[] wanted, int wantedRows, boolean anyOrder) {
-    if (ordered == null || !ordered.isFor(condition)) {
-      ordered = new OrderedRows(scan.context, scan.segment, condition);
+  private void keepPacked(PackedCondition condition, int block, long[] wanted, int wantedRows) {
+    if (postings == null || !postings.isFor(condition)) {
+      postings = new PostingsFilter(scan.context, scan.segment, condition);
     }
-    int found = ordered.select(block, wanted, wantedRows, anyOrder, offsets);
-    if (found < 0) {
+    if (!postings.narrow(block, wanted)) {
+      int words = Bitmaps.occupiedWords(wanted, WORDS);
       scan.filter().keepPacked(firstRow, wanted, WORDS);
-      ordered.missed(wantedRows, Bitmaps.count(wanted, WORDS), anyOrder);
-    } else if (anyOrder || found == 0) {
-      isReordered = true;
-      return found;
-    } else {
-      Arrays.fill(wanted, 0, WORDS, 0);
-      for (int i = 0; i < found; i++) {
-        wanted[offsets[i] >>> 6] |= 1L << offsets[i];
-      }
+      postings.missed(words, wantedRows, Bitmaps.count(wanted, WORDS));
     }
-    return Bitmaps.toOffsets(wanted, WORDS, 0, offsets);
   }
 
-  private void retain(int[] places) {
+  /** Returns true if it is known already that no row of the block passes. */
+  boolean skips(int block) {
+    return postings != null && postings.skips(block);
+  }
+
+private void retain(int[] places) {
     count = places.length;
-    selections++;
+    
     for (int i = 0; i < count; i++) {
       offsets[i] = offsets[places[i]];
     }
-    if (isReordered) {
-      ordered.retain(places);
-    }
+    
   }
 
-  /** Its first places have the selected rows, less the block's first row. Not to be changed. */
+  /** Its first places have the selected rows in ascending order, less the block's first row. Not to be changed. */
   public int[] offsets() {
     return offsets;
   }
@@ -117,58 +102,18 @@ public final class BlockRows {
     if (packed == null) {
       LongVector read = (LongVector) scan.segment.read(column, rows());
       System.arraycopy(read.values(), 0, values, 0, count);
-    } else if (!isReordered && offsets[count - 1] - offsets[0] == count - 1) {
+    } else if (offsets[count - 1] - offsets[0] == count - 1) {
       packed.values().copy(firstRow + offsets[0], firstRow + offsets[0] + count, values, 0);
-    } else if (!isReordered) {
+    } else {
       packed.values().read(firstRow, offsets, count, offsets[0], offsets[count - 1] + 1, values);
-    } else if (!ordered.read(new Field(column, false), packed.values(), count, values)) {
-      int end = Math.min(SIZE, scan.segment.rows() - firstRow);
-      packed.values().read(firstRow, offsets, count, 0, end, values);
-    }
-  }
+    }}
 
-  /** The scan's columns at the selected rows, of which nothing is read yet. */
+/** The scan's columns at the selected rows, of which nothing is read yet. */
   public Batch batch() {
-    Batch stored = scan.batch(rows());
-    if (!isReordered || count == 0) {
-      return stored;
-    }
-    List<Vector> columns = new ArrayList<>(stored.columns());
-    long selection = selections;
-    for (int i = 0; i < columns.size(); i++) {
-      Type.Storage storage = scan.filter().type(i).storage();
-      int column = scan.tableColumn(i);
-      if (storage != Type.Storage.OBJECT && column != Scan.ROW_ID) {
-        Supplier<Vector> copy = () -> selection == selections ? readCopy(column, storage) : null;
-        columns.set(i, new CopiedColumn((StoredColumn) columns.get(i), copy));
-      }
-    }
-    return new Batch(count, columns);
-  }
+    return scan.batch(rows());
+}
 
-  /** Null unless the column's values and its NULLs both have copies. */
-  private Vector readCopy(int column, Type.Storage storage) {
-    PackedColumn packed = scan.segment.packed(column);
-    long[] values = new long[count];
-    boolean[] nulls = packed.nulls().greatest() == 0 ? null : new boolean[count];
-    boolean hasNulls =
-        nulls == null || ordered.read(new Field(column, true), packed.nulls(), count, values);
-    for (int i = 0; nulls != null && i < count; i++) {
-      nulls[i] = values[i] != 0;
-    }
-    if (!ordered.read(new Field(column, false), packed.values(), count, values) || !hasNulls) {
-      return null;
-    } else if (storage == Type.Storage.LONG) {
-      return new LongVector(values, nulls);
-    }
-    double[] doubles = new double[count];
-    for (int i = 0; i < count; i++) {
-      doubles[i] = Double.longBitsToDouble(values[i]);
-    }
-    return new DoubleVector(doubles, nulls);
-  }
-
-  private int[] rows() {
+private int[] rows() {
     int[] rows = new int[count];
     for (int i = 0; i < count; i++) {
       rows[i] = firstRow + offsets[i];

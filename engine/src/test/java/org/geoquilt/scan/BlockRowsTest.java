@@ -58,11 +58,11 @@ class BlockRowsTest {
 
   @Test
   void testRandomConditionsAcrossChunks() {
-    checkRandomConditions(new Random(1), OrderedChunk.BLOCKS * BlockRows.SIZE + 9000, 30);
+    checkRandomConditions(new Random(1), PostingsChunk.BLOCKS * BlockRows.SIZE + 9000, 30);
   }
 
   @Test
-  void testOrderIsBuiltOnlyOnceScansHavePaidForIt() {
+  void testPostingsAreBuiltOnlyOnceScansHavePaidForThem() {
     store(
         List.of(Type.BIGINT),
         column(new Random(1).longs(10 * BlockRows.SIZE, 0, 3000).toArray()),
@@ -75,7 +75,7 @@ class BlockRowsTest {
       bytes[scan] = cache.bytes();
     }
     assertThat(bytes[2]).isLessThan(1000);
-    assertThat(bytes[11]).isBetween(4L * segment.rows(), 5L * segment.rows());
+    assertThat(bytes[11]).isBetween(2L * segment.rows(), 3L * segment.rows());
   }
 
   @Test
@@ -120,7 +120,7 @@ class BlockRowsTest {
     for (int first = 0; first < segment.rows(); first += BlockRows.SIZE) {
       long[] wanted = new long[BlockRows.WORDS];
       Arrays.fill(wanted, -1);
-      count += rows.select(first / BlockRows.SIZE, wanted, true);
+      count += rows.select(first / BlockRows.SIZE, wanted);
     }
     return count;
   }
@@ -159,10 +159,10 @@ class BlockRowsTest {
       long[] wanted = wanted(random);
       int[] expected =
           BitSet.valueOf(wanted).stream().map(row -> first + row).filter(passing::get).toArray();
-      boolean anyOrder = random.nextInt(4) > 0;
-      int count = rows.select(block, wanted, anyOrder);
+      
+      int count = rows.select(block, wanted); assertThat(rows.skips(block + 1) && !passing.get(first + BlockRows.SIZE, first + 2 * BlockRows.SIZE).isEmpty()).isFalse();
       int[] found = IntStream.of(rows.offsets()).limit(count).map(row -> first + row).toArray();
-      assertThat(anyOrder ? IntStream.of(found).sorted().toArray() : found)
+      assertThat(found)
           .as("%s", condition)
           .isEqualTo(expected);
       long[] values = new long[count];

@@ -1,5 +1,6 @@
 package org.geoquilt.join.index;
 
+import org.geoquilt.scan.BlockRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.ByteBuffer;
@@ -178,6 +179,43 @@ public final class JoinIndexBlock {
       }
       pairs.size = size + lastCount;
     }
+  }
+
+  /**
+   * Adds the live pairs of points that lie in many blocks, a few in each. Each step of the lookup is
+   * a loop over all of them, so that their cache misses overlap.
+   *
+   * @param blocks the block of each of the first probes
+   * @param rows the row of every probe, by its position
+   */
+  public static void addScatteredPairs(
+      JoinIndexBlock[] blocks, int[] probes, int count, int[] rows, LiveRows liveShapes, PairList pairs) {
+    int[] firsts = new int[count];
+    int[] ends = new int[count];
+    for (int i = 0; i < count; i++) {
+      ends[i] = blocks[i].listOf(rows[probes[i]] & (BlockRows.SIZE - 1));
+    }
+    int total = 0;
+    for (int i = 0; i < count; i++) {
+      firsts[i] = blocks[i].starts[ends[i]];
+      ends[i] = blocks[i].starts[ends[i] + 1];
+      total += ends[i] - firsts[i];
+    }
+    pairs.reserve(total);
+    int at = pairs.size;
+    for (int i = 0; i < count; i++) {
+      for (int entry = firsts[i]; entry < ends[i]; entry++) {
+        pairs.probes[at] = probes[i];
+        pairs.rows[at++] = blocks[i].shapes[entry];
+      }
+    }
+    int kept = pairs.size;
+    for (int pair = pairs.size; pair < at; pair++) {
+      pairs.probes[kept] = pairs.probes[pair];
+      pairs.rows[kept] = pairs.rows[pair];
+      kept += liveShapes.bit(pairs.rows[pair]);
+    }
+    pairs.size = kept;
   }
 
   /** Writes a probe's pairs after the list's end, and returns their number. */

@@ -209,7 +209,7 @@ final class SplitReader implements AutoCloseable {
       while (cursor.hasNext() && rows.size() <= mostRows / 2) {
         context.checkpoint();
         int first = cursor.next() * BlockRows.SIZE;
-        int count = cursor.select(false);
+        int count = cursor.select();
         int at = rows.size();
         rows.size(at + count);
         int[] offsets = cursor.rows.offsets();

@@ -151,13 +151,24 @@ final class ClassTotals {
     System.arraycopy(totals, 1, sums, 0, sums.length);
   }
 
-  /** Adds each row to its class, for the plain calls. */
-  void addPlain(BlockRows rows, int[] classes, long[] scratch) {
+  /** Adds the counts of the first slots to their classes. */
+  void addCounts(int[] countOfSlot, int[] slots, int[] classes, int count) {
+    for (int i = 0; i < count; i++) {
+      counts[classes[i]] += countOfSlot[slots[i]];
+    }
+  }
+
+  /** Counts each row in its class. */
+  void addCounts(int[] classes) {
     long[] counted = counts;
     for (int each : classes) {
       counted[each]++;
     }
-    for (int sum = 0; sum < sums.length; sum++) {
+  }
+
+  /** Adds each row to its class, for the plain sums. */
+  void addSums(BlockRows rows, int[] classes, long[] scratch) {
+for (int sum = 0; sum < sums.length; sum++) {
       rows.readLongs(summedColumns.get(sum), scratch);
       long[] summed = sums[sum];
       for (int i = 0; i < classes.length; i++) {

@@ -1,5 +1,6 @@
 package org.geoquilt.join.preaggregate;
 
+import org.geoquilt.data.vector.RowNumbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,17 +73,19 @@ final class PointClasses {
       classOfCode = Arrays.copyOf(classOfCode, 2 * code + 64);
       Arrays.fill(classOfCode, known, classOfCode.length, UNKNOWN);
     }
-    classOfCode[code + 1] = addAlone(representative);
+    classOfCode[code + 1] = size(); representatives.add(representative);
     return classOfCode[code + 1];
   }
 
-  /** Makes a class that no other point will join. */
-  int addAlone(int row) {
-    representatives.add(row);
-    return representatives.size() - 1;
+  /** Gives each of a block's first rows a class that no other point will join, and returns those. */
+  int[] addEachAlone(int firstRow, int[] offsets, int count) {
+    for (int i = 0; i < count; i++) {
+      representatives.add(firstRow + offsets[i]);
+    }
+    return RowNumbers.range(size() - count, size());
   }
 
-  /** Returns the classes of rows with these signatures and keys, and makes those that are new. */
+/** Returns the classes of rows with these signatures and keys, and makes those that are new. */
   int[] of(int[] signatureOfRow, Batch keyValues, int firstRow, int[] offsets) {
     int[] keyCodes = keys.encode(keyValues);
     int[] classes = pairs.encode(signatureOfRow, signatures.size(), keyCodes, keys.size());

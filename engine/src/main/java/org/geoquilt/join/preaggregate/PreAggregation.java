@@ -35,6 +35,9 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   /** A block with more deleted rows keeps no totals, since it would have to list those rows. */
   private static final int MOST_DELETED_ROWS = 256;
 
+  /** So few rows of a block are quicker to join one by one, together with those of other blocks. */
+  private static final int FEW_ROWS = 24;
+
   /** In place of a column, for totals that only count. */
   private static final int NO_COLUMN = Integer.MIN_VALUE;
 
@@ -162,13 +165,12 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     if (isIndexed && addKeptTotals(block)) {
       return Math.min(BlockRows.SIZE, scan.segment.rows() - first);
     }
-    int count = cursor.select(true);
+    int count = cursor.select();
     if (count == 0) {
       return 0;
-    } else if (!isIndexed || !slots.open(block, count) || !context.takesFastPath(true)) {
-      int[] alone = new int[count];
-      Arrays.setAll(alone, i -> classes.addAlone(first + cursor.rows.offsets()[i]));
-      addRows(alone, allPlain ? null : columns.of(cursor.rows, count));
+    } else if (!isIndexed || !context.takesFastPath(!allPlain || count > FEW_ROWS) || !slots.open(block, count)) {
+      int[] alone = classes.addEachAlone(first, cursor.rows.offsets(), count);
+addRows(alone, allPlain ? null : columns.of(cursor.rows, count));
       return 0;
     }
     if (memo.length < slots.bound()) {
@@ -296,6 +298,8 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     int[] found = classes.signatures(slots, used, usedCount);
     if (plan.keys().isEmpty()) {
       findClasses(found, usedCount, first);
+      totals.makeRoom(classes.size());
+      totals.addCounts(memo, used, found, usedCount);
     }
     for (int i = 0; i < usedCount; i++) {
       memo[used[i]] = found[i];
@@ -308,22 +312,21 @@ public final class PreAggregation extends AbstractIterator<Batch> {
       memo[used[i]] = 0;
     }
     Batch points = allPlain ? null : columns.of(cursor.rows, count);
-    addRows(
-        plan.keys().isEmpty()
-            ? ofRow
-            : classes.of(ofRow, points.select(plan.keys()), first, cursor.rows.offsets()),
-        points);
+    if (plan.keys().isEmpty()) {
+      addCountedRows(ofRow, points);
+    } else {
+      addRows(classes.of(ofRow, points.select(plan.keys()), first, cursor.rows.offsets()), points);
+    }
   }
 
-  /** Marks the rows' slots in the memo, lists them, and returns their number. */
-  private int listUsedSlots(int[] slotOfRow, int count) {
+  /** Counts each slot's rows in the memo, lists the slots that have any, and returns their number. */
+private int listUsedSlots(int[] slotOfRow, int count) {
     int[] offsets = cursor.rows.offsets();
     int[] seen = memo;
     int usedCount = 0;
     for (int i = 0; i < count; i++) {
-      if (seen[slotOfRow[i]] == 0) {
-        seen[slotOfRow[i]] = 1;
-        used[usedCount] = slotOfRow[i];
+      if (seen[slotOfRow[i]]++ == 0) {
+used[usedCount] = slotOfRow[i];
         rowOfUsed[usedCount++] = offsets[i];
       }
     }
@@ -333,7 +336,12 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   /** The points may be null if all calls are plain. */
   private void addRows(int[] classOfRow, Batch points) {
     totals.makeRoom(classes.size());
-    totals.addPlain(cursor.rows, classOfRow, values);
+    totals.addCounts(classOfRow);
+    addCountedRows(classOfRow, points);
+  }
+
+  private void addCountedRows(int[] classOfRow, Batch points) {
+    totals.addSums(cursor.rows, classOfRow, values);
     if (points != null) {
       totals.addOthers(points, classOfRow, classes.size());
     }

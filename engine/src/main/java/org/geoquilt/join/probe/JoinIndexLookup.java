@@ -35,6 +35,12 @@ public final class JoinIndexLookup {
   /** A side's subjoin runs once for each chunk, and the chunks of shapes have few distinct rows. */
   private static final int PAIRS_OF_SHAPES = 1 << 16;
 
+  /** Points are <em>scattered</em> if a block has fewer of them than this, on average. */
+  private static final int FEW_POINTS_A_BLOCK = 32;
+
+  /** So many scattered points are looked up together. Their cache lines fit the second level. */
+  private static final int SCATTERED_POINTS = 512;
+
   private final PairList scratch;
   private final StoredColumn probes;
   private final List<IndexedSplit> sides;
@@ -86,6 +92,8 @@ public final class JoinIndexLookup {
   }
 
   public Iterator<Matches> find() {
+    boolean areScattered = !runs.isEmpty() && probes.segment.onlyPoints()
+            && sides.getFirst().lookup().context().takesFastPath(probes.size() < FEW_POINTS_A_BLOCK * runs.size());
     List<Iterator<Matches>> found = new ArrayList<>();
     for (int ordinal = 0; ordinal < sides.size(); ordinal++) {
       List<Run> matching = new ArrayList<>();
@@ -95,7 +103,7 @@ public final class JoinIndexLookup {
         }
       }
       if (!matching.isEmpty()) {
-        found.add(find(ordinal, matching.iterator()));
+        found.add(find(ordinal, matching.iterator(), areScattered));
       }
     }
     return found.size() == 1 ? found.getFirst() : Iterators.concat(found.iterator());
@@ -155,7 +163,7 @@ public final class JoinIndexLookup {
         && probes.segment.form(probes.rows[probe]) == SpatialForm.ORDINARY;
   }
 
-  private Iterator<Matches> find(int ordinal, Iterator<Run> remaining) {
+  private Iterator<Matches> find(int ordinal, Iterator<Run> remaining, boolean areScattered) {
     int chunk = probes.segment.onlyPoints() ? 2 * Batch.TARGET_ROWS : PAIRS_OF_SHAPES;
     return new Iterator<>() {
       @Override
@@ -167,13 +175,30 @@ public final class JoinIndexLookup {
       public Matches next() {
         PairList pairs = scratch;
         while (remaining.hasNext() && pairs.size() < chunk) {
-          Run run = remaining.next();
-          run.bySide[ordinal].addPairs(
-              probes.rows, run.from, run.to, run.firstRow, sides.get(ordinal).shapes().live, pairs);
+          if (areScattered) {
+            addScattered(ordinal, remaining, pairs);
+          } else {
+            Run run = remaining.next();
+            run.bySide[ordinal].addPairs(probes.rows, run.from, run.to, run.firstRow, sides.get(ordinal).shapes().live, pairs);
+          }
         }
-        return finish(pairs, sides.get(ordinal).side());
+return finish(pairs, sides.get(ordinal).side());
       }
     };
+  }
+
+  /** Adds the pairs of the next runs, which have about {@link #SCATTERED_POINTS} points. */
+  private void addScattered(int ordinal, Iterator<Run> remaining, PairList pairs) {
+    List<JoinIndexBlock> blocks = new ArrayList<>();
+    IntArrayList positions = new IntArrayList();
+    while (remaining.hasNext() && positions.size() < SCATTERED_POINTS) {
+      Run run = remaining.next();
+      for (int probe = run.from; probe < run.to; probe++) {
+        blocks.add(run.bySide[ordinal]);
+        positions.add(probe);
+      }
+    }
+    JoinIndexBlock.addScatteredPairs(blocks.toArray(JoinIndexBlock[]::new), positions.elements(), positions.size(), probes.rows, sides.get(ordinal).shapes().live, pairs);
   }
 
   private Matches finish(PairList pairs, SideIndex side) {
