@@ -24,6 +24,9 @@ public final class PointTree {
   /** So few edges are not worth narrowing, unless a whole run might then need no test. */
   private static final int FEW_EDGES = 12;
 
+  /** If a node is near only so few edges, they may be long ones that pass it at a distance. */
+  private static final int FEW_LONG_EDGES = 2;
+
   /** Under a node this low, testing each point against few edges is quicker than any walk. */
   private static final int PLAIN_LEVEL = 1;
 
@@ -310,11 +313,23 @@ public final class PointTree {
       stack[end] = edge;
       end += EdgePredicates.near(xy, edge, window) ? 1 : 0;
     }
-    if (end > to) {
-      descend(level, node, to, end, window.minX(), window.minY(), inside);
+    if (level > 0 && end - to <= FEW_LONG_EDGES) {
+      end = keepTouching(window, to, end);
+    }
+    if (end > to) { descend(level, node, to, end, window.minX(), window.minY(), inside);
     } else if (inside && fragment.isArea && where != Where.BOUNDARY) {
       addIn(window, first(level, node), end(level, node), found);
     }
+  }
+
+  /** Keeps those of the stack's edges [from, to) that meet the window, and returns their end. */
+  private int keepTouching(Box window, int from, int to) {
+    int end = from;
+    for (int i = from; i < to; i++) {
+      stack[end] = stack[i];
+      end += EdgePredicates.touches(fragment.xy, stack[i], window) ? 1 : 0;
+    }
+    return end;
   }
 
   private void descend(

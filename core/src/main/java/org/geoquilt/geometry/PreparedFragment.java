@@ -63,8 +63,18 @@ public final class PreparedFragment {
   boolean encloses(Box window) {
     return isArea
         && box.contains(window)
-        && !anyEdge(window, _ -> true)
+        && !isTouchedByEdge(window)
         && isInside(window.minX(), window.minY());
+  }
+
+  /** True only if the window has no point of the shape inside this fragment's cell. */
+  boolean misses(Box window) {
+    Box own = window.intersection(box);
+    return own.isEmpty() || (!isTouchedByEdge(own) && !(isArea && isInside(own.minX(), own.minY())));
+  }
+
+  private boolean isTouchedByEdge(Box window) {
+    return anyEdge(window, edge -> EdgePredicates.touches(xy, edge, window));
   }
 
   /** Whether the two witness a shared point. */

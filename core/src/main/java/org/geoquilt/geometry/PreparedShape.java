@@ -117,6 +117,11 @@ public final class PreparedShape {
     return any(box, fragment -> fragment.encloses(box));
   }
 
+  /** True only if no point of the box is in the shape. Unlike {@link #mayTouch}, it tests edges. */
+  public boolean misses(Box box) {
+    return !any(box, fragment -> !fragment.misses(box));
+  }
+
   /** Whether some of their fragments witness a shared point. */
   public boolean meets(PreparedShape other) {
     if (fragments.size() > other.fragments.size()) {

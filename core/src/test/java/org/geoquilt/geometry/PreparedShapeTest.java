@@ -1,5 +1,6 @@
 package org.geoquilt.geometry;
 
+import org.locationtech.jts.geom.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -26,6 +27,31 @@ class PreparedShapeTest {
     List<Fragment> fragments =
         random.nextBoolean() ? List.of(whole) : Fragmenter.cut(whole, random.nextInt(2, 5));
     return PreparedShape.of(fragments, Box.of(geometry));
+  }
+
+  @Test
+  void testBoxIsEnclosedOrMissedOnlyIfRelateAgrees() {
+    AwkwardShapes shapes = new AwkwardShapes(new Random(11));
+    int enclosed = 0;
+    int missedWithinBounds = 0;
+    for (int trial = 0; trial < 10_000; trial++) {
+      Geometry shape = shapes.shape();
+      Box box = Box.of(shapes.point()).union(Box.of(shapes.point()));
+      if (shape.isEmpty() || box.isEmpty() || !EdgeChains.suit(shape)) {
+        continue;
+      }
+      Fragment whole = EdgeChains.of(shape);
+      PreparedShape prepared = PreparedShape.of(trial % 2 == 0 ? List.of(whole) : Fragmenter.cut(whole, 3), Box.of(shape));
+      Geometry window = shape.getFactory().toGeometry(new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY()));
+      assertThat(prepared.misses(box)).as("%s and %s", shape, box).isEqualTo(RelateNG.relate(shape, window, "FF*FF****"));
+      if (prepared.encloses(box)) {
+        assertThat(RelateNG.relate(shape, window, "T**FF*FF*")).as("%s and %s", shape, box).isTrue();
+        enclosed++;
+      }
+      missedWithinBounds += prepared.misses(box) && prepared.mayTouch(box) ? 1 : 0;
+    }
+    assertThat(enclosed).isPositive();
+    assertThat(missedWithinBounds).isPositive();
   }
 
   @Test

@@ -99,7 +99,7 @@ final class WindowFilter implements RowFilter {
       return;
     }
     Box box = boxOfRuns(first / Segment.RUN_ROWS + from * RUNS_A_WORD, words * RUNS_A_WORD);
-    if (box.isEmpty() || !shape.mayTouch(box)) {
+    if (box.isEmpty() || (rectangle != null ? !rectangle.intersects(box) : shape.misses(box))) {
       Arrays.fill(wanted, from, from + words, 0);
     } else if (rectangle != null ? rectangle.contains(box) : shape.encloses(box)) {
       return;
