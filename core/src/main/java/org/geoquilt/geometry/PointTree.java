@@ -316,7 +316,8 @@ public final class PointTree {
     if (level > 0 && end - to <= FEW_LONG_EDGES) {
       end = keepTouching(window, to, end);
     }
-    if (end > to) { descend(level, node, to, end, window.minX(), window.minY(), inside);
+    if (end > to) {
+      descend(level, node, to, end, window.minX(), window.minY(), inside);
     } else if (inside && fragment.isArea && where != Where.BOUNDARY) {
       addIn(window, first(level, node), end(level, node), found);
     }

@@ -70,7 +70,8 @@ public final class PreparedFragment {
   /** True only if the window has no point of the shape inside this fragment's cell. */
   boolean misses(Box window) {
     Box own = window.intersection(box);
-    return own.isEmpty() || (!isTouchedByEdge(own) && !(isArea && isInside(own.minX(), own.minY())));
+    return own.isEmpty()
+        || (!isTouchedByEdge(own) && !(isArea && isInside(own.minX(), own.minY())));
   }
 
   private boolean isTouchedByEdge(Box window) {

@@ -1,6 +1,5 @@
 package org.geoquilt.geometry;
 
-import org.locationtech.jts.geom.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.geometry.PointTree.Where;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.operation.relateng.RelateNG;
@@ -41,11 +41,20 @@ class PreparedShapeTest {
         continue;
       }
       Fragment whole = EdgeChains.of(shape);
-      PreparedShape prepared = PreparedShape.of(trial % 2 == 0 ? List.of(whole) : Fragmenter.cut(whole, 3), Box.of(shape));
-      Geometry window = shape.getFactory().toGeometry(new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY()));
-      assertThat(prepared.misses(box)).as("%s and %s", shape, box).isEqualTo(RelateNG.relate(shape, window, "FF*FF****"));
+      PreparedShape prepared =
+          PreparedShape.of(
+              trial % 2 == 0 ? List.of(whole) : Fragmenter.cut(whole, 3), Box.of(shape));
+      Geometry window =
+          shape
+              .getFactory()
+              .toGeometry(new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY()));
+      assertThat(prepared.misses(box))
+          .as("%s and %s", shape, box)
+          .isEqualTo(RelateNG.relate(shape, window, "FF*FF****"));
       if (prepared.encloses(box)) {
-        assertThat(RelateNG.relate(shape, window, "T**FF*FF*")).as("%s and %s", shape, box).isTrue();
+        assertThat(RelateNG.relate(shape, window, "T**FF*FF*"))
+            .as("%s and %s", shape, box)
+            .isTrue();
         enclosed++;
       }
       missedWithinBounds += prepared.misses(box) && prepared.mayTouch(box) ? 1 : 0;

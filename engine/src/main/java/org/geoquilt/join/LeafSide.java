@@ -36,8 +36,11 @@ record LeafSide(FilteredSegmentIndex geometries, Projection outputs, List<Type> 
 
   @Override
   public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
-    IntArrayList runRows = new IntArrayList();
     int[] runOfPair = new int[rows.length];
+    if (types.isEmpty()) {
+      return List.of(new CandidatePairs(left, new Batch(1, List.of()), runOfPair)).iterator();
+    }
+    IntArrayList runRows = new IntArrayList();
     for (int from = 0, to; from < rows.length; from = to) {
       if (runRows.size() > TRIAL_RUNS + from / LEAST_MEAN_RUN) {
         break;

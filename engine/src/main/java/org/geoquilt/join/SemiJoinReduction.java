@@ -31,6 +31,9 @@ final class SemiJoinReduction {
   /** Filtering this many rows of the side costs less than one probe does. */
   private static final int FILTERED_ROWS_A_PROBE = 16;
 
+  /** Following a live row costs about as much as so many probes that find nothing. */
+  private static final int PROBES_A_LIVE_ROW = 4;
+
   /** Live rows that cover more of their extent than this leave too few shapes to remove. */
   private static final double DENSE = 0.5;
 
@@ -88,7 +91,8 @@ final class SemiJoinReduction {
       live += stored(each).live.count();
     }
     double cover = ((JoinSide.IndexedSide) edge.side()).geometry().cover();
-    if (!context.takesFastPath(live <= candidates && cover * live <= DENSE * rows)) {
+    if (!context.takesFastPath(
+        PROBES_A_LIVE_ROW * live <= candidates && cover * live <= DENSE * rows)) {
       return false;
     }
     SemiJoinReduction reduction = new SemiJoinReduction(probes, side, context);

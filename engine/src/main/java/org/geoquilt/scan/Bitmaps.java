@@ -63,7 +63,24 @@ final class Bitmaps {
    */
   static int toOffsets(long[] bitmap, int words, int first, int[] offsets) {
     int count = 0;
-    for (int word = 0; word < words; word++) {
+    for (int from = 0; from < words; from += Long.SIZE) {
+      long occupied = 0;
+      for (int word = from; word < Math.min(words, from + Long.SIZE); word++) {
+        occupied |= (bitmap[word] | -bitmap[word]) >>> (Long.SIZE - 1) << word;
+      }
+      count = addOffsets(bitmap, from, occupied, first, offsets, count);
+    }
+    return count;
+  }
+
+  /**
+   * Visits only the occupied ones of 64 words, since a test of each would often be mispredicted.
+   */
+  private static int addOffsets(
+      long[] bitmap, int firstWord, long occupied, int first, int[] offsets, int written) {
+    int count = written;
+    for (long left = occupied; left != 0; left &= left - 1) {
+      int word = firstWord + Long.numberOfTrailingZeros(left);
       long bits = bitmap[word];
       int base = first + word * Long.SIZE;
       int at = count;

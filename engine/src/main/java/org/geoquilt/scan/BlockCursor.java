@@ -51,7 +51,10 @@ public final class BlockCursor {
   }
 
   /** Selects the rows that the row filters and the scan's filter keep, and returns their number. */
-  public int select() { if (rows.skips(block)) { return 0; }
+  public int select() {
+    if (rows.skips(block)) {
+      return 0;
+    }
     for (RowFilter filter : filters) {
       filter.narrow(block, wanted);
       if (RowBitmaps.isEmpty(wanted, 0, wanted.length)) {

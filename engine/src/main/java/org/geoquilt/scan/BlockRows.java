@@ -1,16 +1,7 @@
 package org.geoquilt.scan;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.Supplier;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.scan.PackedCondition.Field;
 import org.geoquilt.storage.PackedColumn;
 
 /**
@@ -38,11 +29,10 @@ public final class BlockRows {
    * Selects the wanted rows that pass the filter and are not deleted, and returns their count.
    *
    * @param wanted a bit for each row of the block, in {@link #WORDS} words, which this may change
-   * 
    */
   public int select(int block, long[] wanted) {
     firstRow = block * SIZE;
-    
+
     Bitmaps.clearFrom(wanted, WORDS, scan.segment.rows() - firstRow);
     scan.keepLive(firstRow, wanted, WORDS);
     SegmentFilter filter = scan.filter();
@@ -57,7 +47,7 @@ public final class BlockRows {
       }
       count = Bitmaps.toOffsets(wanted, WORDS, 0, offsets);
     }
-if (count > 0 && filter.hasResidual()) {
+    if (count > 0 && filter.hasResidual()) {
       retain(filter.selectResidual(batch()));
     }
     return count;
@@ -79,16 +69,18 @@ if (count > 0 && filter.hasResidual()) {
     return postings != null && postings.skips(block);
   }
 
-private void retain(int[] places) {
+  private void retain(int[] places) {
     count = places.length;
-    
+
     for (int i = 0; i < count; i++) {
       offsets[i] = offsets[places[i]];
     }
-    
   }
 
-  /** Its first places have the selected rows in ascending order, less the block's first row. Not to be changed. */
+  /**
+   * Its first places have the selected rows in ascending order, less the block's first row. Not to
+   * be changed.
+   */
   public int[] offsets() {
     return offsets;
   }
@@ -106,14 +98,15 @@ private void retain(int[] places) {
       packed.values().copy(firstRow + offsets[0], firstRow + offsets[0] + count, values, 0);
     } else {
       packed.values().read(firstRow, offsets, count, offsets[0], offsets[count - 1] + 1, values);
-    }}
+    }
+  }
 
-/** The scan's columns at the selected rows, of which nothing is read yet. */
+  /** The scan's columns at the selected rows, of which nothing is read yet. */
   public Batch batch() {
     return scan.batch(rows());
-}
+  }
 
-private int[] rows() {
+  private int[] rows() {
     int[] rows = new int[count];
     for (int i = 0; i < count; i++) {
       rows[i] = firstRow + offsets[i];

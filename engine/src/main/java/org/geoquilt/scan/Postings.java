@@ -1,16 +1,17 @@
 package org.geoquilt.scan;
-import org.geoquilt.storage.PackedColumn.Lanes;
+
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.geoquilt.runtime.Checkpoint;
-import java.util.stream.Stream;
 import java.util.Arrays;
+import java.util.stream.Stream;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.storage.PackedColumn.Lanes;
 
 /**
  * An inverted index of one column, the <em>key</em>, for some consecutive <em>spans</em> of rows.
  * Each span's rows are sorted by their stored numbers, and a <em>position</em> is a place in that
- * order. The sort is stable, so an index that is built again fits the copies that were made with the
- * first. Immutable.
+ * order. The sort is stable, so an index that is built again fits the copies that were made with
+ * the first. Immutable.
  */
 final class Postings {
   /** The most rows whose offsets fit in a char. */
@@ -117,7 +118,9 @@ final class Postings {
     long[] values = new long[rowsOf(0)];
     for (int span = 0; span < keys.length; span++) {
       read(lanes, span, values);
-      for (int position = span * SPAN_ROWS, end = position + rowsOf(span); position < end; position++) {
+      for (int position = span * SPAN_ROWS, end = position + rowsOf(span);
+          position < end;
+          position++) {
         int bit = position * bits;
         words[bit >>> 6] |= (values[offsets[position]] - base) << bit;
       }

@@ -2,9 +2,7 @@ package org.geoquilt.scan;
 
 import static org.geoquilt.scan.BlockRows.SIZE;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.scan.PackedCondition.Field;
@@ -13,8 +11,8 @@ import org.geoquilt.storage.Segment;
 
 /**
  * One scan's view of what the cache has for a <em>chunk</em> of a segment's blocks and one key: the
- * {@link Postings}, and copies of other fields in their order. Each is {@link Amortized} by
- * itself. Work is counted in words of 64 rows. For one thread.
+ * {@link Postings}, and copies of other fields in their order. Each is {@link Amortized} by itself.
+ * Work is counted in words of 64 rows. For one thread.
  */
 final class PostingsChunk {
   /** The unit of building and of eviction. Sorting it takes about 2 ms. */
@@ -63,7 +61,8 @@ final class PostingsChunk {
   }
 
   /**
-   * A field's lanes in the order of the postings, which must exist. If they are missing, this pays towards them.
+   * A field's lanes in the order of the postings, which must exist. If they are missing, this pays
+   * towards them.
    */
   long[] copy(Field field, Lanes lanes, int work) {
     Amortized<long[]> copy = copies.get(field);
@@ -82,5 +81,5 @@ final class PostingsChunk {
           words -> (long) Long.BYTES * words.length);
     }
     return copy.get();
-}
+  }
 }

@@ -1,12 +1,14 @@
 package org.geoquilt.scan;
-import org.geoquilt.scan.PackedCondition.Leaf;
-import static org.geoquilt.scan.BlockRows.WORDS;
+
 import static org.geoquilt.scan.BlockRows.SIZE;
-import org.geoquilt.operator.TaskContext;
-import org.geoquilt.storage.Segment;
-import java.util.Arrays;
+import static org.geoquilt.scan.BlockRows.WORDS;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.scan.PackedCondition.Leaf;
+import org.geoquilt.storage.Segment;
 
 /**
  * A bitmap index scan: finds the rows that pass a condition from the {@link Postings} of one of its
@@ -69,7 +71,9 @@ final class PostingsFilter implements PackedCondition.Rows {
     this.condition = condition;
     condition.addLeavesTo(leaves);
     for (PackedCondition term : condition.conjuncts()) {
-      if (term instanceof Leaf leaf && leaf.lanes.bits() > 1 && leaf.values.size() <= MOST_RANGES
+      if (term instanceof Leaf leaf
+          && leaf.lanes.bits() > 1
+          && leaf.values.size() <= MOST_RANGES
           && context.takesFastPath(segment.rows() >= LEAST_SEGMENT_ROWS)) {
         keys.add(leaf);
       }
@@ -85,12 +89,18 @@ final class PostingsFilter implements PackedCondition.Rows {
 
   /** Returns true if it is known already that no row of the block passes. */
   boolean skips(int block) {
-    boolean isEmpty = isSelected && block / SPAN_BLOCKS == span && (passingBlocks >>> (block % SPAN_BLOCKS) & 1) == 0;
+    boolean isEmpty =
+        isSelected
+            && block / SPAN_BLOCKS == span
+            && (passingBlocks >>> (block % SPAN_BLOCKS) & 1) == 0;
     work += isEmpty ? WORDS : 0;
     return isEmpty;
   }
 
-  /** Clears a block's rows that fail. Returns false, and clears none, if the stored order must serve. */
+  /**
+   * Clears a block's rows that fail. Returns false, and clears none, if the stored order must
+   * serve.
+   */
   boolean narrow(int block, long[] wanted) {
     if (keys.isEmpty()) {
       return false;
@@ -98,7 +108,10 @@ final class PostingsFilter implements PackedCondition.Rows {
       enter(block);
     }
     work += Bitmaps.occupiedWords(wanted, WORDS);
-    if (!isSelected && chosen >= 0 && context.takesFastPath(cost <= Math.max(work, lastWork)) && findCopies()) {
+    if (!isSelected
+        && chosen >= 0
+        && context.takesFastPath(cost <= Math.max(work, lastWork))
+        && findCopies()) {
       selectSpan();
     }
     for (int word = 0, first = block % SPAN_BLOCKS * WORDS; isSelected && word < WORDS; word++) {
@@ -107,7 +120,9 @@ final class PostingsFilter implements PackedCondition.Rows {
     return isSelected;
   }
 
-  /** Pays towards postings, if they would have beaten the stored order on so many words of a block. */
+  /**
+   * Pays towards postings, if they would have beaten the stored order on so many words of a block.
+   */
   void missed(int words, int wantedRows, int passedRows) {
     if (keys.isEmpty()) {
       return;

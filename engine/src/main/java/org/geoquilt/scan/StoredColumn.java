@@ -19,6 +19,7 @@ import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -37,6 +38,10 @@ public final class StoredColumn extends LazyVector {
 
   final int column;
   private final Taken taken;
+
+  /** The numbers that these rows were taken from, if those had been read already; or else null. */
+  private DictionaryVector numbers;
+
   private KeyRanges span;
   private PointColumn plain;
 
@@ -151,6 +156,12 @@ public final class StoredColumn extends LazyVector {
   }
 
   @Override
+  public boolean hasNumbers() {
+    PackedColumn packed = column == Scan.ROW_ID ? null : segment.packed(column);
+    return packed != null && packed.values() != null && packed.dictionary() == null;
+  }
+
+  @Override
   public boolean isPoints() {
     return isTiled()
         ? segment.onlyPoints()
@@ -218,12 +229,19 @@ public final class StoredColumn extends LazyVector {
           new StoredColumn(
               table, segment, column, RowNumbers.take(rows, positions), homes, new Taken());
     }
-    return taken.column.sibling(column);
+    StoredColumn some = taken.column.sibling(column);
+    some.numbers =
+        isLoaded() && loaded() instanceof LongVector read
+            ? new DictionaryVector(read, positions)
+            : null;
+    return some;
   }
 
   @Override
   protected Vector load() {
-    if (column == Scan.ROW_ID) {
+    if (numbers != null) {
+      return numbers.flat();
+    } else if (column == Scan.ROW_ID) {
       return loadRowIds();
     }
     return hasShapes() ? loadShapes(row -> table.whole(segment, row)) : segment.read(column, rows);

@@ -159,12 +159,14 @@ class BlockRowsTest {
       long[] wanted = wanted(random);
       int[] expected =
           BitSet.valueOf(wanted).stream().map(row -> first + row).filter(passing::get).toArray();
-      
-      int count = rows.select(block, wanted); assertThat(rows.skips(block + 1) && !passing.get(first + BlockRows.SIZE, first + 2 * BlockRows.SIZE).isEmpty()).isFalse();
+
+      int count = rows.select(block, wanted);
+      assertThat(
+              rows.skips(block + 1)
+                  && !passing.get(first + BlockRows.SIZE, first + 2 * BlockRows.SIZE).isEmpty())
+          .isFalse();
       int[] found = IntStream.of(rows.offsets()).limit(count).map(row -> first + row).toArray();
-      assertThat(found)
-          .as("%s", condition)
-          .isEqualTo(expected);
+      assertThat(found).as("%s", condition).isEqualTo(expected);
       long[] values = new long[count];
       rows.readLongs(0, values);
       assertThat(values)

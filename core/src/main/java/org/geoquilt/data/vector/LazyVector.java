@@ -14,6 +14,11 @@ public abstract non-sealed class LazyVector implements Vector {
   /** Reads the values, as a {@link DecimalVector} or any vector that is not lazy. */
   protected abstract Vector load();
 
+  /** Whether these are numbers, which are quick to read. */
+  public boolean hasNumbers() {
+    return false;
+  }
+
   /** Whether these are points that are held as coordinates. */
   public boolean isPoints() {
     return false;

@@ -1,17 +1,18 @@
 package org.geoquilt.join.index;
-import it.unimi.dsi.fastutil.ints.IntComparators;
-import org.geoquilt.operator.key.PairCoder;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.List;
-import org.geoquilt.storage.Segment;
-import org.geoquilt.operator.memory.DerivedDataCache;
-import java.util.function.Supplier;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import java.util.ArrayList;
+
 import com.google.common.base.Suppliers;
-import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparators;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.operator.key.PairCoder;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.storage.Segment;
 
 /**
  * Makes the blocks of a merged segment's join indexes from those of its sources, with no test of
@@ -30,7 +31,8 @@ final class CarriedBlocks {
   private final Supplier<RowOrigins> origins;
   private final Supplier<Optional<int[][]>> destinations;
 
-  CarriedBlocks(Segment merged, List<Segment> sources, DerivedDataCache cache, Runnable checkpoint) {
+  CarriedBlocks(
+      Segment merged, List<Segment> sources, DerivedDataCache cache, Runnable checkpoint) {
     this.merged = merged;
     this.sources = sources;
     this.cache = cache;
@@ -40,7 +42,9 @@ final class CarriedBlocks {
         merged.rows() <= sourceRows
             && sourceRows <= MOST_ROWS
             && Stream.concat(Stream.of(merged), sources.stream())
-                .allMatch(each -> each.onlyPoints() == merged.onlyPoints() && each.foreignRows().isEmpty());
+                .allMatch(
+                    each ->
+                        each.onlyPoints() == merged.onlyPoints() && each.foreignRows().isEmpty());
     origins = Suppliers.memoize(() -> new RowOrigins(merged, sources, checkpoint));
     destinations = Suppliers.memoize(() -> origins.get().destinations());
   }
@@ -81,7 +85,8 @@ final class CarriedBlocks {
         }
         open[source] = new OpenBlock(number, pairs, new int[pairs.lists()]);
       }
-      made.listOfProbe[probe] = open[source].listIn(made, rows.rowInSource[row] - (number << shift));
+      made.listOfProbe[probe] =
+          open[source].listIn(made, rows.rowInSource[row] - (number << shift));
     }
     return made.finish();
   }
@@ -186,7 +191,9 @@ final class CarriedBlocks {
       for (char list : listOfProbe) {
         pairs += starts.getInt(list + 1) - starts.getInt(list);
       }
-      return pairs > JoinIndexBuilder.MOST_PAIRS ? null : JoinIndexBlock.of(listOfProbe, starts.toIntArray(), shapes.toIntArray());
+      return pairs > JoinIndexBuilder.MOST_PAIRS
+          ? null
+          : JoinIndexBlock.of(listOfProbe, starts.toIntArray(), shapes.toIntArray());
     }
   }
 }

@@ -78,7 +78,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
    */
   private final boolean buildsAtOnce;
 
-private volatile SpilledIndexBlocks spilled;
+  private volatile SpilledIndexBlocks spilled;
 
   /** Whether a query has used it, or the one whose place it took. */
   volatile boolean asked;
@@ -90,8 +90,10 @@ private volatile SpilledIndexBlocks spilled;
     this.kind = kind;
     this.cache = cache;
     blockShift = blockShiftOf(probes);
-    buildsAtOnce = probes.ownRows() < (probes.onlyPoints() ? FEW_POINTS : FEW_SHAPES) || shapes.ownRows() < FEW_SHAPES;
-accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
+    buildsAtOnce =
+        probes.ownRows() < (probes.onlyPoints() ? FEW_POINTS : FEW_SHAPES)
+            || shapes.ownRows() < FEW_SHAPES;
+    accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     summaries = new IndexSummaries(this, accounts.length, cache);
     boolean byHomes = kind.pairs == Pairs.COVERED && probes.onlyPoints() && !shapes.onlyPoints();
@@ -100,9 +102,11 @@ accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     clearBlocks();
   }
 
-  static int blockShiftOf(Segment probes) { return probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT; }
+  static int blockShiftOf(Segment probes) {
+    return probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
+  }
 
-/** Returns the index that a join by intersection uses. */
+  /** Returns the index that a join by intersection uses. */
   static JoinIndex of(Segment probes, Segment shapes, DerivedDataCache cache) {
     return of(probes, shapes, new Kind(Where.ANYWHERE, Pairs.COVERED), cache);
   }

@@ -1,12 +1,12 @@
 package org.geoquilt.join.index;
 
-import org.geoquilt.scan.BlockRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
+import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.LiveRows;
 
 /**
@@ -182,14 +182,19 @@ public final class JoinIndexBlock {
   }
 
   /**
-   * Adds the live pairs of points that lie in many blocks, a few in each. Each step of the lookup is
-   * a loop over all of them, so that their cache misses overlap.
+   * Adds the live pairs of points that lie in many blocks, a few in each. Each step of the lookup
+   * is a loop over all of them, so that their cache misses overlap.
    *
    * @param blocks the block of each of the first probes
    * @param rows the row of every probe, by its position
    */
   public static void addScatteredPairs(
-      JoinIndexBlock[] blocks, int[] probes, int count, int[] rows, LiveRows liveShapes, PairList pairs) {
+      JoinIndexBlock[] blocks,
+      int[] probes,
+      int count,
+      int[] rows,
+      LiveRows liveShapes,
+      PairList pairs) {
     int[] firsts = new int[count];
     int[] ends = new int[count];
     for (int i = 0; i < count; i++) {
@@ -221,9 +226,14 @@ public final class JoinIndexBlock {
   /** Writes a probe's pairs after the list's end, and returns their number. */
   private int addLive(int list, int probe, LiveRows liveShapes, PairList pairs) {
     pairs.reserve(starts[list + 1] - starts[list]);
-    int end = liveShapes.copyLive(shapes, starts[list], starts[list + 1], pairs.rows, pairs.size);
+    int end = copyLive(list, liveShapes, pairs.rows, pairs.size);
     Arrays.fill(pairs.probes, pairs.size, end, probe);
     return end - pairs.size;
+  }
+
+  /** Copies a list's live shapes to an array from a place on, and returns where they end. */
+  public int copyLive(int list, LiveRows liveShapes, int[] rows, int at) {
+    return liveShapes.copyLive(shapes, starts[list], starts[list + 1], rows, at);
   }
 
   public int listOf(int probe) {

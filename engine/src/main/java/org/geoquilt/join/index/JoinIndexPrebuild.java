@@ -1,11 +1,8 @@
 package org.geoquilt.join.index;
 
-import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
@@ -88,7 +85,7 @@ public final class JoinIndexPrebuild {
       DerivedDataCache cache,
       Runnable checkpoint) {
     CarriedBlocks carried = new CarriedBlocks(heir, List.copyOf(old), cache, checkpoint);
-for (PairIndex pair : cache.indexesOf(old)) {
+    for (PairIndex pair : cache.indexesOf(old)) {
       Segment probes = old.contains(pair.one()) ? heir : pair.one();
       Segment shapes = old.contains(pair.other()) ? heir : pair.other();
       if (pair.index() instanceof JoinIndex index
@@ -103,8 +100,9 @@ for (PairIndex pair : cache.indexesOf(old)) {
         next.asked = true;
         for (int block : blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)) {
           checkpoint.run();
-          if (next.onHeap(block) == null) { JoinIndexBlock pairs = carried.make(probes, shapes, index.kind, block);
-if (pairs != null) {
+          if (next.onHeap(block) == null) {
+            JoinIndexBlock pairs = carried.make(probes, shapes, index.kind, block);
+            if (pairs != null) {
               next.adopt(block, pairs);
             }
           }

@@ -1,14 +1,15 @@
 package org.geoquilt.join.index;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.Segment;
-import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.scan.BlockRows;
-import org.geoquilt.scan.SegmentIndex;
-import java.util.List;
-import java.util.Optional;
+
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.storage.Segment;
 
 /**
  * The lineage of a merged segment's rows: the source from which each came, and its number there. A
@@ -45,7 +46,8 @@ final class RowOrigins {
         rowInSource[row] = next[source]++;
         nextIds[source] = idAt(source, next[source]);
       }
-      sourceOfRow[row] = !merged.onlyPoints() && merged.form(row) == SpatialForm.GIANT ? NONE : source;
+      sourceOfRow[row] =
+          !merged.onlyPoints() && merged.form(row) == SpatialForm.GIANT ? NONE : source;
     }
   }
 
@@ -93,6 +95,8 @@ final class RowOrigins {
   }
 
   private boolean reaches(int row, KeyRanges keys) {
-    return !keys.isEmpty() && merged.form(row) != SpatialForm.PLACELESS && keys.intersects(SegmentIndex.box(merged, row));
+    return !keys.isEmpty()
+        && merged.form(row) != SpatialForm.PLACELESS
+        && keys.intersects(SegmentIndex.box(merged, row));
   }
 }

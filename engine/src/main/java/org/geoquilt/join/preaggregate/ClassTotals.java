@@ -168,7 +168,7 @@ final class ClassTotals {
 
   /** Adds each row to its class, for the plain sums. */
   void addSums(BlockRows rows, int[] classes, long[] scratch) {
-for (int sum = 0; sum < sums.length; sum++) {
+    for (int sum = 0; sum < sums.length; sum++) {
       rows.readLongs(summedColumns.get(sum), scratch);
       long[] summed = sums[sum];
       for (int i = 0; i < classes.length; i++) {

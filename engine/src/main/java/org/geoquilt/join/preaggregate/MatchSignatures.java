@@ -2,6 +2,7 @@ package org.geoquilt.join.preaggregate;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,7 @@ final class MatchSignatures {
   private int[] before = {};
   private int[] lists = {};
 
+  private int[] liveShapes = {};
   private int size = 1;
   private int pageCount;
 
@@ -98,10 +100,17 @@ final class MatchSignatures {
     Children next = children[index];
     for (int i = 0; i < count; i++) {
       int node = nodes[i];
-      int end = node == DROPPED ? 0 : block.start(lists[i] + 1);
+      int first = block.start(lists[i]);
+      int length = node == DROPPED ? 0 : block.start(lists[i] + 1) - first;
+      // Most shapes of a long list may be dead, and this passes over them without a branch.
+      boolean isLong = length > MOST_STEPS;
+      if (isLong) {
+        liveShapes = IntArrays.grow(liveShapes, length, 0);
+        length = block.copyLive(lists[i], shapes.live(), liveShapes, 0);
+      }
       int steps = 0;
-      for (int entry = block.start(lists[i]); entry < end; entry++) {
-        int code = shapes.of(block.shape(entry));
+      for (int entry = 0; entry < length; entry++) {
+        int code = shapes.of(isLong ? liveShapes[entry] : block.shape(first + entry));
         if (code != ShapeCodes.DEAD && shapes.anyMatchDecides) {
           node = isAnti ? DROPPED : next.of(node, code);
           break;

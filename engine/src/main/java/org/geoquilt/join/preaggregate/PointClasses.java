@@ -1,10 +1,10 @@
 package org.geoquilt.join.preaggregate;
 
-import org.geoquilt.data.vector.RowNumbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.operator.key.PairCoder;
 import org.geoquilt.operator.key.RowCoder;
 import org.geoquilt.plan.PreAggregate;
@@ -73,11 +73,14 @@ final class PointClasses {
       classOfCode = Arrays.copyOf(classOfCode, 2 * code + 64);
       Arrays.fill(classOfCode, known, classOfCode.length, UNKNOWN);
     }
-    classOfCode[code + 1] = size(); representatives.add(representative);
+    classOfCode[code + 1] = size();
+    representatives.add(representative);
     return classOfCode[code + 1];
   }
 
-  /** Gives each of a block's first rows a class that no other point will join, and returns those. */
+  /**
+   * Gives each of a block's first rows a class that no other point will join, and returns those.
+   */
   int[] addEachAlone(int firstRow, int[] offsets, int count) {
     for (int i = 0; i < count; i++) {
       representatives.add(firstRow + offsets[i]);
@@ -85,7 +88,7 @@ final class PointClasses {
     return RowNumbers.range(size() - count, size());
   }
 
-/** Returns the classes of rows with these signatures and keys, and makes those that are new. */
+  /** Returns the classes of rows with these signatures and keys, and makes those that are new. */
   int[] of(int[] signatureOfRow, Batch keyValues, int firstRow, int[] offsets) {
     int[] keyCodes = keys.encode(keyValues);
     int[] classes = pairs.encode(signatureOfRow, signatures.size(), keyCodes, keys.size());

@@ -168,9 +168,11 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     int count = cursor.select();
     if (count == 0) {
       return 0;
-    } else if (!isIndexed || !context.takesFastPath(!allPlain || count > FEW_ROWS) || !slots.open(block, count)) {
+    } else if (!isIndexed
+        || !context.takesFastPath(!allPlain || count > FEW_ROWS)
+        || !slots.open(block, count)) {
       int[] alone = classes.addEachAlone(first, cursor.rows.offsets(), count);
-addRows(alone, allPlain ? null : columns.of(cursor.rows, count));
+      addRows(alone, allPlain ? null : columns.of(cursor.rows, count));
       return 0;
     }
     if (memo.length < slots.bound()) {
@@ -319,14 +321,16 @@ addRows(alone, allPlain ? null : columns.of(cursor.rows, count));
     }
   }
 
-  /** Counts each slot's rows in the memo, lists the slots that have any, and returns their number. */
-private int listUsedSlots(int[] slotOfRow, int count) {
+  /**
+   * Counts each slot's rows in the memo, lists the slots that have any, and returns their number.
+   */
+  private int listUsedSlots(int[] slotOfRow, int count) {
     int[] offsets = cursor.rows.offsets();
     int[] seen = memo;
     int usedCount = 0;
     for (int i = 0; i < count; i++) {
       if (seen[slotOfRow[i]]++ == 0) {
-used[usedCount] = slotOfRow[i];
+        used[usedCount] = slotOfRow[i];
         rowOfUsed[usedCount++] = offsets[i];
       }
     }

@@ -8,6 +8,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
@@ -68,6 +69,10 @@ public final class ShapeCodes {
             ? PackedTuples.of(indexed.scan(), wanted, side.scan.segment, MOST_SHARED_CODES)
             : null;
     chunks = new char[Math.ceilDiv(side.scan.segment.rows(), CHUNK_ROWS)][];
+  }
+
+  LiveRows live() {
+    return side.live;
   }
 
   SegmentScan scan() {

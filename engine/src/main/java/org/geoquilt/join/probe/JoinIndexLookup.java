@@ -92,8 +92,14 @@ public final class JoinIndexLookup {
   }
 
   public Iterator<Matches> find() {
-    boolean areScattered = !runs.isEmpty() && probes.segment.onlyPoints()
-            && sides.getFirst().lookup().context().takesFastPath(probes.size() < FEW_POINTS_A_BLOCK * runs.size());
+    boolean areScattered =
+        !runs.isEmpty()
+            && probes.segment.onlyPoints()
+            && sides
+                .getFirst()
+                .lookup()
+                .context()
+                .takesFastPath(probes.size() < FEW_POINTS_A_BLOCK * runs.size());
     List<Iterator<Matches>> found = new ArrayList<>();
     for (int ordinal = 0; ordinal < sides.size(); ordinal++) {
       List<Run> matching = new ArrayList<>();
@@ -179,10 +185,16 @@ public final class JoinIndexLookup {
             addScattered(ordinal, remaining, pairs);
           } else {
             Run run = remaining.next();
-            run.bySide[ordinal].addPairs(probes.rows, run.from, run.to, run.firstRow, sides.get(ordinal).shapes().live, pairs);
+            run.bySide[ordinal].addPairs(
+                probes.rows,
+                run.from,
+                run.to,
+                run.firstRow,
+                sides.get(ordinal).shapes().live,
+                pairs);
           }
         }
-return finish(pairs, sides.get(ordinal).side());
+        return finish(pairs, sides.get(ordinal).side());
       }
     };
   }
@@ -198,7 +210,13 @@ return finish(pairs, sides.get(ordinal).side());
         positions.add(probe);
       }
     }
-    JoinIndexBlock.addScatteredPairs(blocks.toArray(JoinIndexBlock[]::new), positions.elements(), positions.size(), probes.rows, sides.get(ordinal).shapes().live, pairs);
+    JoinIndexBlock.addScatteredPairs(
+        blocks.toArray(JoinIndexBlock[]::new),
+        positions.elements(),
+        positions.size(),
+        probes.rows,
+        sides.get(ordinal).shapes().live,
+        pairs);
   }
 
   private Matches finish(PairList pairs, SideIndex side) {

@@ -10,6 +10,8 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
@@ -118,10 +120,21 @@ public final class JoinOutput {
     for (int column : residualColumns) {
       columns.add(
           column < width
-              ? left.column(column).take(pairs.left())
-              : new DictionaryVector(pairs.rightRows().column(column - width), pairs.right()));
+              ? atRows(left.column(column), pairs.left(), false)
+              : atRows(pairs.rightRows().column(column - width), pairs.right(), true));
     }
     return new Batch(pairs.size(), columns);
+  }
+
+  /** Reads stored numbers once, if the pairs have most of them anyway, and copies none. */
+  private static Vector atRows(Vector column, int[] rows, boolean isRight) {
+    Vector values =
+        column instanceof LazyVector lazy && lazy.hasNumbers() && 2 * rows.length >= lazy.size()
+            ? lazy.loaded()
+            : column;
+    return values instanceof LongVector || isRight
+        ? new DictionaryVector(values, rows)
+        : values.take(rows);
   }
 
   /** The rows that can be told only after the last candidate. */

@@ -1,7 +1,5 @@
 package org.geoquilt.join.index;
 
-import java.util.function.Supplier;
-import org.geoquilt.geometry.Grid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -13,10 +11,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.RandomTable;
@@ -145,9 +145,18 @@ class JoinIndexTest {
       RandomTable table = new RandomTable(3, random, shapes::shape, trial % 30 == 0 ? 500 : 20);
       long[] keys = table.homeKeys().toArray();
       Supplier<KeyRanges> coverage =
-          () -> random.nextInt(3) > 0 ? KeyRanges.ALL : KeyRanges.of(keys[random.nextInt(2)], Grid.KEY_LIMIT);
-      List<Segment> sources = table.parts.stream().map(part -> part.covering(coverage.get())).toList();
-      Segment merged = merge(sources, sources.stream().map(Segment::coverage).reduce(coverage.get(), KeyRanges::intersection));
+          () ->
+              random.nextInt(3) > 0
+                  ? KeyRanges.ALL
+                  : KeyRanges.of(keys[random.nextInt(2)], Grid.KEY_LIMIT);
+      List<Segment> sources =
+          table.parts.stream().map(part -> part.covering(coverage.get())).toList();
+      Segment merged =
+          merge(
+              sources,
+              sources.stream()
+                  .map(Segment::coverage)
+                  .reduce(coverage.get(), KeyRanges::intersection));
       for (JoinIndex.Pairs pairs : JoinIndex.Pairs.values()) {
         JoinIndex.Kind kind = new JoinIndex.Kind(Where.ANYWHERE, pairs);
         carriedBlocks += compareCarried(merged, sources, merged, merged, kind);

@@ -14,6 +14,7 @@ import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
@@ -168,23 +169,52 @@ public final class ComparisonOperators extends Evaluator {
       return super.select(batch, rows);
     }
     int count = count(batch, rows);
-    LongVector first = (LongVector) left.operand(batch, rows);
-    LongVector second = (LongVector) right.operand(batch, rows);
+    Vector one = left.evaluate(batch, rows);
+    Vector other = right.evaluate(batch, rows);
+    int[] positions = roomForPositions(count);
+    if (one instanceof DictionaryVector(LongVector first, int[] firstIds)
+        && other instanceof DictionaryVector(LongVector second, int[] secondIds)
+        && hasNoNulls(first, firstIds)
+        && hasNoNulls(second, secondIds)) {
+      return rowsAt(
+          rows,
+          positions,
+          selectByIds(first.values(), firstIds, second.values(), secondIds, positions),
+          null);
+    }
+    LongVector first = (LongVector) one.flat();
+    LongVector second = (LongVector) other.flat();
     long[] a = first.values();
     long[] b = second.values();
-    int[] positions = roomForPositions(count);
-    int ifLess = (int) truth(outcomes, -1);
-    int ifEqual = (int) truth(outcomes, 0);
-    int ifGreater = (int) truth(outcomes, 1);
     int found = 0;
     for (int i = 0; i < count; i++) {
       positions[found] = i;
-      found +=
-          ifEqual
-              ^ (isLess(a[i], b[i]) & (ifLess ^ ifEqual))
-              ^ (isLess(b[i], a[i]) & (ifGreater ^ ifEqual));
+      found += holds(a[i], b[i]);
     }
     return rowsAt(rows, positions, found, eitherNull(first.nulls(), second.nulls(), count));
+  }
+
+  /** Compares a join's pairs where their values lie, and returns how many pass. */
+  private int selectByIds(long[] a, int[] aIds, long[] b, int[] bIds, int[] positions) {
+    int found = 0;
+    for (int i = 0; i < aIds.length; i++) {
+      positions[found] = i;
+      found += holds(a[aIds[i]], b[bIds[i]]);
+    }
+    return found;
+  }
+
+  private static boolean hasNoNulls(LongVector dictionary, int[] ids) {
+    int signs = 0;
+    for (int id : ids) {
+      signs |= id;
+    }
+    return signs >= 0 && dictionary.nulls() == null;
+  }
+
+  /** Returns 1 or 0, without a branch. */
+  private int holds(long a, long b) {
+    return outcomes >> (1 - isLess(a, b) + isLess(b, a)) & 1;
   }
 
   /** 1 or 0: the sign of the difference, corrected where that overflows. It has no branch. */
