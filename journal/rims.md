@@ -40,3 +40,25 @@ Tasks for a query on 15 workers in three zones, at scale 0.004 with no loads. Th
 
 **What is left.** `burned_reserves` first asks the homes of the widest giants, in a round of its own. `near_fires` asks whether a burn on the border has any point next door.
 Under a feed of shapes, one that falls in a rim has that neighbour's whole copy made again, at most twice a second.
+
+## Pairs across a border come from join indexes too
+
+Rims saved the calls, but not the geometry. On 400 machines `reburns` cost a worker 13 ms and `exposed_parcels` 11, against about 5 and 4 on a worker without borders.
+Counting tasks at a tenth of a production share had hidden that.
+
+It was repeated on 18 workers with production shares of shapes (scale 0.045) and a twentieth of the sightings. Remote probes were about half of `reburns` and of `burned_reserves`.
+Each query tested every pair across a border again, put each giant's fragments together again, and opened the side and ran its subjoin once for each neighbour.
+
+| change | its own effect |
+|---|---|
+| `BorderLookup`: both ends of a remote probe look a stored shape up in the join index, and keep the pairs whose reference point is theirs. Segments that speak only for other keys are skipped | tests of geometry and gathered fragments left all three profiles, where they had been 20 to 35% |
+| the copies of all neighbours are one share, which needs no covering by cells | remote probes fell from 13 to 6% of `reburns`. Dividing the probes fell only from 12 to 10% of `exposed_parcels`, since each is now tested against two sets of keys |
+
+| CPU of a query in ms, on a machine with two to three times more threads than cores | before | after both |
+|---|--:|--:|
+| `reburns` | 311 | 249, with the compiler still at work |
+| `exposed_parcels` | 209 | 156 |
+| `burned_reserves` | 32 | 22 |
+
+**Not built:** giving a join of shapes one view with the rims in it, so that a crossing shape needs no probe at all. That would save the last 15 to 25%. But a late load of burns replaces every rim,
+and with it the indexes between the rim and the worker's large segments. Kept apart, only the small indexes between rims are built again.

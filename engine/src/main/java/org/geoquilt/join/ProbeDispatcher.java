@@ -1,4 +1,6 @@
 package org.geoquilt.join;
+import org.geoquilt.join.probe.BorderLookup;
+import org.geoquilt.join.probe.JoinIndexes;
 
 import static org.geoquilt.join.ProbeSubsets.ofSome;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
@@ -65,7 +67,7 @@ final class ProbeDispatcher {
   private final Supplier<LookupSource> side;
   private final Supplier<HaloJoin> halo;
   private final JoinIndexes joinIndexes;
-  private final GiantLookup giants;
+  private final BorderLookup borders;
   private final RemoteTasks remoteTasks;
   private final TaskContext context;
   private final PairList scratch = new PairList();
@@ -89,7 +91,7 @@ final class ProbeDispatcher {
     this.side = side;
     this.halo = halo;
     this.joinIndexes = joinIndexes;
-    giants = new GiantLookup(edge, joinIndexes);
+    borders = new BorderLookup(edge, joinIndexes);
     this.remoteTasks = remoteTasks;
     this.context = context;
     secondaryRows = new SecondaryRows(context);
@@ -383,7 +385,7 @@ final class ProbeDispatcher {
 
   private Iterator<CandidatePairs> withRemoteProbes(ShapeSearch local) {
     if (context.takesFastPath(true)) {
-      giants.assist(local);
+      borders.assist(local);
     }
     return new RemoteProber(edge, local, remoteTasks).pairs();
   }

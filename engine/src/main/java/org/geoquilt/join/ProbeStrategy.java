@@ -1,4 +1,5 @@
 package org.geoquilt.join;
+import org.geoquilt.join.probe.JoinIndexes;
 
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.halo.HaloJoin;

@@ -1,4 +1,5 @@
 package org.geoquilt.join;
+import org.geoquilt.join.probe.JoinIndexes;
 
 import java.util.EnumMap;
 import java.util.List;

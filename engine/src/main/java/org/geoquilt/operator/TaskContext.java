@@ -110,4 +110,9 @@ public interface TaskContext extends OperatorContext {
 
   /** At a gateway: a row that a task sent had so many rows packed into it. */
   default void unpacked(long rows) {}
+
+  /** Keys at which a plan that is delegated would run on this worker, from its copies. */
+  default KeyRanges localKeys(Plan plan) {
+    return KeyRanges.NONE;
+  }
 }

@@ -65,14 +65,27 @@ public final class ShapeSearch {
     return this;
   }
 
-  /** Has a giant search only the side's points. Its other matches go to {@link #addKnown}. */
+  /** Has a probe search only the side's points. Its other matches go to {@link #addKnown}. */
   public void skipShapesFor(int probe) {
     lookedUp.set(probe);
   }
 
-  /** Adds pairs that satisfy the predicate to those that will be found. */
+  /** Adds pairs that satisfy the predicate. Those that are this search's will be found. */
   public void addKnown(Matches matches) {
-    known.add(matches);
+    known.add(matches.keep(pair -> owns(matches.side(), matches.probes()[pair], matches.rows()[pair])));
+  }
+
+  private boolean owns(SideIndex side, int probe, int row) {
+    if (isWitnessed(side, probe, row)) {
+      return scope != Scope.ORDINARY_PAIRS;
+    }
+    return scope != Scope.OTHER_PAIRS
+        && region.contains(ReferencePoint.keyOf(probes.reach(probe), side.geometries().reach(row)));
+  }
+
+  /** A segment that speaks only for other keys has no pair that the region must report. */
+  public boolean needs(SideIndex side) {
+    return side.scan() == null || side.scan().ranges.intersects(region);
   }
 
   public boolean hasProbes() {
@@ -101,7 +114,7 @@ public final class ShapeSearch {
     Iterator<Matches> found =
         Iterators.concat(
             Iterators.transform(
-                source.near(this::mayMatchIn, source.refinement().isLocal()),
+                Iterators.filter(source.near(this::mayMatchIn, source.refinement().isLocal()), this::needs),
                 side ->
                     side.scan() != null && side.scan().segment.onlyPoints()
                         ? amongPoints(side)
@@ -116,9 +129,18 @@ public final class ShapeSearch {
     return probes.mayTouch(box, probe -> !settled.get(probe));
   }
 
+  /** Keeps one match of each probe. */
   private Matches settle(Matches found) {
-    Arrays.stream(found.probes()).forEach(settled::set);
-    return found;
+    BitSet seen = new BitSet();
+    Matches first =
+        found.keep(
+            pair -> {
+              boolean isNew = !seen.get(found.probes()[pair]);
+              seen.set(found.probes()[pair]);
+              return isNew;
+            });
+    settled.or(seen);
+    return first;
   }
 
   private CandidateFilter filter(SideIndex side) {
@@ -127,6 +149,9 @@ public final class ShapeSearch {
   }
 
   private Iterator<Matches> amongShapes(SideIndex side) {
+    if (IntStream.range(0, probes.size()).allMatch(probe -> lookedUp.get(probe) || settled.get(probe))) {
+      return Collections.emptyIterator();
+    }
     GeometryIndex geometries = side.geometries();
     int[] near =
         geometries.search(

@@ -1,4 +1,6 @@
 package org.geoquilt.join.remote;
+import org.geoquilt.join.probe.BorderLookup;
+import org.geoquilt.join.probe.JoinIndexes;
 
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -44,6 +46,7 @@ public final class RemoteProbeHandler implements BatchSource {
   private final RemoteProbe request;
   private final Supplier<LookupSource> opener;
   private final LongFunction<StoredTable> tables;
+  private final BorderLookup borders;
   private final TaskContext context;
   private LookupSource source;
   private Iterator<Batch> response;
@@ -59,6 +62,7 @@ public final class RemoteProbeHandler implements BatchSource {
       Supplier<LookupSource> opener,
       LongFunction<StoredTable> tables,
       TaskContext context) {
+ borders = new BorderLookup(request.edge(), new JoinIndexes(context));
     this.request = request;
     this.opener = opener;
     this.tables = tables;
@@ -114,6 +118,9 @@ public final class RemoteProbeHandler implements BatchSource {
     BitSet located = new BitSet();
     List<Iterator<Batch>> bySegment = new ArrayList<>();
     for (Split scan : table.view.rows()) {
+      if (!scan.ranges().intersects(context.ranges())) {
+ continue;
+}
       Segment segment = scan.segment();
       IntArrayList positions = new IntArrayList();
       IntArrayList rows = new IntArrayList();
@@ -140,6 +147,9 @@ public final class RemoteProbeHandler implements BatchSource {
     BatchIndex probes = BatchIndex.ofProbes(request.edge(), geometry, distance);
     ShapeSearch search =
         new ShapeSearch(source, probes, context.ranges(), scope, context::checkpoint);
+    if (context.takesFastPath(true)) {
+borders.assist(search);
+}
     return Iterators.concat(
         Iterators.transform(
             search.find(),

@@ -107,11 +107,32 @@ public final class RemoteProber {
    * giants.
    */
   private int findShares() {
-    int[] reaching =
-        Arrays.stream(probes.search(box -> !search.region.contains(box.intersection(extent))))
-            .filter(probe -> !search.isSettled(probe))
-            .toArray();
-    KeyRanges beyond = reachOf(reaching).minus(search.region);
+    int[] crossing = reachingBeyond(search.region);
+    if (crossing.length == 0) {
+      return 0;
+    }
+    KeyRanges copied =
+        Arrays.stream(crossing).allMatch(this::canBeNamed)
+            ? tasks.localKeys(byName(new int[0])).minus(search.region)
+            : KeyRanges.NONE;
+    if (copied.isEmpty()) {
+      return addShares(crossing, search.region);
+    }
+    // The copies of all neighbours are one share, so that their side is opened only once.
+    KeyRanges here = search.region.union(copied);
+    int first = addShares(reachingBeyond(here), here);
+    shares.addFirst(new Share(copied, crossing));
+    return first + 1;
+  }
+
+  private int[] reachingBeyond(KeyRanges keys) {
+    return Arrays.stream(probes.search(box -> !keys.contains(box.intersection(extent))))
+        .filter(probe -> !search.isSettled(probe))
+        .toArray();
+  }
+
+  private int addShares(int[] reaching, KeyRanges here) {
+    KeyRanges beyond = reachOf(reaching).minus(here);
     int first = 0;
     for (KeyRanges ranges : beyond.isEmpty() ? List.<KeyRanges>of() : tasks.divide(beyond)) {
       int[] there = Arrays.stream(reaching).filter(probe -> reaches(probe, ranges)).toArray();

@@ -21,6 +21,11 @@ public final class RemoteTasks implements AutoCloseable {
     return context.divide(ranges);
   }
 
+  /** The keys for which such a request is answered on this worker. */
+  KeyRanges localKeys(RemoteProbe request) {
+    return context.localKeys(request);
+  }
+
   BatchSource send(KeyRanges ranges, RemoteProbe request) {
     open.add(context.delegate(ranges, request));
     return open.getLast();

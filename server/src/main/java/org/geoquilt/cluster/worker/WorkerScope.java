@@ -135,9 +135,8 @@ final class WorkerScope extends QueryScope {
   /** A question about shapes beyond the border is answered here, at the keys that have copies. */
   @Override
   public BatchSource delegate(KeyRanges ranges, Plan plan) {
-    Set<Long> ids = RimScope.asksNearby(plan) ? ReferencedTables.of(plan) : Set.of();
-    if (ids.isEmpty()
-        || ids.stream().anyMatch(id -> decodedTable(id).geometry().isMostlyPoints())) {
+    Set<Long> ids = tablesWithRims(plan);
+    if (ids.isEmpty()) {
       return super.delegate(ranges, plan);
     }
     KeyRanges elsewhere = KeyRanges.NONE;
@@ -149,6 +148,20 @@ final class WorkerScope extends QueryScope {
     KeyRanges here = ranges.minus(elsewhere);
     BatchSource asked = elsewhere.isEmpty() ? () -> null : super.delegate(elsewhere, plan);
     return here.isEmpty() ? asked : new RimScope(this, here).open(plan).followedBy(asked);
+  }
+
+  @Override
+  public KeyRanges localKeys(Plan plan) {
+    return tablesWithRims(plan).stream()
+        .map(id -> withRims(id).held())
+        .reduce(KeyRanges::intersection)
+        .orElse(KeyRanges.NONE);
+  }
+
+  /** All that the plan reads, or none if copies cannot serve it. */
+  private Set<Long> tablesWithRims(Plan plan) {
+    Set<Long> ids = RimScope.asksNearby(plan) ? ReferencedTables.of(plan) : Set.of();
+    return ids.stream().anyMatch(id -> decodedTable(id).geometry().isMostlyPoints()) ? Set.of() : ids;
   }
 
   @Override

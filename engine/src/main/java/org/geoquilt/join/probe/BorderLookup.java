@@ -1,4 +1,7 @@
-package org.geoquilt.join;
+package org.geoquilt.join.probe;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.data.vector.RowNumbers;
+import java.util.stream.IntStream;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,11 +16,6 @@ import java.util.Optional;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
-import org.geoquilt.join.probe.IndexedSplit;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.probe.Matches;
-import org.geoquilt.join.probe.ShapeSearch;
-import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
@@ -26,10 +24,11 @@ import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
 /**
- * Finds a stored giant's local matches in the join indexes of all the segments that hold some of
- * its fragments. Only what lies on other workers is then left to a search. For one task.
+ * Answers a {@link ShapeSearch} from join indexes, for stored shapes that reach beyond its region. It
+ * serves both the worker that has such a shape and those that it asks. A giant is looked up in every
+ * segment that holds some of its fragments. For one task.
  */
-final class GiantLookup {
+public final class BorderLookup {
   /** Searching with a giant costs about as much as with so many ordinary shapes. */
   private static final int SHAPES_A_GIANT = 128;
 
@@ -41,30 +40,60 @@ final class GiantLookup {
    */
   private final Map<Giant, Optional<List<SideRows>>> known = new HashMap<>();
 
-  private record Giant(StoredTable table, long home, long rowId) {}
+  private record Giant(StoredTable table, long home, long rowId, KeyRanges region) {}
 
   private record SideRows(SideIndex side, int[] rows) {}
 
-  GiantLookup(JoinEdge edge, JoinIndexes indexes) {
+  public BorderLookup(JoinEdge edge, JoinIndexes indexes) {
     this.edge = edge;
     this.indexes = indexes;
   }
 
-  /** Tells the search which of the side's shapes its giants match, where the indexes know that. */
-  void assist(ShapeSearch search) {
+  /** Tells the search which of the side's shapes its probes match, where the indexes know that. */
+  public void assist(ShapeSearch search) {
     StoredColumn probes = search.probes.stored;
-    if (probes == null || probes.segment.onlyPoints()) {
+    if (probes != null
+        && !probes.segment.onlyPoints()
+        && JoinIndexes.decide(edge, search.source, probes.segment)) {
+      lookUpOrdinary(search, probes);
+      lookUpGiants(search, probes);
+    }
+  }
+
+  private void lookUpOrdinary(ShapeSearch search, StoredColumn probes) {
+    int[] ordinary =
+        IntStream.range(0, probes.size())
+            .filter(probe -> search.probes.form(probe) != SpatialForm.GIANT && !search.isSettled(probe))
+            .toArray();
+    if (ordinary.length == 0) {
       return;
     }
+    JoinIndexLookup lookup = new JoinIndexLookup(probes.take(ordinary), sidesOf(probes, search), new PairList());
+    int[] unindexed = lookup.unindexed();
+    for (int position = 0; position < ordinary.length; position++) {
+      if (Arrays.binarySearch(unindexed, position) < 0) {
+        search.skipShapesFor(ordinary[position]);
+      }
+    }
+    lookup.find().forEachRemaining(found -> search.addKnown(new Matches(found.side(), RowNumbers.take(ordinary, found.probes()), found.rows())));
+  }
+
+  private List<IndexedSplit> sidesOf(StoredColumn probes, ShapeSearch search) {
+    List<IndexedSplit> sides = new ArrayList<>(indexes.of(probes, search.source));
+    sides.removeIf(side -> side.shapes().scan.segment.onlyPoints() || !search.needs(side.side()));
+    return sides;
+  }
+
+  private void lookUpGiants(ShapeSearch search, StoredColumn probes) {
     IdentityHashMap<SideIndex, PairList> found = new IdentityHashMap<>(4);
     for (int probe = 0; probe < probes.size(); probe++) {
       if (search.probes.form(probe) != SpatialForm.GIANT || search.isSettled(probe)) {
         continue;
       }
       int row = probes.rows[probe];
-      Giant giant = new Giant(probes.table, probes.segment.homeKey(row), probes.segment.rowId(row));
+      Giant giant = new Giant(probes.table, probes.segment.homeKey(row), probes.segment.rowId(row), search.region);
       Optional<List<SideRows>> matches =
-          known.computeIfAbsent(giant, _ -> lookUp(giant, search.source));
+          known.computeIfAbsent(giant, _ -> lookUp(giant, search));
       if (matches.isPresent()) {
         search.skipShapesFor(probe);
         for (SideRows some : matches.get()) {
@@ -82,22 +111,22 @@ final class GiantLookup {
     }
   }
 
-  private Optional<List<SideRows>> lookUp(Giant giant, LookupSource source) {
+  private Optional<List<SideRows>> lookUp(Giant giant, ShapeSearch search) {
     List<SideRows> found = new ArrayList<>();
     LongSet seen = new LongOpenHashSet();
     boolean complete = true;
     for (Split split : giant.table.view.rows()) {
       Segment segment = split.segment();
-      int row = segment.onlyPoints() ? -1 : SegmentIndex.find(segment, giant.home, giant.rowId);
+      int row = segment.onlyPoints() || !split.ranges().intersects(search.region) ? -1 : SegmentIndex.find(segment, giant.home, giant.rowId);
       if (row < 0) {
         continue;
-      } else if (!JoinIndexes.decide(edge, source, segment)) {
+      } else if (!JoinIndexes.decide(edge, search.source, segment)) {
         return Optional.empty();
       }
       var probe = new StoredColumn(giant.table, segment, segment.tiledColumn(), new int[] {row});
-      for (IndexedSplit side : indexes.of(probe, source)) {
+      for (IndexedSplit side : sidesOf(probe, search)) {
         // Every index is asked even after one has failed, since asking pays towards its block.
-        complete &= side.shapes().scan.segment.onlyPoints() || add(probe, side, seen, found);
+        complete &= add(probe, side, seen, found);
       }
     }
     return complete ? Optional.of(found) : Optional.empty();

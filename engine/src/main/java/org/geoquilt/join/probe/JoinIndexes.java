@@ -1,4 +1,4 @@
-package org.geoquilt.join;
+package org.geoquilt.join.probe;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,10 +7,6 @@ import java.util.Map;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.index.JoinIndex;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
-import org.geoquilt.join.probe.IndexedSplit;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.scan.SegmentIndex;
@@ -18,20 +14,20 @@ import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /** The join indexes that one edge uses in one task: those of each probing segment with its side. */
-final class JoinIndexes {
+public final class JoinIndexes {
   private final TaskContext context;
   private final Map<Segment, List<IndexedSplit>> byProbes = new HashMap<>();
 
   private final Map<Segment, long[]> shapesWithin = new HashMap<>();
 
-  JoinIndexes(TaskContext context) {
+  public JoinIndexes(TaskContext context) {
     this.context = context;
   }
 
   /**
    * Whether they decide the edge for the stored probes that reach nothing but what is held here.
    */
-  static boolean decide(JoinEdge edge, LookupSource side, Segment probes) {
+  public static boolean decide(JoinEdge edge, LookupSource side, Segment probes) {
     return edge.findsIndexedMatchesAtPoints()
         && side.srids().accepts(probes.srids())
         && (probes.onlyPoints()
@@ -40,13 +36,13 @@ final class JoinIndexes {
   }
 
   /** Returns a bit for each shape of the probes' segment whose matches are all held here. */
-  long[] shapesWithin(StoredColumn probes, LookupSource side) {
+  public long[] shapesWithin(StoredColumn probes, LookupSource side) {
     return shapesWithin.computeIfAbsent(
         probes.segment, segment -> probes.table.derived(segment).shapesWithin(side.held()));
   }
 
   /** Returns the side's splits in which these probes may have a live match, in their order. */
-  List<IndexedSplit> of(StoredColumn probes, LookupSource side) {
+  public List<IndexedSplit> of(StoredColumn probes, LookupSource side) {
     return byProbes.computeIfAbsent(probes.segment, _ -> find(probes, side));
   }
 
