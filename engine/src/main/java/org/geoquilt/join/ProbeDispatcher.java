@@ -1,6 +1,4 @@
 package org.geoquilt.join;
-import org.geoquilt.join.probe.BorderLookup;
-import org.geoquilt.join.probe.JoinIndexes;
 
 import static org.geoquilt.join.ProbeSubsets.ofSome;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
@@ -31,8 +29,10 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.BorderLookup;
 import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.JoinIndexLookup;
+import org.geoquilt.join.probe.JoinIndexes;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
 import org.geoquilt.join.probe.PointProbes;

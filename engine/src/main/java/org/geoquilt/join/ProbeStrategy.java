@@ -1,9 +1,9 @@
 package org.geoquilt.join;
-import org.geoquilt.join.probe.JoinIndexes;
 
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.probe.EnvelopeExpansion;
+import org.geoquilt.join.probe.JoinIndexes;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.plan.JoinEdge;

@@ -1,5 +1,4 @@
 package org.geoquilt.join;
-import org.geoquilt.join.probe.JoinIndexes;
 
 import java.util.EnumMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.geoquilt.join.halo.Neighbourhood;
 import org.geoquilt.join.probe.DistanceTest;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.IndexedSplit;
+import org.geoquilt.join.probe.JoinIndexes;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
 import org.geoquilt.join.remote.RemoteTasks;

@@ -1,7 +1,4 @@
 package org.geoquilt.join.probe;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.data.vector.RowNumbers;
-import java.util.stream.IntStream;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,6 +10,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
@@ -24,9 +24,9 @@ import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
 /**
- * Answers a {@link ShapeSearch} from join indexes, for stored shapes that reach beyond its region. It
- * serves both the worker that has such a shape and those that it asks. A giant is looked up in every
- * segment that holds some of its fragments. For one task.
+ * Answers a {@link ShapeSearch} from join indexes, for stored shapes that reach beyond its region.
+ * It serves both the worker that has such a shape and those that it asks. A giant is looked up in
+ * every segment that holds some of its fragments. For one task.
  */
 public final class BorderLookup {
   /** Searching with a giant costs about as much as with so many ordinary shapes. */
@@ -63,19 +63,27 @@ public final class BorderLookup {
   private void lookUpOrdinary(ShapeSearch search, StoredColumn probes) {
     int[] ordinary =
         IntStream.range(0, probes.size())
-            .filter(probe -> search.probes.form(probe) != SpatialForm.GIANT && !search.isSettled(probe))
+            .filter(
+                probe -> search.probes.form(probe) != SpatialForm.GIANT && !search.isSettled(probe))
             .toArray();
     if (ordinary.length == 0) {
       return;
     }
-    JoinIndexLookup lookup = new JoinIndexLookup(probes.take(ordinary), sidesOf(probes, search), new PairList());
+    JoinIndexLookup lookup =
+        new JoinIndexLookup(probes.take(ordinary), sidesOf(probes, search), new PairList());
     int[] unindexed = lookup.unindexed();
     for (int position = 0; position < ordinary.length; position++) {
       if (Arrays.binarySearch(unindexed, position) < 0) {
         search.skipShapesFor(ordinary[position]);
       }
     }
-    lookup.find().forEachRemaining(found -> search.addKnown(new Matches(found.side(), RowNumbers.take(ordinary, found.probes()), found.rows())));
+    lookup
+        .find()
+        .forEachRemaining(
+            found ->
+                search.addKnown(
+                    new Matches(
+                        found.side(), RowNumbers.take(ordinary, found.probes()), found.rows())));
   }
 
   private List<IndexedSplit> sidesOf(StoredColumn probes, ShapeSearch search) {
@@ -91,9 +99,10 @@ public final class BorderLookup {
         continue;
       }
       int row = probes.rows[probe];
-      Giant giant = new Giant(probes.table, probes.segment.homeKey(row), probes.segment.rowId(row), search.region);
-      Optional<List<SideRows>> matches =
-          known.computeIfAbsent(giant, _ -> lookUp(giant, search));
+      Giant giant =
+          new Giant(
+              probes.table, probes.segment.homeKey(row), probes.segment.rowId(row), search.region);
+      Optional<List<SideRows>> matches = known.computeIfAbsent(giant, _ -> lookUp(giant, search));
       if (matches.isPresent()) {
         search.skipShapesFor(probe);
         for (SideRows some : matches.get()) {
@@ -117,7 +126,10 @@ public final class BorderLookup {
     boolean complete = true;
     for (Split split : giant.table.view.rows()) {
       Segment segment = split.segment();
-      int row = segment.onlyPoints() || !split.ranges().intersects(search.region) ? -1 : SegmentIndex.find(segment, giant.home, giant.rowId);
+      int row =
+          segment.onlyPoints() || !split.ranges().intersects(search.region)
+              ? -1
+              : SegmentIndex.find(segment, giant.home, giant.rowId);
       if (row < 0) {
         continue;
       } else if (!JoinIndexes.decide(edge, search.source, segment)) {

@@ -72,7 +72,8 @@ public final class ShapeSearch {
 
   /** Adds pairs that satisfy the predicate. Those that are this search's will be found. */
   public void addKnown(Matches matches) {
-    known.add(matches.keep(pair -> owns(matches.side(), matches.probes()[pair], matches.rows()[pair])));
+    known.add(
+        matches.keep(pair -> owns(matches.side(), matches.probes()[pair], matches.rows()[pair])));
   }
 
   private boolean owns(SideIndex side, int probe, int row) {
@@ -114,7 +115,8 @@ public final class ShapeSearch {
     Iterator<Matches> found =
         Iterators.concat(
             Iterators.transform(
-                Iterators.filter(source.near(this::mayMatchIn, source.refinement().isLocal()), this::needs),
+                Iterators.filter(
+                    source.near(this::mayMatchIn, source.refinement().isLocal()), this::needs),
                 side ->
                     side.scan() != null && side.scan().segment.onlyPoints()
                         ? amongPoints(side)
@@ -149,7 +151,8 @@ public final class ShapeSearch {
   }
 
   private Iterator<Matches> amongShapes(SideIndex side) {
-    if (IntStream.range(0, probes.size()).allMatch(probe -> lookedUp.get(probe) || settled.get(probe))) {
+    if (IntStream.range(0, probes.size())
+        .allMatch(probe -> lookedUp.get(probe) || settled.get(probe))) {
       return Collections.emptyIterator();
     }
     GeometryIndex geometries = side.geometries();

@@ -1,6 +1,4 @@
 package org.geoquilt.join.remote;
-import org.geoquilt.join.probe.BorderLookup;
-import org.geoquilt.join.probe.JoinIndexes;
 
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,6 +21,8 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.BorderLookup;
+import org.geoquilt.join.probe.JoinIndexes;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
 import org.geoquilt.join.probe.PointProbes;
@@ -62,7 +62,7 @@ public final class RemoteProbeHandler implements BatchSource {
       Supplier<LookupSource> opener,
       LongFunction<StoredTable> tables,
       TaskContext context) {
- borders = new BorderLookup(request.edge(), new JoinIndexes(context));
+    borders = new BorderLookup(request.edge(), new JoinIndexes(context));
     this.request = request;
     this.opener = opener;
     this.tables = tables;
@@ -119,8 +119,8 @@ public final class RemoteProbeHandler implements BatchSource {
     List<Iterator<Batch>> bySegment = new ArrayList<>();
     for (Split scan : table.view.rows()) {
       if (!scan.ranges().intersects(context.ranges())) {
- continue;
-}
+        continue;
+      }
       Segment segment = scan.segment();
       IntArrayList positions = new IntArrayList();
       IntArrayList rows = new IntArrayList();
@@ -148,8 +148,8 @@ public final class RemoteProbeHandler implements BatchSource {
     ShapeSearch search =
         new ShapeSearch(source, probes, context.ranges(), scope, context::checkpoint);
     if (context.takesFastPath(true)) {
-borders.assist(search);
-}
+      borders.assist(search);
+    }
     return Iterators.concat(
         Iterators.transform(
             search.find(),

@@ -161,7 +161,9 @@ final class WorkerScope extends QueryScope {
   /** All that the plan reads, or none if copies cannot serve it. */
   private Set<Long> tablesWithRims(Plan plan) {
     Set<Long> ids = RimScope.asksNearby(plan) ? ReferencedTables.of(plan) : Set.of();
-    return ids.stream().anyMatch(id -> decodedTable(id).geometry().isMostlyPoints()) ? Set.of() : ids;
+    return ids.stream().anyMatch(id -> decodedTable(id).geometry().isMostlyPoints())
+        ? Set.of()
+        : ids;
   }
 
   @Override

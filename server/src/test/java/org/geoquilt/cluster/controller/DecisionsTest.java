@@ -229,6 +229,16 @@ class DecisionsTest {
   }
 
   @Test
+  void testTakerKeepsWhatAMoveHasCopied() {
+    Retention latest = new Retention(9, List.of(snapshot(layout("abc"), PARTS)));
+    for (ReplicaReports copied : List.of(reports("abcx", ""), layered("abcx", ""))) {
+      assertThat(GarbageCollection.discards(latest, copied, 5, layout("abx"))).isEmpty();
+      assertThat(GarbageCollection.discards(latest, copied, 5, layout("aby")))
+          .containsOnlyKeys("x");
+    }
+  }
+
+  @Test
   void testSharedTileGoesBackToItsOldReplicas() {
     Layout shared = Cutover.shared(layout("abc"), layout("abc", "def", "abd", "abc"));
 
