@@ -274,3 +274,8 @@ That guess was wrong, and the change hid [a bug](bugs/salvage-needs-id-and-place
 - `SalvageTest` trims again before it looks for the corrupt files.
 - `whateverLongValuesLoseWhatComesBackIsRight` is back, in `RandomSalvageTest`, with the same damage.
 - `SalvageTest`, unequal files: the old place of the bad byte was tried again, and does need the mending of sectors. Its block (bytes 655,360 to 720,896) has all the offsets of the long texts, and the peer's bad block has the first third of those texts.
+
+## A torn commit
+
+The saved case `torn-last-record-after-power-loss` lets a commit succeed, waits two seconds, and then erases it from the coordinators and from each node's lineage file.
+Workers now also note a commit in their manifests, so they rightly refuse a catalog that has lost it. `faults/torn-commit` does the same damage, and takes the manifests back too.
