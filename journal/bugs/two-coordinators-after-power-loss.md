@@ -15,7 +15,7 @@ Other nodes are no way out as things are. They note the version every ten second
 and a `DROP`, a `TRUNCATE`, `system.append` or a `REVOKE` leaves none. To be a witness, a node would have to sync each version before its commit is acknowledged, and a start would have to hear from enough of a
 fixed set of such nodes. That is what a coordinator is; and with five, a cold start still waits for all, because the rule does not count on how few disks are old.
 
-**Fix.** None. Start an empty replacement for the missing coordinator, or [force a recovery](../../docs/operations.md#forcing-a-recovery). If both disks are the ones that the coordinators stopped with, that loses nothing, since every commit is on two of the three.
+**Fix.** None. Start an empty replacement for the missing coordinator, or [force a recovery](../../docs/failures.md#forcing-a-recovery). If both disks are the ones that the coordinators stopped with, that loses nothing, since every commit is on two of the three.
 
 **Test.** `PowerLossTest.twoOfThreeServe`, an expected failure.
 
