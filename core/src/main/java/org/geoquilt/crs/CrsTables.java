@@ -4,9 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -98,6 +102,17 @@ public final class CrsTables {
           Ellipsoid ellipsoid = Ellipsoid.of(new ProjParameters(text));
           return ellipsoid.a * (1 - ellipsoid.flattening / 3);
         });
+  }
+
+  public static boolean isBuiltIn(int srid) {
+    return SYSTEMS.get().containsKey(srid);
+  }
+
+  /** Returns the built-in SRIDs as runs, each from its first up to, and without, its end. */
+  public static Set<Range<Integer>> builtInRanges() {
+    RangeSet<Integer> ranges = TreeRangeSet.create();
+    SYSTEMS.get().keySet().forEach(srid -> ranges.add(Range.closedOpen(srid, srid + 1)));
+    return ranges.asRanges();
   }
 
   /** Fails with 22023 if {@code spatial_ref_sys} lacks it. */

@@ -31,6 +31,7 @@ import org.geoquilt.expression.function.spatial.SimplificationFunctions;
 import org.geoquilt.expression.function.spatial.SpatialPredicates;
 import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.function.text.ByteFunctions;
+import org.geoquilt.expression.function.text.CatalogValueFunctions;
 import org.geoquilt.expression.function.text.FormatFunctions;
 import org.geoquilt.expression.function.text.PatternFunctions;
 import org.geoquilt.expression.function.text.TextFunctions;
@@ -64,6 +65,7 @@ public final class BuiltinFunctions {
     TextFunctions.defineIn(registry);
     FormatFunctions.defineIn(registry);
     ByteFunctions.defineIn(registry);
+    CatalogValueFunctions.defineIn(registry);
     PatternFunctions.defineIn(registry);
 
     TimeFunctions.defineIn(registry);

@@ -61,7 +61,7 @@ final class ClientConnection implements AutoCloseable {
     try {
       switch (startup()) {
         case StartupMessage.Open open -> converse(logIn(open, stay), open.parameters());
-        case StartupMessage.Cancel cancel -> sessions.cancel(cancel.key());
+        case StartupMessage.Cancel cancel -> cancel(cancel.key());
         case StartupMessage.Encrypt _ ->
             throw new ProtocolException("encryption was asked for too often");
       }
@@ -75,6 +75,12 @@ final class ClientConnection implements AutoCloseable {
       }
       writer.fatal(tooSlow(stay));
     }
+  }
+
+  private void cancel(CancelKey key) throws IOException {
+    sessions.cancel(key);
+    // From release 17 on, libpq reports a failure unless TLS is ended in good order.
+    socket.shutdownOutput();
   }
 
   /** Nothing is read ahead, so no byte sent in the clear can pass for one that came through TLS. */

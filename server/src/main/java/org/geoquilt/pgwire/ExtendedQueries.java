@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.sql.statement.Statement;
 
 /** The extended protocol: one connection's prepared statements and portals, by name. */
 final class ExtendedQueries {
@@ -45,10 +47,39 @@ final class ExtendedQueries {
       oids.add(message.integer());
     }
     message.requireEnd();
-    PreparedCommand statement = new PreparedCommand(session, commands.getFirst(), oids);
+    PreparedCommand statement =
+        commands.getFirst().statement() instanceof Statement.Execute execute
+            ? statement(execute.name()).calledWith(execute.arguments())
+            : new PreparedCommand(session, commands.getFirst(), oids);
     session.memory().keep(statement, Math.max(message.size(), SessionMemory.sizeOf(sql)));
     statements.put(name, statement);
     writer.send(Signal.PARSE_COMPLETE);
+  }
+
+  /** Runs PREPARE, which checks the statement at once. */
+  void prepare(Statement.Prepare prepare) {
+    requireFree(
+        statements, prepare.name(), "prepared statement", SqlState.DUPLICATE_PREPARED_STATEMENT);
+    PreparedCommand statement =
+        new PreparedCommand(
+            session,
+            new Command(prepare.body(), prepare.text()),
+            prepare.types().stream().map(Type::oid).toList());
+    try {
+      session.memory().keep(statement, SessionMemory.sizeOf(prepare.text()));
+      statement.description();
+    } catch (SqlException refused) {
+      statement.release();
+      throw refused;
+    }
+    statements.put(prepare.name(), statement);
+  }
+
+  /** Returns the portal for a command of the simple protocol, which may be an EXECUTE. */
+  Portal portalOf(Command command) {
+    return command.statement() instanceof Statement.Execute execute
+        ? statement(execute.name()).execute(execute.arguments(), FormatCodes.TEXT)
+        : new Portal(session, command);
   }
 
   void bind(FrontendMessage message) {
@@ -135,7 +166,7 @@ final class ExtendedQueries {
     if (forgotten instanceof Portal portal) {
       portal.close();
     } else if (forgotten instanceof PreparedCommand statement) {
-      statement.release();
+      statement.deallocate();
     }
     return forgotten != null;
   }

@@ -186,27 +186,19 @@ final class MessageWriter {
     }
     for (int row = 0; row < batch.size(); row++) {
       begin('D');
-      buffer.putShort(printers.length);
-      for (ColumnPrinter printer : printers) {
-        buffer.putInt(-1);
-        if (!printer.isNull(row)) {
-          int start = buffer.size();
-          printer.print(row, buffer);
-          buffer.setInt(start - Integer.BYTES, buffer.size() - start);
-        }
-      }
+      ColumnPrinter.printFields(printers, row, buffer);
       end();
       flushIfFull();
     }
   }
 
-  void beginCopyIn(int columns) throws IOException {
-    beginCopy('G', columns);
+  void beginCopyIn(int columns, boolean binary) throws IOException {
+    beginCopy('G', columns, binary);
     flush();
   }
 
   void beginCopyOut(CopyWriter writer) {
-    beginCopy('H', writer.columnCount());
+    beginCopy('H', writer.columnCount(), writer.isBinary());
     if (writer.hasHeader()) {
       begin('d');
       writer.writeHeader(buffer);
@@ -214,15 +206,33 @@ final class MessageWriter {
     }
   }
 
-  /** One message a row: the protocol promises that, and drivers rely on it. */
-  void copyRows(Batch batch, CopyWriter writer) throws IOException {
+  /**
+   * One message a row: the protocol promises that, and drivers rely on it. They also expect the
+   * binary format's signature in the first row's message.
+   */
+  void copyRows(Batch batch, CopyWriter writer, long rowsBefore) throws IOException {
     ColumnPrinter[] printers = writer.printers(batch);
     for (int row = 0; row < batch.size(); row++) {
       begin('d');
+      if (writer.isBinary() && rowsBefore + row == 0) {
+        writer.writeSignature(buffer);
+      }
       writer.writeRow(printers, row, buffer);
       end();
       flushIfFull();
     }
+  }
+
+  void endCopyOut(CopyWriter writer, long rows) {
+    if (writer.isBinary()) {
+      begin('d');
+      if (rows == 0) {
+        writer.writeSignature(buffer);
+      }
+      writer.writeTrailer(buffer);
+      end();
+    }
+    send(Signal.COPY_DONE);
   }
 
   void error(SqlException error) {
@@ -310,11 +320,13 @@ final class MessageWriter {
     }
   }
 
-  private void beginCopy(char type, int columns) {
+  private void beginCopy(char type, int columns, boolean binary) {
     begin(type);
-    buffer.putByte(0);
+    buffer.putByte(binary ? 1 : 0);
     buffer.putShort(columns);
-    buffer.put(new byte[columns * Short.BYTES]);
+    for (int column = 0; column < columns; column++) {
+      buffer.putShort(binary ? 1 : 0);
+    }
     end();
   }
 

@@ -12,7 +12,6 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.query.Cursor;
@@ -193,7 +192,7 @@ final class Portal implements AutoCloseable {
 
   private static long receive(
       StatementResult.CopyIn copy, DataInputStream input, MessageWriter writer) throws IOException {
-    writer.beginCopyIn(copy.columnCount());
+    writer.beginCopyIn(copy.columnCount(), copy.binary());
     try (CopyInput data = new CopyInput(input)) {
       return copy.receiver().applyAsLong(data);
     }
@@ -204,12 +203,12 @@ final class Portal implements AutoCloseable {
     try (BatchSource source = copy.source()) {
       writer.beginCopyOut(copy.writer());
       for (Batch batch = source.next(); batch != null; batch = source.next()) {
-        writer.copyRows(batch, copy.writer());
+        writer.copyRows(batch, copy.writer(), count);
         count += batch.size();
         session.checkpoint();
       }
     }
-    writer.send(Signal.COPY_DONE);
+    writer.endCopyOut(copy.writer(), count);
     return count;
   }
 

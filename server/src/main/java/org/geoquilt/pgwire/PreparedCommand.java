@@ -1,5 +1,6 @@
 package org.geoquilt.pgwire;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
@@ -20,6 +23,7 @@ import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.session.system.CatalogType;
 import org.geoquilt.sql.planner.StatementDescription;
 
@@ -62,6 +66,13 @@ final class PreparedCommand {
   /** Its name and its portals, which may outlive that. It counts as long as any of them lasts. */
   private int holders = 1;
 
+  private boolean deallocated;
+
+  /** If it is an EXECUTE, the statement that it calls and the SQL of the arguments; else null. */
+  private PreparedCommand callee;
+
+  private List<String> arguments;
+
   PreparedCommand(Session session, Command command, List<Integer> declaredOids) {
     this.session = session;
     this.command = command;
@@ -69,6 +80,57 @@ final class PreparedCommand {
     List<Integer> uses = command.parameterUses();
     parameterCount = uses.stream().reduce(declaredOids.size(), Math::max);
     repeatsParameters = Set.copyOf(uses).size() < uses.size();
+  }
+
+  /** Returns what a Parse message makes of an EXECUTE of this statement. */
+  PreparedCommand calledWith(List<String> values) {
+    PreparedCommand call = new PreparedCommand(session, command, declaredOids);
+    call.callee = this;
+    call.arguments = values;
+    return call;
+  }
+
+  /** Binds the values of some SQL expressions. */
+  Portal execute(List<String> values, FormatCodes resultFormats) {
+    session.expect(command);
+    List<Type> types = parameterTypes == null ? description().parameters() : parameterTypes;
+    if (deallocated) {
+      throw new SqlException(
+          SqlState.INVALID_STATEMENT_NAME, "the prepared statement has been deallocated");
+    } else if (values.size() != types.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "wrong number of parameters for prepared statement");
+    }
+    return open(values.isEmpty() ? List.of() : evaluate(values, types), resultFormats);
+  }
+
+  private List<Expr.Constant> evaluate(List<String> values, List<Type> types) {
+    String casts =
+        Streams.zip(
+                values.stream(),
+                types.stream(),
+                (value, type) ->
+                    "CAST(%s AS %s)".formatted(value, CatalogType.format(new Column("", type))))
+            .collect(Collectors.joining(", "));
+    StatementResult result =
+        session.execute(session.parse("SELECT " + casts).getFirst(), List.of());
+    try (BatchSource rows = ((StatementResult.Rows) result).source()) {
+      Batch row = session.interruptibly(rows::next);
+      return IntStream.range(0, types.size())
+          .mapToObj(i -> new Expr.Constant(row.column(i).get(0), types.get(i)))
+          .toList();
+    }
+  }
+
+  private Portal open(List<Expr.Constant> parameters, FormatCodes resultFormats) {
+    holders++;
+    return new Portal(session, command, parameters, resultFormats, this);
+  }
+
+  /** Its name has been forgotten. */
+  void deallocate() {
+    deallocated = true;
+    release();
   }
 
   /** One of its holders has ended. */
@@ -80,7 +142,7 @@ final class PreparedCommand {
 
   void describe(MessageWriter writer) {
     StatementDescription description = description();
-    List<Type> types = parameterTypes;
+    List<Type> types = callee == null ? parameterTypes : List.of();
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       oids.add(declaredType(i) == Type.UNKNOWN ? types.get(i).oid() : declaredOids.get(i));
@@ -100,10 +162,11 @@ final class PreparedCommand {
     FormatCodes formats = FormatCodes.read(message);
     int count = message.unsignedShort();
     formats.requireFor(count);
-    if (count != parameterCount) {
+    int expected = callee == null ? parameterCount : 0;
+    if (count != expected) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
-          "bind message supplies " + count + " parameters for " + parameterCount);
+          "bind message supplies " + count + " parameters for " + expected);
     }
     if (repeatsParameters && parameterTypes == null) {
       inferIfPossible();
@@ -119,9 +182,9 @@ final class PreparedCommand {
             : session.interruptibly(() -> decoders.stream().map(Supplier::get).toList());
     FormatCodes resultFormats = FormatCodes.read(message);
     message.requireEnd();
-    Portal portal = new Portal(session, command, parameters, resultFormats, this);
-    holders++;
-    return portal;
+    return callee == null
+        ? open(parameters, resultFormats)
+        : callee.execute(arguments, resultFormats);
   }
 
   /** Some statements can be planned only with their values, such as a setting's name. */
@@ -170,7 +233,7 @@ final class PreparedCommand {
   }
 
   /** With the tables as they are now. */
-  private StatementDescription description() {
+  StatementDescription description() {
     List<Type> known =
         parameterTypes != null
             ? parameterTypes

@@ -25,6 +25,7 @@ import org.geoquilt.session.dml.ChangeResult;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.StatementObserver;
 import org.geoquilt.session.statement.Notice;
+import org.geoquilt.sql.statement.Statement;
 
 /**
  * The protocol's message loop: one client's messages and their answers, from the end of startup
@@ -235,7 +236,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       }
       unsent = Optional.empty();
       String tag;
-      try (Portal portal = new Portal(session, commands.get(i))) {
+      try (Portal portal = extended.portalOf(commands.get(i))) {
         portal.start();
         portal.describe(writer);
         tag = portal.execute(Long.MAX_VALUE, input, writer);
@@ -279,6 +280,11 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   @Override
   public void notice(Notice notice) {
     writer.notice(notice);
+  }
+
+  @Override
+  public void prepare(Statement.Prepare statement) {
+    extended.prepare(statement);
   }
 
   @Override

@@ -5,7 +5,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.data.type.SessionZone;
@@ -40,6 +42,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.StatementDescription;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * A SQL session: runs one client's statements, and holds its settings, cursors and transaction. One
@@ -239,6 +242,9 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
+    if (command.statement() instanceof Statement.Change && writesToSystemList(command)) {
+      new ReferenceSystemTable(this).store();
+    }
 
     try (StatementContext context = context(command, List.of())) {
       Descriptions descriptions = new Descriptions(context, settings, cursors);
@@ -279,7 +285,10 @@ public final class Session implements Backend.Target, AutoCloseable {
       cancellation.check();
     }
     expect(command);
-
+    if (writesToSystemList(command)) {
+      return new ReferenceSystemTable(this)
+          .storeBefore(statement, () -> execute(command, parameters));
+    }
     try (StatementContext context = context(command, parameters)) {
       control.restart().beginStatement();
       context.transaction().run(statement, control.inBlock());
@@ -297,6 +306,18 @@ public final class Session implements Backend.Target, AutoCloseable {
             default -> interruptibly(() -> run(statement, context));
           };
       return context.invalidShapes().reportAfter(result, client::notice);
+    }
+  }
+
+  private boolean writesToSystemList(Command command) {
+    Optional<TableName> target = ReferenceSystemTable.targetOf(command.statement());
+    if (target.isEmpty()) {
+      return false;
+    }
+    try (StatementContext context = context(command, List.of())) {
+      boolean isView = ReferenceSystemTable.isView(target.get(), context.names());
+      access.require(Optional.of(Role.LOADER).filter(_ -> isView));
+      return isView;
     }
   }
 
@@ -342,6 +363,9 @@ public final class Session implements Backend.Target, AutoCloseable {
         }
         yield new StatementResult.Done(context.transaction().changeUsers(change, this::warn));
       }
+      case Statement.Prepare prepare -> done("PREPARE", () -> client.prepare(prepare));
+      case Statement.Execute _ ->
+          throw SqlException.unsupported("EXECUTE outside PostgreSQL's protocol");
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardTemp _ ->
           new DdlStatements(context, writes, client::notice).discard(temporaryTables);

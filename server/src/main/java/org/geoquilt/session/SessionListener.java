@@ -1,11 +1,17 @@
 package org.geoquilt.session;
 
+import org.geoquilt.error.SqlException;
 import org.geoquilt.session.dml.ChangeResult;
 import org.geoquilt.session.statement.Notice;
+import org.geoquilt.sql.statement.Statement;
 
 /** What a session tells the protocol that carries it, on the thread that called it unless noted. */
 public interface SessionListener {
   void notice(Notice notice);
+
+  default void prepare(Statement.Prepare statement) {
+    throw SqlException.unsupported("PREPARE outside PostgreSQL's protocol");
+  }
 
   /** Forgets one prepared statement, or all if the name is null. */
   void deallocate(String name);

@@ -31,7 +31,7 @@ final class TransactionControl {
   private final Savepoints savepoints;
   private final SessionMemory memory;
   private final LostWrites lostWrites = new LostWrites();
-  private final RefusedSystem refusedSystem = new RefusedSystem();
+
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
 
@@ -87,7 +87,6 @@ final class TransactionControl {
           SqlState.IN_FAILED_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
     }
-    refusedSystem.admit(statement);
   }
 
   /** The open transaction, or else a new one. */
@@ -213,7 +212,7 @@ final class TransactionControl {
     SqlException error = transaction == null ? cause : transaction.explain(cause);
     lostWrites.noteError(
         error, !settings.isReadOnly() || (transaction != null && transaction.hasChanges()));
-    refusedSystem.noteError(error);
+
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
     if (savepoints.isEmpty()) {
       abort();

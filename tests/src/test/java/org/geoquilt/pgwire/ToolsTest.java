@@ -228,6 +228,33 @@ class ToolsTest {
   }
 
   @Test
+  void testAsyncpgPool() throws Exception {
+    assertThat(python("asyncpg_pool.py").lines())
+        .containsExactly("[0, 1, 2, 3, 4]", "(2, ['a', None], 'POINT(1 2)')", "DROP TABLE");
+  }
+
+  @Test
+  void testQgisKeepsStylesAndProjects() throws Exception {
+    assertThat(python("qgis_styles.py").lines())
+        .contains("style ['faint', 'half'] 0.25", "project True second 1");
+  }
+
+  @Test
+  void testOgr2ogrAddsTheSystemOfItsFile() throws Exception {
+    Files.writeString(directory.resolve("local.csv"), "WKT,kind\nPOINT (0 0),a\n");
+    run(
+        "ogr2ogr",
+        "-a_srs",
+        "+proj=laea +lat_0=50 +lon_0=11 +datum=WGS84",
+        "-nln",
+        "local",
+        "PG:",
+        "local.csv");
+    assertThat(psql("SELECT ST_AsText(ST_Transform(wkb_geometry, 4326), 6) FROM local"))
+        .isEqualTo("POINT(11 50)\n");
+  }
+
+  @Test
   void geoPandasWritesAndReads() throws Exception {
     String nest = "('Old Wood', 'wren', 5, 'POINT (1 1)')";
     assertThat(python("geopandas_round_trip.py"))

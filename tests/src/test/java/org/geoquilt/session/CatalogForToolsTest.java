@@ -10,7 +10,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +37,18 @@ class CatalogForToolsTest {
   @AfterAll
   static void stop() {
     CLUSTER.close();
+  }
+
+  /** asyncpg looks for the base types of domains in this way. */
+  @Test
+  void testNestedRecursionIsRefusedOnlyWhereItIsNeeded() throws SQLException {
+    String query =
+        """
+        SELECT CASE WHEN typtype = '%s' THEN (
+          WITH RECURSIVE r (n) AS (SELECT t.typlen::int UNION ALL SELECT n + 1 FROM r WHERE n < 9) SELECT max(n) FROM r) END
+        FROM pg_type t WHERE typname = 'int4'""";
+    assertThat(client.run(query.formatted("d"))).containsExactly("");
+    assertThat(client.failure(query.formatted("b"))).isEqualTo("0A000");
   }
 
   @Test
@@ -164,26 +175,6 @@ class CatalogForToolsTest {
         .containsExactly("2|1");
   }
 
-  /** As ogr2ogr does for a system that it does not find, such as OGC:CRS84. */
-  @Test
-  void addingACoordinateSystemIsRefusedWithAWayOut() {
-    assertThatThrownBy(() -> client.run("INSERT INTO spatial_ref_sys (srid) VALUES (900914)"))
-        .hasMessageContaining("-a_srs EPSG:4326")
-        .isInstanceOfSatisfying(
-            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
-  }
-
-  /** The refusal above is only for as long as this fails. */
-  @Test
-  @KnownBug(name = "system-without-an-srid", failsWith = "changing spatial_ref_sys")
-  void ogr2ogrCanAddASystemThatItDoesNotFind() throws SQLException {
-    client.run(
-        """
-        BEGIN; INSERT INTO spatial_ref_sys (srid, srtext, proj4text)
-          VALUES (900914, 'GEOGCS["WGS 84 (CRS84)"]', '+proj=longlat +datum=WGS84 +no_defs')""");
-    assertThat(client.run("SELECT srid FROM spatial_ref_sys WHERE srid = 900914")).hasSize(1);
-  }
-
   @Test
   void testRowIdIsOfferedAsCtid() throws SQLException {
     client.run("CREATE TABLE t AS SELECT generate_series(1, 3) AS n");
@@ -230,13 +221,6 @@ class CatalogForToolsTest {
     client.run("CREATE TABLE t (id int PRIMARY KEY, n serial)");
     client.run("INSERT INTO t (id, n) VALUES (5, nextval('t_n_seq'::regclass))");
     assertThat(client.run("TABLE t")).containsExactly("5|1");
-  }
-
-  @Test
-  void aDumpMayAddNoCoordinateSystems() throws SQLException {
-    assertThat(client.copy("public.spatial_ref_sys (srid, srtext)", "")).isZero();
-    assertThatThrownBy(() -> client.copy("spatial_ref_sys (srid, srtext)", "900914,x\n"))
-        .hasFieldOrPropertyWithValue("SQLState", "0A000");
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CommentsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String ALL =
-      "SELECT objoid::regclass::text, objsubid, description FROM pg_description ORDER BY 1, 2";
+      "SELECT objoid::regclass::text, objsubid, description FROM pg_description WHERE classoid = 'pg_class'::regclass ORDER BY 1, 2";
 
   private SqlClient ann;
 

@@ -68,9 +68,9 @@ class CommitAnswersTest {
         "DELETE FROM nests WHERE ctid = '(0,1)'",
         "SELECT n.xmin FROM nests n",
         "SELECT attcacheoff FROM pg_attribute",
-        "SELECT * FROM pg_catalog.pg_largeobject_metadata",
-        "SELECT * FROM pg_largeobject_metadata",
-        "INSERT INTO spatial_ref_sys (srid) VALUES (900001)",
+        "SELECT * FROM pg_catalog.pg_largeobject",
+        "SELECT * FROM pg_largeobject",
+        "INSERT INTO geometry_columns (srid) VALUES (900001)",
         "INSERT INTO nests VALUES (2, 'POINT(1 NaN)')"
       })
   void testCommitOfFailedBlockWithWritesFails(String refused) throws SQLException {

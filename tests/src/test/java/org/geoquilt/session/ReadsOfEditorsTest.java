@@ -1,7 +1,6 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
@@ -56,18 +55,6 @@ class ReadsOfEditorsTest {
                   "SELECT json_array_elements_text($$%s$$::json -> 0 -> 'Plan' -> 'Lines')"
                       .formatted(plan)))
           .isEqualTo(editor.run("EXPLAIN " + query));
-    }
-  }
-
-  @Test
-  void aSystemThatCouldNotBeAddedGetsNoTable() throws SQLException {
-    try (SqlClient gdal = new SqlClient(CLUSTER.connect())) {
-      gdal.run("CREATE TABLE dumped (g geometry(Point, 900914))");
-      assertThat(gdal.failure("INSERT INTO spatial_ref_sys (srid) VALUES (900914)"))
-          .isEqualTo("0A000");
-      assertThatThrownBy(() -> gdal.run("CREATE TABLE loaded (g geometry(Point, 900914))"))
-          .hasMessageContaining("900914");
-      gdal.run("CREATE TABLE loaded (g geometry(Point, 4326), h geometry(Point), n varchar(3))");
     }
   }
 

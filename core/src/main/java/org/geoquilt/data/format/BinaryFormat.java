@@ -73,7 +73,7 @@ public final class BinaryFormat {
       case BYTEA -> take(in, in.remaining());
       case GEOMETRY -> Ewkb.read(in);
       case GEOGRAPHY -> Geometries.toGeography(Ewkb.read(in));
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, UNKNOWN, BOX2D -> {
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, XML, UNKNOWN, BOX2D -> {
         take(in, type == Type.JSONB ? JSONB_VERSION.length() : 0);
         byte[] text = take(in, in.remaining());
         yield TextFormat.parse(type, text, 0, text.length);
@@ -102,7 +102,7 @@ public final class BinaryFormat {
       case BYTEA -> (byte[]) value;
       case GEOMETRY, GEOGRAPHY -> Ewkb.write((Geometry) value);
       case BOX2D -> TextFormat.printExactly((Box) value).getBytes(UTF_8);
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN ->
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, XML, UNKNOWN ->
           TextFormat.print(type, value).getBytes(UTF_8);
       default -> writeArray(type.element(), (List<?>) value, lowerBound(type));
     };
@@ -193,7 +193,19 @@ public final class BinaryFormat {
    */
   static List<Object> readArray(Type type, ByteBuffer in, ValueReader elements) {
     int dimensions = in.getInt();
-    take(in, 2 * Integer.BYTES);
+    take(in, Integer.BYTES);
+    // Each database numbers PostGIS's types in its own way, so only the others can be checked.
+    int oid = in.getInt();
+    Type given =
+        oid == type.element().oid() ? type.element() : Type.withOid(oid).orElse(type.element());
+    if (given != type.element()
+        && !type.element().isSpatial()
+        && !(given.isString() && type.element().isString())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "binary data has array element type %s instead of expected %s"
+              .formatted(given.sqlName(), type.element().sqlName()));
+    }
     List<Object> values = new ArrayList<>();
     if (dimensions == 0) {
       return values;

@@ -32,7 +32,7 @@ public final class StoredValues {
           type, bytes, from, to, in -> BinaryFormat.readArray(type, in, StoredValues::decode));
     }
     return switch (type) {
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, BOX2D -> parse(type, bytes, from, to);
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, XML, BOX2D -> parse(type, bytes, from, to);
       case JSONB -> parse(type, bytes, Math.min(from + 1, to), to);
       case DATE ->
           BinaryFormat.whole(type, bytes, from, to, in -> in.getInt() + BinaryFormat.EPOCH_DAYS);
@@ -60,7 +60,7 @@ public final class StoredValues {
           type.element(), new String(text, from, to - from, UTF_8), StoredValues::parse);
     }
     return switch (type) {
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB ->
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, XML ->
           new String(text, from, to - from, UTF_8);
       case GEOMETRY, GEOGRAPHY -> Ewkb.readStored(Hex.decode(text, from, to));
       case BOX2D -> TextFormat.parseCorners(text, from, to);

@@ -54,6 +54,7 @@ public final class TextFormat {
       case CHAR -> parseChar(decode(text, from, to));
       case JSON -> Json.checked(decode(text, from, to));
       case JSONB -> Json.normalised(decode(text, from, to));
+      case XML -> Xml.checkedContent(decode(text, from, to));
       case UUID -> parseUuid(text, from, to);
       case RECORD -> throw SqlException.unsupported("a record as input");
       case REGCLASS, REGTYPE, REGNAMESPACE ->
@@ -103,6 +104,7 @@ public final class TextFormat {
           CHAR,
           JSON,
           JSONB,
+          XML,
           UUID,
           UNKNOWN ->
           value.toString();

@@ -42,6 +42,8 @@ public enum Type {
   JSON("json", Storage.OBJECT),
   /** A String in the form that {@code Json.normalised} gives. */
   JSONB("jsonb", Storage.OBJECT),
+  /** A String, as it was given. */
+  XML("xml", Storage.OBJECT),
   /** A String in lower case, with hyphens. */
   UUID("uuid", Storage.OBJECT),
   /** A List, as {@link RowValue} describes. No table stores one. */
@@ -159,6 +161,7 @@ public enum Type {
       case TEXT -> 25;
       case OID -> 26;
       case JSON -> 114;
+      case XML -> 142;
       case REAL -> 700;
       case DOUBLE -> 701;
       case UNKNOWN -> 705;

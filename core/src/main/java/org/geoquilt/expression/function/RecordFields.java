@@ -26,6 +26,7 @@ public enum RecordFields {
   BOUNDING_CIRCLE("st_minimumboundingradius", "center", "radius"),
   VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
   PAIR("json_each_text jsonb_each_text", "key", "value"),
+  OPTION("pg_options_to_table", "option_name", "option_value"),
   NUMBERED("information_schema._pg_expandarray", "x", "n");
 
   /** The functions that ask whether all the fields of any record are NULL, and whether some is. */

@@ -5,6 +5,7 @@ import java.util.Set;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Fence;
@@ -29,7 +30,7 @@ final class ColumnFacts {
   private static final Set<String> MAKE_POINTS =
       Set.of("st_point", "st_makepoint", "st_centroid", "st_pointonsurface");
   private static final Set<String> KEEP_POINTS =
-      Set.of("st_transform", "st_setsrid", "st_translate");
+      Set.of("st_transform", TransformFunctions.WITH_ADDED_SYSTEMS, "st_setsrid", "st_translate");
 
   private ColumnFacts() {}
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.plan.Aggregate;
@@ -89,7 +90,8 @@ final class PartitionedUnion {
         && (shape.equals(union)
             || (shape instanceof Expr.Call inner
                 && inner.type().isSpatial()
-                && Set.of("cast", "st_transform").contains(inner.function())
+                && Set.of("cast", "st_transform", TransformFunctions.WITH_ADDED_SYSTEMS)
+                    .contains(inner.function())
                 && readsParts(inner, union)));
   }
 

@@ -12,6 +12,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -149,7 +150,8 @@ record SridEstimator(CardinalityEstimator estimates) {
   private static Set<Integer> ofCall(Expr.Call call, List<Set<Integer>> columns) {
     List<Expr> arguments = call.arguments();
     boolean changes =
-        call.function().equals("st_setsrid") || call.function().equals("st_transform");
+        Set.of("st_setsrid", "st_transform", TransformFunctions.WITH_ADDED_SYSTEMS)
+            .contains(call.function());
     if (!changes && arguments.stream().anyMatch(argument -> holdsShapes(argument.type()))) {
       return union(arguments.stream().map(argument -> of(argument, columns)));
     } else if (arguments.isEmpty()) {

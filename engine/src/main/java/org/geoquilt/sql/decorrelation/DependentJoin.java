@@ -181,7 +181,7 @@ final class DependentJoin {
    */
   private static Expr asKey(Expr value) {
     return switch (Objects.requireNonNullElse(value.type().element(), value.type())) {
-      case REAL, DOUBLE, NUMERIC, INTERVAL, JSON, JSONB -> Expressions.cast(value, Type.TEXT);
+      case REAL, DOUBLE, NUMERIC, INTERVAL, JSON, JSONB, XML -> Expressions.cast(value, Type.TEXT);
       default -> value;
     };
   }

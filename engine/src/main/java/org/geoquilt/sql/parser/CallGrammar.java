@@ -69,7 +69,7 @@ final class CallGrammar {
       // PostGIS's variants that skip the index are the same predicates.
       return nodes.headed(name, ordinary(name.substring(1)));
     }
-    if (name.matches("treat|normalize|xml(element|exists|forest|parse|pi|root|serialize|table)")) {
+    if (name.matches("treat|normalize|xml(element|exists|forest|pi|root|serialize|table)")) {
       // These have keywords between their arguments.
       throw SqlException.unsupported(name + "()");
     }
@@ -77,6 +77,7 @@ final class CallGrammar {
       case "extract" -> nodes.headed(name, tokens.bracketed(this::extract));
       case "position" -> nodes.headed(name, tokens.bracketed(this::position));
       case "substring" -> nodes.headed(name, tokens.bracketed(this::substring));
+      case "xmlparse" -> nodes.headed(name, tokens.bracketed(this::xmlParse));
       case "trim" -> tokens.bracketed(this::trim);
       case "grouping" -> nodes.headed(name, tokens.bracketed(this::grouping));
       case "overlay", "regexp_matches" -> throw SqlException.unsupported(name + "()");
@@ -90,6 +91,13 @@ final class CallGrammar {
         "coalesce",
         SqlStdOperatorTable.GROUPING.createCall(
             NodeFactory.NOWHERE, tokens.list(queries::expression)));
+  }
+
+  private SqlNode xmlParse() {
+    if (!tokens.atAny("document", "content")) {
+      throw tokens.unexpected();
+    }
+    return nodes.function("xmlparse_" + tokens.next().text(), queries.expression());
   }
 
   private SqlNode extract() {

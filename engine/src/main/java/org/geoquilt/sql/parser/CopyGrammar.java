@@ -116,6 +116,10 @@ final class CopyGrammar {
       if (!CSV_OPTIONS.contains(name) && !OTHER_OPTIONS.contains(name)) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
       }
+      if (format == Format.BINARY && (name.matches("delimiter|null") || options.flag("header"))) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
+      }
       if (!csv && CSV_OPTIONS.contains(name)) {
         throw SqlException.unsupported("the COPY option " + name + " outside CSV mode");
       }

@@ -215,11 +215,12 @@ final class DdlGrammar {
     }
     if (tokens.accept("column")) {
       List<String> path = tokens.dottedName();
-      if (path.size() < 2 || path.size() > 3) {
+      if (path.size() < 2 || path.size() > 4) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "column name must be qualified by its table");
       }
       TableName table =
-          new TableName(path.size() == 3 ? path.getFirst() : null, path.get(path.size() - 2));
+          new TableName(
+              path.size() > 2 ? path.get(path.size() - 3) : null, path.get(path.size() - 2));
       return new Statement.Comment(null, table, path.getLast(), commentText(tokens));
     }
     return new Statement.Comment(

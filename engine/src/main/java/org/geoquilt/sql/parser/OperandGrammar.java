@@ -32,6 +32,12 @@ final class OperandGrammar {
 
   /** An operand with its subscripts and casts, which bind tighter than any operator. */
   SqlNode operand() {
+    return tokens.at("(", "with", "recursive")
+        ? queries.recursionInExpression(this::plainOperand)
+        : plainOperand();
+  }
+
+  private SqlNode plainOperand() {
     SqlNode value = bare();
     while (tokens.atAny("::", "[", ".") && !tokens.at(".", "*")) {
       tokens.deepen();

@@ -4,6 +4,7 @@ import static org.geoquilt.sql.tree.NodeFactory.NOWHERE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlLiteral;
@@ -29,6 +30,8 @@ public final class QueryGrammar {
   private static final List<String> AFTER_A_QUERY =
       List.of("union", "intersect", "except", "order", "limit", "offset", "fetch", "for", ")");
 
+  private static final String NESTED_RECURSION = "WITH RECURSIVE inside another query";
+
   private final Tokens tokens;
   private final NodeFactory nodes;
   private final ExpressionGrammar expressions;
@@ -36,6 +39,9 @@ public final class QueryGrammar {
   private final FromGrammar relations;
   private WindowGrammar windows;
   private int queries;
+
+  /** Whether the next WITH is that of a {@link #recursionInExpression}. */
+  private boolean neverIterates;
 
   public QueryGrammar(Tokens tokens, NodeFactory nodes) {
     this.tokens = tokens;
@@ -84,13 +90,34 @@ public final class QueryGrammar {
   }
 
   private List<SqlNode> withItems(boolean outermost) {
-    if (tokens.accept("recursive") && !outermost) {
-      throw SqlException.unsupported("WITH RECURSIVE inside another query");
+    boolean firstTermOnly = neverIterates;
+    neverIterates = false;
+    if (tokens.accept("recursive") && !outermost && !firstTermOnly) {
+      throw SqlException.unsupported(NESTED_RECURSION);
     }
-    return tokens.list(this::withItem);
+    return tokens.list(() -> withItem(firstTermOnly ? this::firstTerm : this::query));
   }
 
-  private SqlNode withItem() {
+  /**
+   * Reads a scalar subquery that begins with WITH RECURSIVE. It is refused only for a row that
+   * needs its value, since drivers have one in a CASE branch for domains, of which there are none.
+   * Its first terms give it a type.
+   */
+  SqlNode recursionInExpression(Supplier<SqlNode> subquery) {
+    neverIterates = true;
+    SqlNode refusal = nodes.function("unsupported", nodes.untyped(NESTED_RECURSION));
+    return nodes.function("case", nodes.function("is_null", refusal), subquery.get());
+  }
+
+  private SqlNode firstTerm() {
+    SqlNode term = intersection();
+    while (!tokens.at(")") && !tokens.atEnd()) {
+      tokens.skip();
+    }
+    return term;
+  }
+
+  private SqlNode withItem(Supplier<SqlNode> body) {
     tokens.deepen();
     SqlIdentifier name = NodeFactory.name(tokens.name());
     List<String> columns = tokens.optionalNames();
@@ -99,7 +126,7 @@ public final class QueryGrammar {
     if (List.of("insert", "update", "delete").stream().anyMatch(tokens.peek(1)::is)) {
       throw SqlException.unsupported("a change of data in WITH");
     }
-    SqlSelect query = nodes.withRowMarker(nodes.renamed(tokens.bracketed(this::query), columns));
+    SqlSelect query = nodes.withRowMarker(nodes.renamed(tokens.bracketed(body), columns));
     nodes.withNames().add(name.getSimple());
     query.setOffset(fenced ? nodes.number("0") : null);
     return new SqlWithItem(NOWHERE, name, null, query, SqlLiteral.createBoolean(false, NOWHERE));

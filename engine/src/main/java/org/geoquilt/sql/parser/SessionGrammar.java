@@ -5,11 +5,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TypeName;
 
 /** The grammar of settings, transactions, procedures and cursors. */
 final class SessionGrammar {
@@ -192,6 +197,45 @@ final class SessionGrammar {
     boolean all = tokens.accept("all");
     tokens.acceptAny("from", "in");
     return new Statement.Fetch(tokens.name(), all ? Long.MAX_VALUE : count, false, move);
+  }
+
+  /** A snapshot gives all that the weakest lock does: its tables stay readable as they were. */
+  static Statement lock(Tokens tokens) {
+    tokens.expect("lock");
+    tokens.accept("table");
+    List<TableName> tables = tokens.list(() -> TableName.parse(tokens));
+    if (!tokens.accept("in", "access", "share", "mode")) {
+      throw SqlException.unsupported("LOCK in any mode but ACCESS SHARE");
+    }
+    tokens.accept("nowait");
+    return new Statement.NoOp(Statement.NoOp.LOCK, tables);
+  }
+
+  static Statement prepare(Tokens tokens, Supplier<Statement> body) {
+    tokens.refuse("prepare", "transaction");
+    tokens.expect("prepare");
+    String name = tokens.name();
+    List<Type> types =
+        tokens.at("(")
+            ? tokens.bracketed(() -> tokens.list(() -> TypeName.parse(tokens).resolve()))
+            : List.of();
+    tokens.expect("as");
+    if (!QueryGrammar.atQuery(tokens) && !tokens.atAny("insert", "update", "delete", "merge")) {
+      throw tokens.unexpected();
+    }
+    String text = Token.written(tokens.rest());
+    return new Statement.Prepare(name, types, body.get(), text);
+  }
+
+  static Statement execute(Tokens tokens) {
+    tokens.expect("execute");
+    String name = tokens.name();
+    Supplier<String> argument =
+        () ->
+            Token.written(
+                tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::expression));
+    return new Statement.Execute(
+        name, tokens.at("(") ? tokens.bracketed(() -> tokens.list(argument)) : List.of());
   }
 
   /** CLOSE, DEALLOCATE, DISCARD or UNLISTEN. */

@@ -23,7 +23,7 @@ public final class StatementParser {
   public static final long BYTES_PER_TOKEN = 600;
 
   private static final Set<String> ONLY_IN_POSTGRESQL =
-      Set.of("do", "prepare", "execute", "lock", "listen", "notify", "load", "import", "security");
+      Set.of("do", "listen", "notify", "load", "import", "security");
 
   private StatementParser() {}
 
@@ -99,6 +99,9 @@ public final class StatementParser {
       case "show" -> SessionGrammar.show(tokens);
       case "begin", "start" -> SessionGrammar.begin(tokens);
       case "commit", "end", "rollback", "abort" -> SessionGrammar.end(tokens);
+      case "lock" -> SessionGrammar.lock(tokens);
+      case "prepare" -> SessionGrammar.prepare(tokens, () -> statement(tokens));
+      case "execute" -> SessionGrammar.execute(tokens);
       case "call" -> SessionGrammar.call(tokens);
       case "declare" -> SessionGrammar.declare(tokens);
       case "fetch", "move" -> SessionGrammar.fetch(tokens);

@@ -64,6 +64,11 @@ public interface NameEnvironment {
    */
   default void requireNoEffect(String function) {}
 
+  /** Whether grouping by a primary key makes the table's other columns available. */
+  default boolean usesKeys() {
+    return true;
+  }
+
   /** Where a sequence stands now, whatever the snapshot is. */
   default SequencePosition positionOf(Sequence sequence) {
     throw SqlException.unsupported("reading a sequence here");

@@ -104,17 +104,7 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
     if (schemaHaving(name).isEmpty()) {
       return SqlException.noSuchTable(name.toString());
     }
-    return name.name().equals("spatial_ref_sys")
-        ? changeOfReferenceSystems()
-        : SqlException.unsupported("changing the system table \"" + name.name() + "\"");
-  }
-
-  /** In PostGIS the list of reference systems is a table, and tools add to it. */
-  public static SqlException changeOfReferenceSystems() {
-    return SqlException.unsupported(
-        "changing spatial_ref_sys",
-        "Use a system that it lists. Give ogr2ogr -a_srs EPSG:4326 for OGC:CRS84, and -t_srs for"
-            + " another.");
+    return SqlException.unsupported("changing the system table \"" + name.name() + "\"");
   }
 
   /** Whether the name has no schema, or one that exists. */

@@ -23,6 +23,9 @@ public final class RowIdColumn {
 
   private static final String OID = "oid";
 
+  /** A system table has a hidden column of this name instead, with its own OID. */
+  static final String TABLE_OID = "tableoid";
+
   /** QGIS writes an id as PostgreSQL writes a row's place: a block, and 16 bits of offset. */
   private static final Pattern PLACE = Pattern.compile("\\((\\d{1,14}),(\\d{1,5})\\)");
 
@@ -39,7 +42,7 @@ public final class RowIdColumn {
         || IntStream.range(1, tokens.size()).anyMatch(at -> isAllColumns(tokens, at))) {
       return Optional.empty();
     }
-    return Stream.of(CTID, OID)
+    return Stream.of(TABLE_OID, CTID, OID)
         .filter(name -> tokens.stream().anyMatch(token -> token.is(name)))
         .findFirst();
   }

@@ -24,7 +24,9 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -275,7 +277,28 @@ final class StatementBindings implements Bindings {
   }
 
   private Optional<Relation> virtual(String schema, String name) {
-    return environment.virtualTable(schema, name).map(this::computed);
+    return environment
+        .virtualTable(schema, name)
+        .map(
+            table ->
+                rowId.equals(RowIdColumn.TABLE_OID)
+                    ? withOid(table, new TableName(schema, name))
+                    : table)
+        .map(this::computed);
+  }
+
+  private VirtualTable withOid(VirtualTable table, TableName name) {
+    Expr relation =
+        environment
+            .call("regclass", List.of(new Expr.Constant(name.sql(), Type.TEXT)))
+            .orElseThrow();
+    Evaluator oid = ExpressionCompiler.compile(Expressions.cast(relation, Type.OID));
+    return new VirtualTable(
+        PlanBuilder.concat(table.columns(), List.of(new Column(RowIdColumn.TABLE_OID, Type.OID))),
+        () -> {
+          Batch rows = table.rows().get();
+          return rows.beside(new Batch(rows.size(), List.of(oid.evaluate(rows).flat())));
+        });
   }
 
   private Relation stateOf(Sequence sequence) {
@@ -329,8 +352,9 @@ final class StatementBindings implements Bindings {
       views.put(name, queryOf(table));
       return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
     }
-    keys.put(name, bound.primaryKey());
-    return new Relation(withRowId(bound.columns(), rowId), bound::scan);
+    keys.put(name, viewDepth > 0 || environment.usesKeys() ? bound.primaryKey() : List.of());
+    String id = rowId.equals(RowIdColumn.TABLE_OID) ? ColumnNames.ROW_ID : rowId;
+    return new Relation(withRowId(bound.columns(), id), bound::scan);
   }
 
   @Override

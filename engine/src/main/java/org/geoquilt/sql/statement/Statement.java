@@ -351,6 +351,18 @@ public sealed interface Statement {
   /** The cursor is null for CLOSE ALL. */
   record Close(String cursor) implements Statement {}
 
+  /**
+   * PREPARE and EXECUTE. They share their names with the protocol's statements, which runs them.
+   */
+  sealed interface OfProtocol extends Statement {}
+
+  /** The types are those declared for the first parameters, and the text is that of the body. */
+  record Prepare(String name, List<Type> types, Statement body, String text)
+      implements OfProtocol {}
+
+  /** Each argument is the SQL of an expression. */
+  record Execute(String name, List<String> arguments) implements OfProtocol {}
+
   /** The name is null for DEALLOCATE ALL. */
   record Deallocate(String name) implements Statement {}
 
@@ -412,5 +424,8 @@ public sealed interface Statement {
    * @param tag the command tag to answer with
    * @param tables those that it names, which should exist
    */
-  record NoOp(String tag, List<TableName> tables) implements Statement {}
+  record NoOp(String tag, List<TableName> tables) implements Statement {
+    /** The tag of the only one that names tables and does not count as a write. */
+    public static final String LOCK = "LOCK TABLE";
+  }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Tokens;
 
 /** The name of a table as it was written. The schema is null if none was. */
@@ -35,10 +36,13 @@ public record TableName(String schema, String name) implements Comparable<TableN
     if (!only) {
       tokens.accept("*");
     }
-    if (parts.size() > 2) {
-      throw SqlException.unsupported("a reference to another database");
+    if (parts.size() > 3) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "improper qualified name (too many dotted names): " + String.join(".", parts));
     }
-    return new TableName(parts.size() == 2 ? parts.getFirst() : null, parts.getLast());
+    // A third part names the one database, which answers to any name.
+    return new TableName(parts.size() > 1 ? parts.get(parts.size() - 2) : null, parts.getLast());
   }
 
   /** The table that a {@link #key} stands for. */

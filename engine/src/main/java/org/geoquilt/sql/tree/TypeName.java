@@ -60,6 +60,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("json", Type.JSON),
           entry("jsonb", Type.JSONB),
           entry("uuid", Type.UUID),
+          entry("xml", Type.XML),
           entry("time", Type.TIME),
           entry("bpchar", Type.BPCHAR),
           entry("oid", Type.OID),
@@ -73,7 +74,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
   private static final Set<String> ONLY_IN_POSTGRESQL =
       Set.of(
           """
-          timetz xml money bit varbit inet cidr macaddr macaddr8 point line lseg box path polygon circle
+          timetz money bit varbit inet cidr macaddr macaddr8 point line lseg box path polygon circle
           int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange
           nummultirange tsmultirange tstzmultirange datemultirange tsvector tsquery jsonpath refcursor
           record unknown void cstring aclitem cid tid xid xid8 oidvector pg_lsn pg_snapshot

@@ -113,7 +113,7 @@ class StatementParserTest {
         "CREATE FUNCTION f() RETURNS int AS 'java.lang.System.exit'",
         "CREATE UNIQUE INDEX ON t (lower(a))",
         "INSERT INTO t VALUES (1) ON CONFLICT (lower(a)) DO NOTHING",
-        "SELECT (WITH RECURSIVE t AS (SELECT 1) SELECT 1)",
+        "SELECT * FROM (WITH RECURSIVE t AS (SELECT 1) SELECT 1) s",
         "SELECT 1 FROM t TABLESAMPLE system (1)",
         "SELECT a FROM t ORDER BY a COLLATE \"de_DE\"",
         "SELECT 1 FROM t FOR UPDATE",

@@ -45,6 +45,7 @@ public final class RequiredRoles {
               Statement.CopyFrom _ ->
               Role.LOADER;
           case Statement.Explain explain -> neededFor(explain.statement(), user).orElseThrow();
+          case Statement.NoOp idle when idle.tag().equals(Statement.NoOp.LOCK) -> Role.READER;
           case Statement.NoOp idle -> idle.tables().isEmpty() ? null : Role.LOADER;
           case Statement.Call call ->
               PROCEDURES_OF_LOADS.contains(call.procedure()) ? Role.LOADER : Role.ADMINISTRATOR;
@@ -63,6 +64,7 @@ public final class RequiredRoles {
               Statement.Show _,
               Statement.Close _,
               Statement.Deallocate _,
+              Statement.OfProtocol _,
               Statement.DiscardTemp _,
               Statement.DiscardAll _,
               Statement.DiscardSequences _ ->

@@ -14,7 +14,6 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
-import org.geoquilt.data.format.copy.CopyLines;
 import org.geoquilt.data.format.copy.CopyReader;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -23,7 +22,6 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.statement.Statement;
@@ -73,10 +71,7 @@ public final class DmlStatements {
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
-    if (copy.table().name().equals("spatial_ref_sys")
-        && context.names().find(copy.table()).isEmpty()) {
-      return copyNoSystems(copy);
-    }
+
     Load load = context.transaction().load("COPY FROM");
     // The restore of an earlier release fills materialised views in this way.
     Table table =
@@ -105,24 +100,11 @@ public final class DmlStatements {
         .andThen(context.transaction()::checkKeys);
   }
 
-  /** Every dump of a whole PostGIS database has this COPY, mostly without a line. */
-  private StatementResult copyNoSystems(Statement.CopyFrom copy) {
-    return new StatementResult.CopyIn(
-        copy.columns().size(),
-        data -> {
-          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
-            if (new CopyLines(input, copy.options()).skip()) {
-              throw NameResolver.changeOfReferenceSystems();
-            }
-            return 0;
-          }
-        });
-  }
-
   static StatementResult.CopyIn copyIn(
       CopyReader reader, StatementContext context, Runnable checkpoint, Consumer<Batch> append) {
     return new StatementResult.CopyIn(
         reader.columnCount(),
+        reader.isBinary(),
         data -> {
           try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
             BatchSource batches = reader.read(input);

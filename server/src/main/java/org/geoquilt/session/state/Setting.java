@@ -124,7 +124,7 @@ public record Setting(
               free("bytea_output", "hex", "hex"),
               reported("server_version", SERVER_VERSION, ""),
               reported("server_encoding", "UTF8", ""),
-              reported("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii"),
+              reported("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?"),
               new Setting(DateStyleSetting.NAME, DateStyleSetting.INITIAL, true, _ -> true, false),
               reported("IntervalStyle", "postgres", "postgres"),
               new Setting(ZoneSetting.NAME, "UTC", true, _ -> true, false),
@@ -143,7 +143,7 @@ public record Setting(
   private static final Pattern IGNORED =
       Pattern.compile(
           "(enable|jit|max_parallel|min_parallel|parallel|log|lc)_\\w+|\\w+_(mem|cost|timeout)|jit"
-              + "|synchronous_commit|row_security|check_function_bodies|xmloption"
+              + "|synchronous_commit|synchronize_seqscans|row_security|check_function_bodies|xmloption"
               + "|escape_string_warning|default_(tablespace|table_access_method)|.+\\..+");
 
   private static Setting free(String name, String initial, String values) {

@@ -316,7 +316,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (refreshing && PRIVILEGED.contains(schema + "." + name)) {
       throw SqlException.unsupported("refreshing a view that reads " + schema + "." + name);
     }
-    Optional<VirtualTable> table = database().view(schema, name);
+    Optional<VirtualTable> table =
+        database().view(schema, name).filter(_ -> !AddedSystems.hides(name));
     return schema.equals("system") ? table.map(this::forReaders) : table;
   }
 
@@ -344,6 +345,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     askedSession |= ofSession.isPresent();
     return ofSession
         .or(() -> signals.call(function, arguments))
+        .or(() -> AddedSystems.call(function, arguments, this))
         .or(
             () ->
                 new SequenceFunctions(this::database, names(), sequences.handle())
@@ -507,6 +509,22 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
     repeatable &= Determinism.isRepeatable(plan);
     return watched(services.driver().start(request(plan)));
+  }
+
+  /** Runs a query for what planning needs to know, whoever asks and whatever the statement is. */
+  BatchSource lookUp(Statement.Query query) {
+    QueryRequest.Client client =
+        new QueryRequest.Client(
+            transaction.access().principal(),
+            signals.pid(),
+            settings.get(Setting.APPLICATION_NAME));
+    Plan plan = unrestricted(() -> Planner.plan(query, this, List.of())).plan();
+    return watched(
+        services
+            .driver()
+            .start(
+                new QueryRequest(
+                    plan, transaction.contents(), client, text, ExchangeLimits.USUAL)));
   }
 
   /** The rows of a distributed plan, which must be closed before this context is. */

@@ -34,11 +34,13 @@ public sealed interface StatementResult {
   }
 
   /** The receiver reads the client's data to its end, and returns the number of rows. */
-  record CopyIn(int columnCount, ToLongFunction<InputStream> receiver) implements StatementResult {
+  record CopyIn(int columnCount, boolean binary, ToLongFunction<InputStream> receiver)
+      implements StatementResult {
     /** The same COPY, with a step that follows its last row. */
     public CopyIn andThen(Runnable step) {
       return new CopyIn(
           columnCount,
+          binary,
           data -> {
             long rows = receiver.applyAsLong(data);
             step.run();

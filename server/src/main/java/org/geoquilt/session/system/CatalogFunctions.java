@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
@@ -18,6 +19,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * Constant folding of catalog functions: one call of a function that reads the catalog. The catalog
@@ -43,7 +45,13 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
                       table ->
                           table.comments().entrySet().stream()
                               .map(each -> row(table.oid(), each.getKey(), each.getValue()))));
-      case "shobj_description", "pg_get_viewdef", "pg_get_statisticsobjdef_columns" -> text(null);
+      case "shobj_description",
+          "pg_get_statisticsobjdef_columns",
+          "pg_get_triggerdef",
+          "pg_get_partkeydef" ->
+          text(null);
+      case "pg_get_viewdef" -> viewDefinition();
+      case "acldefault" -> defaultAcl();
       case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
           new Constant(null, Type.BIGINT);
@@ -70,7 +78,10 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "to_regclass" -> new OidAliases(database).toRegclass(argument(0));
       case "regtype" -> new OidAliases(database).regtype(argument(0));
       case "regnamespace" -> new OidAliases(database).regnamespace(argument(0));
-      case "regproc" -> text(identifiers().getLast());
+      case "regproc" ->
+          argument(0).type() == Type.OID
+              ? Expressions.cast(argument(0), Type.TEXT)
+              : text(identifiers().getLast());
       default -> postgis(function);
     };
   }
@@ -107,6 +118,37 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
                         : row(table.oid(), table.comments().get(0L))));
   }
 
+  private Expr viewDefinition() {
+    Expr oid = Expressions.cast(new OidAliases(database).regclass(argument(0)), Type.OID);
+    PgViews views = new PgViews(database);
+    return new CatalogFunctions(database, List.of(oid))
+        .lookUp(
+            Type.TEXT,
+            1,
+            views
+                .stored()
+                .filter(
+                    view ->
+                        !(oid instanceof Constant(Long only, Type _))
+                            || only == Oids.shown(view.oid()))
+                .map(view -> row(Oids.shown(view.oid()), views.definition(view))));
+  }
+
+  /** It is NULL for the kinds of object on which nothing can be granted. */
+  private Expr defaultAcl() {
+    List<Object[]> rows = new ArrayList<>();
+    database
+        .roleViews()
+        .names()
+        .forEach(
+            (oid, role) -> {
+              rows.add(row("r", oid, PrivilegeViews.defaultAcl(ObjectClass.TABLE, role)));
+              rows.add(row("s", oid, PrivilegeViews.defaultAcl(ObjectClass.SEQUENCE, role)));
+              rows.add(row("n", oid, PrivilegeViews.defaultAcl(ObjectClass.SCHEMA, role)));
+            });
+    return lookUp(Type.TEXT_ARRAY, 2, rows.stream());
+  }
+
   private Expr serialSequence() {
     OidAliases names = new OidAliases(database);
     Expr table =
@@ -137,7 +179,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   /** The whole statement, or the column of some number. */
   private Expr indexDefinition() {
     List<Object[]> rows = new ArrayList<>();
-    for (PgIndexes.Listed index : new PgIndexes(database).all().toList()) {
+    for (PgIndexes.Listed index : PgIndexes.of(database.tablesAsDefined()).toList()) {
       rows.add(row(index.oid(), 0, index.definition()));
       List<String> columns = index.columns();
       for (int number = 1; number <= columns.size(); number++) {
@@ -151,6 +193,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
 
   /** It knows the modifiers that some column has, and refuses others. */
   private Expr formatType() {
+    String prefix = database.qualifiesNames() ? TableName.PUBLIC + "." : "";
+    Function<Type, String> schemaOf = type -> PgTypes.isOfExtension(type) ? prefix : "";
     Stream<Object[]> modified =
         database
             .attributes()
@@ -158,7 +202,12 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             .filter(column -> !column.modifiers().isEmpty())
             .map(column -> new Column("", column.type(), column.modifiers(), false))
             .distinct()
-            .map(c -> row(c.type().oid(), CatalogType.modifier(c), CatalogType.format(c)));
+            .map(
+                c ->
+                    row(
+                        c.type().oid(),
+                        CatalogType.modifier(c),
+                        schemaOf.apply(c.type()) + CatalogType.format(c)));
     return Expressions.call(
         "coalesce",
         lookUp(
@@ -174,7 +223,10 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             Expressions.call(
                 ">=", Expressions.cast(argument(1), Type.INTEGER), new Constant(0L, Type.INTEGER)),
             Expressions.call("unsupported", text("format_type with a modifier that no column has")),
-            lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())))));
+            lookUp(
+                Type.TEXT,
+                1,
+                types(type -> row(type.oid(), schemaOf.apply(type) + type.sqlName())))));
   }
 
   /** Without a schema, the table's name may have one. An unknown column is an error. */

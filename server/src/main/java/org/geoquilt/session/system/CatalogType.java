@@ -63,7 +63,7 @@ public final class CatalogType {
   }
 
   /** What {@code format_type} prints. */
-  static String format(Column column) {
+  public static String format(Column column) {
     String name = column.type().sqlName();
     return switch (TypeModifierText.parse(column)) {
       // In SQL, "character" alone has a length of 1.

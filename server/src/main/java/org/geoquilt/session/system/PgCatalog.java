@@ -13,6 +13,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.planner.RowIdColumn;
+import org.geoquilt.sql.tree.TableName;
 
 /** The tables of {@code pg_catalog} that have rows, with the columns that tools read. */
 record PgCatalog(SystemCatalog database) {
@@ -40,7 +41,8 @@ record PgCatalog(SystemCatalog database) {
             relkind char, relnatts int2, relchecks int2, relhasrules bool=f,
             relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool,
             relforcerowsecurity bool, relispopulated bool, relreplident char=d,
-            relispartition bool=f, relacl _text, reloptions _text, relpartbound text=null
+            relispartition bool=f, relacl _text, reloptions _text, relpartbound text=null,
+            relallvisible int4=0, relfrozenxid oid=0, relminmxid oid=0
             """,
             () ->
                 Stream.concat(
@@ -56,18 +58,10 @@ record PgCatalog(SystemCatalog database) {
             attnum int2, attndims int4=0, atttypmod int4, attstorage char=p, attcompression char=,
             attnotnull bool, atthasdef bool, atthasmissing bool=f, attidentity char,
             attgenerated char, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
-            attcollation oid=0, attacl _text, attoptions _text=null, attfdwoptions _text=null
+            attcollation oid, attacl _text, attoptions _text=null, attfdwoptions _text=null,
+            attalign char=i, attmissingval _text=null
             """,
             () -> Stream.concat(database.attributes(), rowIds()).map(this::attribute)),
-        view(
-            "pg_type",
-            """
-            oid oid, typname name, typnamespace oid, typowner oid=10, typlen int2, typtype char=b,
-            typcategory char, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid,
-            typarray oid, typinput text, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
-            typndims int4=0, typcollation oid=0, typdefault text=null, typacl _text=null
-            """,
-            () -> CatalogType.ALL.stream().map(this::type)),
         view(
             "pg_description",
             "objoid oid, classoid oid, objsubid int4, description text",
@@ -77,7 +71,8 @@ record PgCatalog(SystemCatalog database) {
             """
             oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c,
             datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=0,
-            datcollate text=C, datctype text=C, daticulocale text=null, datacl _text=null
+            datcollate text=C, datctype text=C, daticulocale text=null, datacl _text=null,
+            datfrozenxid oid=0, datminmxid oid=0, datcollversion text=null
             """,
             () -> Stream.<Object[]>of(row(database.name()))),
         view(
@@ -93,24 +88,41 @@ record PgCatalog(SystemCatalog database) {
                                 table.name(),
                                 database.object(table.oid()).orElseThrow().owningRole(),
                                 rights().has(table.oid(), Protection.Option.ROW_SECURITY)))),
-        // Tools look for these two to learn whether PostGIS is there, and in which schema.
         view(
-            "pg_proc",
-            "oid oid=16500, proname name, pronamespace oid=2200, prokind char=f",
-            () -> Stream.<Object[]>of(row("postgis_version"))),
-        view(
-            "pg_extension",
-            "oid oid=16399, extname name=postgis, extnamespace oid=2200, extversion text",
-            () -> Stream.<Object[]>of(row(PostgisViews.VERSION))));
+            "pg_stat_user_tables",
+            "relid oid, schemaname name, relname name, n_live_tup int8, n_dead_tup int8=0",
+            () ->
+                database.tables().stream()
+                    .filter(table -> !table.kind().equals("v"))
+                    .map(
+                        table ->
+                            row(
+                                table.oid(),
+                                table.schema(),
+                                table.name(),
+                                mayCount(table) ? table.rows() : null))));
   }
 
   private Stream<Object[]> descriptions() {
-    long ofClasses = database.classesOid();
-    return database.tables().stream()
-        .flatMap(
-            table ->
-                table.comments().entrySet().stream()
-                    .map(each -> row(table.oid(), ofClasses, each.getKey(), each.getValue())));
+    Object[] ofPublic =
+        row(
+            database.oidOfSchema(TableName.PUBLIC),
+            CatalogOids.NAMESPACE,
+            0,
+            "standard public schema");
+    return Stream.concat(
+        Stream.<Object[]>of(ofPublic),
+        database.tables().stream()
+            .flatMap(
+                table ->
+                    table.comments().entrySet().stream()
+                        .map(
+                            each ->
+                                row(
+                                    table.oid(),
+                                    CatalogOids.CLASS,
+                                    each.getKey(),
+                                    each.getValue()))));
   }
 
   /** A system column, which tools skip by its negative number unless they ask for it by name. */
@@ -130,20 +142,22 @@ record PgCatalog(SystemCatalog database) {
     return new PrivilegeViews(database);
   }
 
+  private boolean mayCount(PgRelation relation) {
+    return database.allows(
+        relation,
+        (role, stored) ->
+            role.has(Privilege.SELECT, stored, Authority.ANY_COLUMN)
+                && !role.isSubjectToPolicies(stored));
+  }
+
   private Object[] relation(PgRelation relation, long method) {
-    boolean mayCount =
-        database.allows(
-            relation,
-            (role, stored) ->
-                role.has(Privilege.SELECT, stored, Authority.ANY_COLUMN)
-                    && !role.isSubjectToPolicies(stored));
     return row(
         relation.oid(),
         relation.name(),
         database.oidOfSchema(relation.schema()),
         rights().owner(relation.oid()),
         method,
-        mayCount ? (double) (float) relation.rows() : -1.0,
+        mayCount(relation) ? (double) (float) relation.rows() : -1.0,
         !relation.indexRules().isEmpty(),
         relation.isTemporary() ? "t" : "p",
         relation.kind(),
@@ -159,11 +173,7 @@ record PgCatalog(SystemCatalog database) {
   private Object[] attribute(Attribute attribute) {
     Column column = attribute.column();
     List<TableRule> rules = attribute.relation().rules();
-    boolean generated =
-        rules.stream()
-            .anyMatch(
-                rule ->
-                    rule instanceof TableRule.Generated how && how.column().equals(column.name()));
+
     return row(
         attribute.relation().oid(),
         column.name(),
@@ -176,33 +186,8 @@ record PgCatalog(SystemCatalog database) {
         rules.contains(new TableRule.Identity(column.name(), true))
             ? "a"
             : rules.contains(new TableRule.Identity(column.name(), false)) ? "d" : "",
-        generated ? "s" : "",
+        attribute.isGenerated() ? "s" : "",
+        column.collated() ? PgTypes.C_COLLATION_OID : 0,
         rights().acl(attribute));
-  }
-
-  private Object[] type(Type type) {
-    boolean isArray = type.element() != null;
-    Type scalar = isArray ? type.element() : type;
-    return row(
-        type.oid(),
-        CatalogType.name(type),
-        database.oidOfSchema(scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
-        CatalogType.length(type),
-        category(type),
-        scalar.isSpatial() ? ":" : ",",
-        isArray ? scalar.oid() : 0,
-        CatalogType.arrayOid(type),
-        isArray && type != Type.INT2VECTOR ? "array_in" : CatalogType.name(type) + "in");
-  }
-
-  private static String category(Type type) {
-    return switch (type) {
-      case BOOLEAN -> "B";
-      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
-      case REGCLASS, REGTYPE, REGNAMESPACE -> "N";
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-      case INTERVAL -> "T";
-      default -> type.isString() ? "S" : type.element() != null ? "A" : "U";
-    };
   }
 }

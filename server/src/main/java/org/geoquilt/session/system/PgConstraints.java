@@ -20,7 +20,6 @@ import org.geoquilt.sql.lexer.Token;
  * Tools act on these: GDAL sends NULL for a column that it is told has no default.
  */
 record PgConstraints(SystemCatalog database) {
-  private static final long FIRST_OID = 3L << 30;
 
   /**
    * Its OID holds for one version of the catalog. The kind is its {@code contype}, and the index is
@@ -44,25 +43,34 @@ record PgConstraints(SystemCatalog database) {
             oid oid, conname name, connamespace oid, contype char, condeferrable bool=f,
             condeferred bool=f, convalidated bool=t, conrelid oid, contypid oid=0, conindid oid,
             conparentid oid=0, confrelid oid=0, confupdtype char=null, confdeltype char=null,
-            conkey _int2, confkey _int2=null, conbin text
+            conkey _int2, confkey _int2=null, conbin text, conislocal bool=t, coninhcount int4=0,
+            connoinherit bool=f, confmatchtype char=null
             """,
             () -> all().stream().map(this::constraint)),
         new SystemView(
             "pg_catalog",
             "pg_attrdef",
-            "oid oid=null, adrelid oid, adnum int2, adbin text",
+            "oid oid, adrelid oid, adnum int2, adbin text",
             () ->
-                database
-                    .storedAttributes()
-                    .filter(each -> expression(each) != null)
-                    .map(each -> row(each.relation().oid(), each.number(), expression(each)))));
+                CatalogOids.numbered(
+                    CatalogOids.DEFAULT,
+                    withDefaults()
+                        .map(
+                            each -> row(each.relation().oid(), each.number(), expression(each))))));
+  }
+
+  /** Returns the columns that have a default or a formula, in the order of {@code pg_attrdef}. */
+  Stream<Attribute> withDefaults() {
+    return database.tablesAsDefined().stream()
+        .flatMap(PgRelation::attributes)
+        .filter(each -> expression(each) != null);
   }
 
   List<Listed> all() {
     List<Listed> all = new ArrayList<>();
-    for (PgRelation table : database.tables()) {
+    for (PgRelation table : database.tablesAsDefined()) {
       for (TableRule rule : table.rules()) {
-        long oid = FIRST_OID + all.size();
+        long oid = CatalogOids.ofRow(CatalogOids.CONSTRAINT, all.size());
         if (rule
                 instanceof
                 TableRule.Key(
@@ -148,8 +156,8 @@ record PgConstraints(SystemCatalog database) {
     for (Token token : tokens) {
       boolean joined =
           before == null
-              || Stream.of("(", "[", "::").anyMatch(before::is)
-              || Stream.of(")", "[", "]", ",", "::").anyMatch(token::is)
+              || Stream.of("(", "[", "::", ".").anyMatch(before::is)
+              || Stream.of(")", "[", "]", ",", "::", ".").anyMatch(token::is)
               || (token.is("(")
                   && before.kind() == Token.Kind.WORD
                   && Quoting.nameIfNeeded(before.text()).equals(before.text()));

@@ -78,7 +78,7 @@ record PgIndexes(SystemCatalog database) {
         new SystemView(
             "pg_catalog",
             "pg_am",
-            "oid oid, amname name, amtype char=i",
+            "oid oid, amname name, amhandler oid=0, amtype char=i",
             () ->
                 METHOD_OIDS.entrySet().stream()
                     .sorted(Map.Entry.comparingByValue())
@@ -110,7 +110,11 @@ record PgIndexes(SystemCatalog database) {
   }
 
   Stream<Listed> all() {
-    return database.tables().stream()
+    return of(database.tables());
+  }
+
+  static Stream<Listed> of(List<PgRelation> tables) {
+    return tables.stream()
         .flatMap(table -> table.indexRules().stream().map(rule -> new Listed(table, rule)));
   }
 

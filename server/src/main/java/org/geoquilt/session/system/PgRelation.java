@@ -1,8 +1,10 @@
 package org.geoquilt.session.system;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Schema;
@@ -13,6 +15,8 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.planner.PortableText;
+import org.geoquilt.sql.tree.TableName;
 
 /** A stored table or a view, as {@code pg_class} lists it. The kind is its {@code relkind}. */
 record PgRelation(
@@ -25,7 +29,14 @@ record PgRelation(
     List<TableRule> rules) {
 
   /** One of a relation's columns, numbered from 1. */
-  record Attribute(PgRelation relation, int number, Column column) {}
+  record Attribute(PgRelation relation, int number, Column column) {
+    boolean isGenerated() {
+      return relation.rules().stream()
+          .anyMatch(
+              rule ->
+                  rule instanceof TableRule.Generated how && how.column().equals(column.name()));
+    }
+  }
 
   static PgRelation of(Table table, String schema) {
     return new PgRelation(
@@ -47,6 +58,45 @@ record PgRelation(
         SequencePosition.COLUMNS,
         1,
         List.of());
+  }
+
+  /** Returns the relation with a schema before each name of the schema public in its rules. */
+  PgRelation qualified(PortableText text) {
+    UnaryOperator<String> qualify = sql -> text.ofExpression(sql, new TableName(schema, name));
+    return new PgRelation(
+        oid,
+        schema,
+        name,
+        kind,
+        columns,
+        rows,
+        rules.stream().map(rule -> qualified(rule, qualify)).toList());
+  }
+
+  private static TableRule qualified(TableRule rule, UnaryOperator<String> qualify) {
+    return switch (rule) {
+      case TableRule.Check check ->
+          new TableRule.Check(check.name(), qualify.apply(check.condition()));
+      case TableRule.Default value ->
+          new TableRule.Default(value.column(), qualify.apply(value.value()));
+      case TableRule.Generated value ->
+          new TableRule.Generated(value.column(), qualify.apply(value.value()));
+      case TableRule.PlainIndex index -> {
+        List<TableRule.PlainIndex.Element> elements = new ArrayList<>(index.elements());
+        elements.replaceAll(
+            each ->
+                new TableRule.PlainIndex.Element(
+                    qualify.apply(each.expression()), PortableText.ofIndexOptions(each.options())));
+        yield new TableRule.PlainIndex(
+            index.name(),
+            index.method(),
+            elements,
+            index.included(),
+            qualify.apply(index.predicate()),
+            index.oid());
+      }
+      default -> rule;
+    };
   }
 
   Stream<Attribute> attributes() {

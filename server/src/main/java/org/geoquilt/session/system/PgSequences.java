@@ -12,7 +12,7 @@ import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.metadata.SequenceCounters;
 
-/** The catalogs that list sequences, and {@code pg_depend}, which ties them to their columns. */
+/** The catalogs that list sequences. */
 record PgSequences(SystemCatalog database, SequenceCounters counters) {
   List<SystemView> views() {
     return List.of(
@@ -45,15 +45,7 @@ record PgSequences(SystemCatalog database, SequenceCounters counters) {
             () ->
                 database.sequences().stream()
                     .filter(each -> !each.isOfIdentityColumn())
-                    .map(this::standard)),
-        new SystemView(
-            "pg_catalog",
-            "pg_depend",
-            """
-            classid oid, objid oid, objsubid int4=0, refclassid oid, refobjid oid,
-            refobjsubid int4, deptype char
-            """,
-            this::ownerships));
+                    .map(this::standard)));
   }
 
   private static Object[] definition(Sequence sequence) {
@@ -105,20 +97,5 @@ record PgSequences(SystemCatalog database, SequenceCounters counters) {
         Long.toString(options.max()),
         Long.toString(options.increment()),
         options.cycle() ? "YES" : "NO");
-  }
-
-  private Stream<Object[]> ownerships() {
-    long classes = database.classesOid();
-    return database
-        .ownedSequences()
-        .map(
-            each ->
-                row(
-                    classes,
-                    Oids.shown(each.sequence().oid()),
-                    classes,
-                    Oids.shown(each.table().oid()),
-                    each.table().columns().indexOf(each.column()) + 1,
-                    each.sequence().isOfIdentityColumn() ? "i" : "a"));
   }
 }

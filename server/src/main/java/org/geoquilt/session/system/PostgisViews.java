@@ -6,17 +6,24 @@ import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.session.system.PgRelation.Attribute;
+import org.geoquilt.sql.tree.TableName;
 
 /** PostGIS's lists of spatial columns and of reference systems. */
 record PostgisViews(SystemCatalog database) {
   /** The release whose behaviour Geoquilt follows. */
   static final String VERSION = "3.3.0";
+
+  static final long EXTENSION_OID = 16_399;
+  private static final String LIST_OF_SYSTEMS = "spatial_ref_sys";
 
   private static final Supplier<List<Object[]>> SYSTEMS =
       Suppliers.memoize(PostgisViews::readSystems);
@@ -25,11 +32,48 @@ record PostgisViews(SystemCatalog database) {
     return List.of(
         columns(Type.GEOMETRY),
         columns(Type.GEOGRAPHY),
+        systems(TableName.PUBLIC, LIST_OF_SYSTEMS),
+        systems("system", "reference_systems"),
         new SystemView(
-            "public",
-            "spatial_ref_sys",
-            "srid int4, auth_name varchar, auth_srid int4, srtext varchar, proj4text varchar",
-            () -> SYSTEMS.get().stream()));
+            Schema.PG_CATALOG,
+            "pg_extension",
+            """
+            oid oid, extname name, extowner oid=10, extnamespace oid=2200, extrelocatable bool=f,
+            extversion text, extconfig _oid, extcondition _text
+            """,
+            () -> Stream.<Object[]>of(extension())));
+  }
+
+  private static SystemView systems(String schema, String name) {
+    return new SystemView(
+        schema,
+        name,
+        "srid int4, auth_name varchar, auth_srid int4, srtext varchar, proj4text varchar",
+        () -> SYSTEMS.get().stream());
+  }
+
+  static boolean isListOfSystems(PgRelation relation) {
+    return relation.isIn(TableName.PUBLIC) && relation.name().equals(LIST_OF_SYSTEMS);
+  }
+
+  /** As from PostGIS, a dump takes only those rows of {@code spatial_ref_sys} that users added. */
+  private Object[] extension() {
+    List<Long> stored =
+        database.tables().stream()
+            .filter(PostgisViews::isListOfSystems)
+            .map(PgRelation::oid)
+            .toList();
+    if (stored.isEmpty()) {
+      return row(EXTENSION_OID, "postgis", VERSION, null, null);
+    }
+    String added =
+        CrsTables.builtInRanges().stream()
+            .map(
+                run ->
+                    "srid BETWEEN %d AND %d"
+                        .formatted(run.lowerEndpoint(), run.upperEndpoint() - 1))
+            .collect(Collectors.joining(" OR ", "WHERE NOT (", ")"));
+    return row(EXTENSION_OID, "postgis", VERSION, stored, List.of(added));
   }
 
   private SystemView columns(Type type) {

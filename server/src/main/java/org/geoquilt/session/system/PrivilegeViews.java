@@ -26,6 +26,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.sql.planner.RowSecurity;
+import org.geoquilt.sql.tree.TableName;
 
 /** The catalogs that list grants and policies, and the columns by which the others show them. */
 record PrivilegeViews(SystemCatalog database) {
@@ -40,8 +41,8 @@ record PrivilegeViews(SystemCatalog database) {
         new SystemView(
             "pg_catalog",
             "pg_policy",
-            "oid oid=null, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text",
-            () -> policies(this::pgPolicy)),
+            "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text",
+            () -> CatalogOids.numbered(CatalogOids.POLICY, policies(this::pgPolicy))),
         new SystemView(
             "pg_catalog",
             "pg_policies",
@@ -50,8 +51,11 @@ record PrivilegeViews(SystemCatalog database) {
         new SystemView(
             "pg_catalog",
             "pg_default_acl",
-            "oid oid=null, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text",
-            () -> database.namespace().schemas().stream().flatMap(this::defaults)),
+            "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text",
+            () ->
+                CatalogOids.numbered(
+                    CatalogOids.DEFAULT_ACL,
+                    database.namespace().schemas().stream().flatMap(this::defaults))),
         new SystemView(
             "information_schema", "table_privileges", ofTables, () -> tablePrivileges(true)),
         new SystemView(
@@ -108,6 +112,16 @@ record PrivilegeViews(SystemCatalog database) {
         .orElse(null);
   }
 
+  /** Returns the value of {@code acldefault}: what the owner has where nothing is granted. */
+  static List<String> defaultAcl(ObjectClass objects, String owner) {
+    return items(ofOwner(objects), owner);
+  }
+
+  private static Stream<Grant> ofOwner(ObjectClass objects) {
+    return objects.privileges().stream()
+        .map(privilege -> new Grant(Grant.OWNER, Grant.OWNER, privilege, Grant.WHOLE, false));
+  }
+
   /** Returns the value of {@code attacl}. */
   List<String> acl(PgRelation.Attribute attribute) {
     if (attribute.number() < 1
@@ -125,9 +139,8 @@ record PrivilegeViews(SystemCatalog database) {
   /** Returns the privileges that the owner has by itself, and then the object's grants. */
   private static Stream<Grant> withOwners(CatalogObject object) {
     return Stream.concat(
-        ObjectClass.of(object).privileges().stream()
-            .filter(privilege -> !object.protection().waived().contains(privilege))
-            .map(privilege -> new Grant(Grant.OWNER, Grant.OWNER, privilege, Grant.WHOLE, false)),
+        ofOwner(ObjectClass.of(object))
+            .filter(grant -> !object.protection().waived().contains(grant.privilege())),
         object.protection().grants().stream());
   }
 
@@ -179,13 +192,16 @@ record PrivilegeViews(SystemCatalog database) {
                     case SEQUENCE -> "S";
                     case SCHEMA -> "n";
                   },
-                  items(alike.stream().map(DefaultGrant::grant), first.creator()));
+                  items(
+                      Stream.concat(
+                          ofOwner(first.objects()).filter(_ -> first.everywhere()),
+                          alike.stream().map(DefaultGrant::grant)),
+                      first.creator()));
             });
   }
 
   private Stream<Table> tables() {
-    return database.tables().stream()
-        .map(each -> (Table) database.object(each.oid()).orElseThrow());
+    return database.tables().stream().map(database::stored);
   }
 
   private Stream<Object[]> policies(BiFunction<Table, Policy, Object[]> row) {
@@ -197,10 +213,16 @@ record PrivilegeViews(SystemCatalog database) {
                         policy ->
                             row.apply(
                                 table,
-                                policy.mapConditions(
-                                    text ->
-                                        RowSecurity.currentText(
-                                            policy, text, database.namespace())))));
+                                policy.mapConditions(text -> condition(table, policy, text)))));
+  }
+
+  private String condition(Table table, Policy policy, String stored) {
+    String text = RowSecurity.currentText(policy, stored, database.namespace());
+    return database.qualifiesNames()
+        ? database
+            .portable()
+            .ofExpression(text, new TableName(database.schemaOf(table), table.name()))
+        : text;
   }
 
   private Object[] pgPolicy(Table table, Policy policy) {

@@ -28,8 +28,10 @@ import org.geoquilt.metadata.Oids;
 import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.sql.planner.NameResolver;
+import org.geoquilt.sql.planner.PortableText;
 import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.planner.VirtualTable;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * The system catalogs as one statement sees them. They list themselves too. The snapshot is asked
@@ -48,6 +50,7 @@ public final class SystemCatalog {
   private final Supplier<Snapshot> snapshot;
   private final NameResolver names;
   private final Supplier<List<SystemView>> allViews;
+  private List<PgRelation> tablesAsDefined;
 
   /** The session adds the views that only it can fill. */
   public SystemCatalog(
@@ -72,6 +75,9 @@ public final class SystemCatalog {
     views.addAll(new PgConstraints(this).views());
     views.addAll(new PgIndexes(this).views());
     views.addAll(new PgSequences(this, counters).views());
+    views.addAll(new PgTypes(this).views());
+    views.addAll(new PgViews(this).views());
+    views.add(new PgDependencies(this).view());
     views.addAll(EmptyCatalogs.VIEWS);
     views.addAll(new InformationSchema(this).views());
     views.addAll(new PostgisViews(this).views());
@@ -167,11 +173,15 @@ public final class SystemCatalog {
   List<PgRelation> relations() {
     List<PgRelation> relations = new ArrayList<>();
     for (SystemView view : allViews.get()) {
-      long oid = FIRST_VIEW_OID + relations.size();
+      long oid = CatalogOids.BY_NAME.getOrDefault(view.name(), FIRST_VIEW_OID + relations.size());
       relations.add(
           new PgRelation(oid, view.schema(), view.name(), "v", view.columns(), -1, List.of()));
     }
-    relations.addAll(tables());
+    List<PgRelation> tables = tables();
+    if (tables.stream().anyMatch(PostgisViews::isListOfSystems)) {
+      relations.removeIf(PostgisViews::isListOfSystems);
+    }
+    relations.addAll(tables);
     return relations;
   }
 
@@ -183,10 +193,30 @@ public final class SystemCatalog {
         sequenceRelations());
   }
 
-  /** That of {@code pg_class} itself. */
-  long classesOid() {
-    return FIRST_VIEW_OID
-        + allViews.get().stream().takeWhile(view -> !view.name().equals("pg_class")).count();
+  PortableText portable() {
+    return new PortableText(names.environment());
+  }
+
+  /** As in PostgreSQL, a definition names the schema of whatever the search path would not find. */
+  boolean qualifiesNames() {
+    return !names.currentSchemas(false).contains(TableName.PUBLIC);
+  }
+
+  /** Returns the {@link #tables}, with their rules as this session would have to write them. */
+  List<PgRelation> tablesAsDefined() {
+    if (tablesAsDefined == null) {
+      // A rule may itself read the catalogs while it is being qualified.
+      tablesAsDefined = tables();
+      if (qualifiesNames()) {
+        tablesAsDefined =
+            tablesAsDefined.stream().map(table -> table.qualified(portable())).toList();
+      }
+    }
+    return tablesAsDefined;
+  }
+
+  Table stored(PgRelation table) {
+    return (Table) object(table.oid()).orElseThrow();
   }
 
   /** The stored tables and views, but for the temporary ones of other sessions. */

@@ -20,11 +20,13 @@ import java.security.GeneralSecurityException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.zookeeper.util.PemReader;
 import org.geoquilt.bench.mix.BenchServer;
@@ -102,6 +104,23 @@ class TlsTest {
         .close();
     assertThatThrownBy(() -> connect(Map.of("PGSSLMODE", "disable")))
         .hasMessageContaining("only TLS");
+  }
+
+  /** libpq 18 sends a cancel over TLS, and reports a failure if the socket ends before TLS does. */
+  @Test
+  void testCancelEndsTlsInGoodOrder() throws Exception {
+    try (Socket plain = new Socket("localhost", PORT)) {
+      plain.getOutputStream().write(HexFormat.of().parseHex("0000000804d2162f"));
+      assertThat(plain.getInputStream().read()).isEqualTo('S');
+      try (SSLSocket secure =
+          (SSLSocket) trusting().getSocketFactory().createSocket(plain, "localhost", PORT, true)) {
+        // This version sends nothing after its handshake, and shows the type of each record.
+        secure.setEnabledProtocols(new String[] {"TLSv1.2"});
+        secure.getOutputStream().write(HexFormat.of().parseHex("0000001004d2162e0000000100000002"));
+        int alertRecord = 21;
+        assertThat(plain.getInputStream().read()).isEqualTo(alertRecord);
+      }
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.geoquilt.data.format.copy;
 
 import java.util.Arrays;
+import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.TypeModifierText;
@@ -62,6 +63,19 @@ final class ColumnParser {
       if (row == 0 && type == Type.GEOMETRY) {
         points = HexPointRun.startingWith(objects[row], bytes, from, to);
       }
+    }
+  }
+
+  /** Takes a value in the binary format. */
+  void decode(int row, byte[] bytes, int from, int to) {
+    Object value = BinaryFormat.read(type, bytes, from, to);
+    if (longs != null) {
+      longs[row] = (Long) value;
+    } else if (doubles != null) {
+      doubles[row] = (Double) value;
+    } else {
+      objects[row] = modifiers.coerce(value);
+      StoredValueCheck.check(column, objects[row]);
     }
   }
 

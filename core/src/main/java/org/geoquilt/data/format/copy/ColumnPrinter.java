@@ -54,6 +54,19 @@ public final class ColumnPrinter {
     output.put(previousBytes);
   }
 
+  /** Appends a row as the protocol and binary COPY have it: a count, then lengths and values. */
+  public static void printFields(ColumnPrinter[] columns, int row, OutputBuffer output) {
+    output.putShort(columns.length);
+    for (ColumnPrinter column : columns) {
+      output.putInt(BinaryRowReader.NONE);
+      if (!column.isNull(row)) {
+        int start = output.size();
+        column.print(row, output);
+        output.setInt(start - Integer.BYTES, output.size() - start);
+      }
+    }
+  }
+
   private boolean printPlain(long value, OutputBuffer output) {
     if (type.isInteger() && value >= 0) {
       output.putDigits(value, 1);

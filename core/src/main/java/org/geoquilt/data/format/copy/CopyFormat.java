@@ -4,14 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.error.SqlException;
 
 /** COPY's options as bytes. They are ASCII, so none can be part of a longer UTF-8 sequence. */
 record CopyFormat(boolean csv, byte delimiter, byte quote, byte escape, byte[] nullBytes) {
   static CopyFormat of(CopyOptions options) {
-    if (options.format() == CopyOptions.Format.BINARY) {
-      throw SqlException.unsupported("COPY in binary format");
-    }
 
     return new CopyFormat(
         options.format() == CopyOptions.Format.CSV,

@@ -13,19 +13,16 @@ import java.nio.charset.Charset;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** The lines of one COPY FROM. Reading them needs no table, and no line to fit one. */
-public final class CopyLines {
+/** The lines of one COPY FROM. */
+final class CopyLines {
   /** Parsed, a line of geometry takes a few times its length. */
-  private static final int MAX_LINE_BYTES =
-      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
+  static final int MAX_LINE_BYTES = (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
 
   private final LineReader lines;
-  private final boolean header;
 
-  public CopyLines(InputStream input, CopyOptions options) {
+  CopyLines(InputStream input, CopyOptions options) {
     lines =
         new LineReader(inUtf8(input, options.encoding()), CopyFormat.of(options), MAX_LINE_BYTES);
-    header = options.header();
   }
 
   private static InputStream inUtf8(InputStream input, Charset encoding) {
@@ -48,15 +45,6 @@ public final class CopyLines {
 
   LineReader reader() {
     return lines;
-  }
-
-  /** Passes the next line without reading its fields, and says whether there was one. */
-  public boolean skip() {
-    try {
-      return (!header || lines.number() > 0 || lines.advance()) && lines.advance();
-    } catch (IOException failure) {
-      throw explain(failure);
-    }
   }
 
   static RuntimeException explain(IOException failure) {

@@ -30,4 +30,8 @@ public record CopyOptions(
     /** As TEXT, but each value is written exactly, and read as it was stored. */
     BACKUP
   }
+
+  public boolean isBinary() {
+    return format == Format.BINARY;
+  }
 }

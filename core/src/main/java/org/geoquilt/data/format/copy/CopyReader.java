@@ -53,6 +53,10 @@ public final class CopyReader {
     this.fields = new CopyFields(format);
   }
 
+  public boolean isBinary() {
+    return options.isBinary();
+  }
+
   /** How many fields each line has. */
   public int columnCount() {
     return parsers.length;
@@ -60,6 +64,9 @@ public final class CopyReader {
 
   /** Batches with all the table's columns. Those that the statement leaves out are NULL. */
   public BatchSource read(InputStream input) {
+    if (isBinary()) {
+      return readBinary(new BinaryRowReader(input));
+    }
     LineReader lines = new CopyLines(input, options).reader();
     return () -> {
       try {
@@ -67,9 +74,47 @@ public final class CopyReader {
       } catch (IOException failure) {
         throw CopyLines.explain(failure);
       } catch (SqlException error) {
-        throw error.context() == null ? error.within(where(lines)) : error;
+        throw error.context() == null ? error.within(where(lines.number())) : error;
       }
     };
+  }
+
+  private BatchSource readBinary(BinaryRowReader input) {
+    return () -> {
+      try {
+        return readBinaryBatch(input);
+      } catch (IOException failure) {
+        throw CopyLines.explain(failure);
+      } catch (SqlException error) {
+        throw error.context() == null ? error.within(where(input.rowNumber())) : error;
+      }
+    };
+  }
+
+  private Batch readBinaryBatch(BinaryRowReader input) throws IOException {
+    int rows = 0;
+    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES; rows++) {
+      int count = input.nextRow();
+      if (count == BinaryRowReader.NONE) {
+        break;
+      } else if (count != parsers.length) {
+        throw BinaryRowReader.malformed(
+            "row field count is " + count + ", expected " + parsers.length);
+      }
+      for (ColumnParser parser : parsers) {
+        try {
+          if (input.nextField()) {
+            parser.decode(rows, input.bytes(), input.start(), input.end());
+            bytes += input.end() - input.start();
+          } else {
+            parser.setNull(rows);
+          }
+        } catch (SqlException error) {
+          throw error.within(where(input.rowNumber()) + ", column " + parser.column().name());
+        }
+      }
+    }
+    return rows == 0 ? null : assemble(rows);
   }
 
   private Batch readBatch(LineReader lines) throws IOException {
@@ -112,7 +157,8 @@ public final class CopyReader {
           parser.parse(row, line.bytes(), fields.start(), fields.end());
         }
       } catch (SqlException error) {
-        throw error.within(where(line) + ", column " + parser.column().name() + quoteField(line));
+        throw error.within(
+            where(line.number()) + ", column " + parser.column().name() + quoteField(line));
       }
     }
     // A row without columns is an empty line.
@@ -142,8 +188,8 @@ public final class CopyReader {
         .toList();
   }
 
-  private String where(LineReader lines) {
-    return "COPY " + table + ", line " + lines.number();
+  private String where(long line) {
+    return "COPY " + table + ", line " + line;
   }
 
   private String quoteField(LineReader line) {

@@ -15,6 +15,7 @@ public final class CopyWriter {
   private final CopyFormat format;
   private final boolean header;
   private final boolean exact;
+  private final boolean binary;
   private final List<Column> columns;
   private final byte[] nullBytes;
   private final boolean[] forceQuote;
@@ -24,6 +25,7 @@ public final class CopyWriter {
 
   public CopyWriter(CopyOptions options, List<Column> columns) {
     this.format = CopyFormat.of(options);
+    this.binary = options.isBinary();
     this.header = options.header();
     this.exact = options.format() == CopyOptions.Format.BACKUP;
     this.columns = List.copyOf(columns);
@@ -37,6 +39,21 @@ public final class CopyWriter {
 
   public int columnCount() {
     return columns.size();
+  }
+
+  public boolean isBinary() {
+    return binary;
+  }
+
+  /** Writes what binary data begins with: the signature, no flags and no extension. */
+  public void writeSignature(OutputBuffer output) {
+    output.put(BinaryRowReader.SIGNATURE);
+    output.put(new byte[2 * Integer.BYTES]);
+  }
+
+  /** Writes what binary data ends with. */
+  public void writeTrailer(OutputBuffer output) {
+    output.putShort(BinaryRowReader.NONE);
   }
 
   public boolean hasHeader() {
@@ -57,13 +74,18 @@ public final class CopyWriter {
     for (int column = 0; column < printers.length; column++) {
       Type type = columns.get(column).type();
       // Only the text of a box is rounded. Its binary form is that text with all digits.
-      printers[column] = new ColumnPrinter(type, exact && type == Type.BOX2D, batch.column(column));
+      printers[column] =
+          new ColumnPrinter(type, binary || (exact && type == Type.BOX2D), batch.column(column));
     }
     return printers;
   }
 
   public void writeRow(ColumnPrinter[] printers, int row, OutputBuffer output) {
-    writeLine(printers, row, forceQuote, output);
+    if (binary) {
+      ColumnPrinter.printFields(printers, row, output);
+    } else {
+      writeLine(printers, row, forceQuote, output);
+    }
   }
 
   private void writeLine(ColumnPrinter[] printers, int row, boolean[] quoted, OutputBuffer output) {

@@ -84,6 +84,7 @@ public final class ComparisonOperators extends Evaluator {
     return left == right
         ? left != UNKNOWN
             && left != JSON
+            && left != Type.XML
             && left != VARCHAR
             && !left.isNamedOid()
             && left != Type.BPCHAR

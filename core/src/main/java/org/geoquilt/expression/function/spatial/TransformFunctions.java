@@ -12,10 +12,20 @@ import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 
 /** {@code ST_Transform}, between SRIDs or PROJ strings. */
 public final class TransformFunctions {
+  /** The same function with a second argument that lists SRIDs, each followed by its definition. */
+  public static final String WITH_ADDED_SYSTEMS = "transform_with_systems";
+
   private TransformFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
     for (Type target : List.of(INTEGER, TEXT)) {
+      registry
+          .define(WITH_ADDED_SYSTEMS, GEOMETRY, Type.TEXT_ARRAY, target)
+          .kernel(call -> PointKernels.of(new ShapeTransformer()::transformAllWithSystems).of(call))
+          .remembers(GEOMETRY, () -> new ShapeTransformer()::transformWithSystems);
+      registry
+          .define(WITH_ADDED_SYSTEMS, GEOMETRY, Type.TEXT_ARRAY, TEXT, target)
+          .remembers(GEOMETRY, () -> new ShapeTransformer()::transformWithSystems);
       registry
           .define("st_transform", GEOMETRY, target)
           .kernel(call -> PointKernels.of(new ShapeTransformer()::transformAll).of(call))

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.data.format.Xml;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
@@ -33,6 +34,12 @@ public final class TextFunctions {
   private TextFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
+    registry
+        .define("xmlparse_document", TEXT)
+        .returns(Type.XML, row -> Xml.checkedDocument(row.text(0)));
+    registry
+        .define("xmlparse_content", TEXT)
+        .returns(Type.XML, row -> Xml.checkedContent(row.text(0)));
     defineConcatenation(registry);
     defineSlices(registry);
     registry

@@ -1,10 +1,14 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.crs.Transformation;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.Arguments;
@@ -23,11 +27,15 @@ public final class ShapeTransformer {
   private static final String LON_LAT = "+proj=longlat +datum=WGS84";
   private static final String IN_METRES = " +datum=WGS84 +units=m";
 
-  private final LastValueCache<List<Object>, Transformation> transformation =
-      new LastValueCache<>(ends -> Transformation.between(ends.getFirst(), ends.getLast()));
+  /** SRIDs that are not built in, each followed by its definition. */
+  private List<?> added = List.of();
 
+  private final LastValueCache<List<Object>, Transformation> transformation =
+      new LastValueCache<>(
+          ends -> Transformation.between(definition(ends.getFirst()), definition(ends.getLast())));
   private final LastValueCache<Integer, String> projText =
-      new LastValueCache<>(CrsTables::projText);
+      new LastValueCache<>(
+          srid -> definition(srid) instanceof String text ? text : CrsTables.projText(srid));
 
   /**
    * A planar function of the first few arguments, which are geographies. As in PostGIS, it works in
@@ -53,6 +61,32 @@ public final class ShapeTransformer {
     Geometry shape = row.shape(0);
     Transformation way = way(shape.getSRID(), row);
     return way == null ? shape : way.apply(shape, targetSrid(row));
+  }
+
+  /** The same, where the second argument is a constant that lists the added systems. */
+  public Geometry transformWithSystems(Arguments row) {
+    return transform(takeSystems(row));
+  }
+
+  public Vector transformAllWithSystems(PointColumn points, Arguments constants) {
+    return transformAll(points, takeSystems(constants));
+  }
+
+  private Arguments takeSystems(Arguments row) {
+    List<Type> types = new ArrayList<>(row.types());
+    List<Object> values = new ArrayList<>(Arrays.asList(row.values()));
+    types.remove(1);
+    added = (List<?>) values.remove(1);
+    return new Arguments(types, values.toArray());
+  }
+
+  private Object definition(Object system) {
+    for (int at = 0; system instanceof Integer && at + 1 < added.size(); at += 2) {
+      if (system.toString().equals(added.get(at))) {
+        return Objects.toString(added.get(at + 1), "");
+      }
+    }
+    return system;
   }
 
   /** The same for a column of points. */

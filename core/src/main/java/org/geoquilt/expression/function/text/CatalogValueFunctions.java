@@ -1,0 +1,36 @@
+package org.geoquilt.expression.function.text;
+
+import java.util.Objects;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.RecordFields;
+
+/** Functions that take apart the values in PostgreSQL's catalogs. */
+public final class CatalogValueFunctions {
+  private CatalogValueFunctions() {}
+
+  public static void defineIn(FunctionRegistry registry) {
+    registry
+        .define("subscript", Type.NAME, Type.INTEGER)
+        .returns(Type.CHAR, row -> characterAt(row.text(0), (int) row.integer(1)));
+    registry
+        .defineSet("pg_options_to_table", Type.TEXT_ARRAY)
+        .returns(
+            Type.RECORD_ARRAY,
+            row ->
+                row.array(0).stream()
+                    .filter(Objects::nonNull)
+                    .map(each -> option((String) each))
+                    .toList());
+  }
+
+  /** A name can be read as an array that starts at 0. */
+  private static String characterAt(String name, int index) {
+    return index < 0 || index >= name.length() ? null : Character.toString(name.codePointAt(index));
+  }
+
+  private static Object option(String text) {
+    String[] parts = text.split("=", 2);
+    return RecordFields.OPTION.of(parts[0], parts.length > 1 ? parts[1] : null);
+  }
+}

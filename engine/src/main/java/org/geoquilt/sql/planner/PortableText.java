@@ -1,0 +1,218 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.TableReferences;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TableReference;
+
+/**
+ * Writes stored SQL, which is read under {@link SearchPath#PUBLIC}, as a dump needs it. A dump is
+ * restored with an empty search path, under which PostgreSQL finds neither a table nor any of
+ * PostGIS's functions, types and operators without its schema.
+ */
+public record PortableText(NameEnvironment session) {
+  private static final Pattern TYPE = Pattern.compile("geometry|geography|box[23]d|h3index");
+  private static final Pattern FUNCTION =
+      Pattern.compile(
+          "(_?st|postgis|h3)_\\w+|geometrytype|find_srid|geomfromewk[bt]|" + TYPE.pattern());
+  private static final Pattern OPERATOR_CLASS =
+      Pattern.compile("\\w+_geo(metry|graphy)_\\w*ops\\w*");
+  private static final String PREFIX = TableName.PUBLIC + ".";
+
+  /** No text has this operator. It stands in for the one whose operands' types are wanted. */
+  private static final String PROBE = "probe?";
+
+  /** Returns a view's query, with the view's own names for the columns. */
+  public String ofView(Table view, boolean qualified) {
+    List<Token> query = queryOf(view);
+    String text = qualified ? qualify(query, 0, query.size()) : Token.written(query);
+    List<String> names = view.namedColumns().stream().map(Column::name).toList();
+    return names.isEmpty() || new Observer("", true).headings(query).equals(Optional.of(names))
+        ? text
+        : "SELECT * FROM (%s) AS %s (%s)"
+            .formatted(
+                text,
+                Quoting.name(view.name()),
+                names.stream().map(Quoting::name).collect(Collectors.joining(", ")));
+  }
+
+  /** Whether the view groups by a primary key and reads the table's other columns. */
+  public boolean needsKeys(Table view) {
+    List<Token> query = queryOf(view);
+    return query.stream().anyMatch(token -> token.is("group"))
+        && new Observer("", false).headings(query).isEmpty();
+  }
+
+  /** Returns an expression over a table's columns with all its names qualified. It may be empty. */
+  public String ofExpression(String expression, TableName table) {
+    if (expression.isEmpty()) {
+      return expression;
+    }
+    List<Token> query = Lexer.tokens("SELECT " + expression + " FROM " + table.sql());
+    return qualify(query, 1, 1 + Lexer.tokens(expression).size());
+  }
+
+  /** Does the same for what follows a column of an index. */
+  public static String ofIndexOptions(String options) {
+    return options.contains(".")
+        ? options
+        : OPERATOR_CLASS.matcher(options).replaceAll(PREFIX + "$0");
+  }
+
+  private List<Token> queryOf(Table view) {
+    return Lexer.tokens(
+        ViewText.current(view.view().orElseThrow(), session.snapshot().namespace()));
+  }
+
+  private String qualify(List<Token> query, int from, int to) {
+    Set<Integer> tables =
+        new TableReferences(query)
+            .all().stream()
+                .filter(
+                    table -> !table.name().isQualified() && !table.name().name().startsWith("pg_"))
+                .map(table -> nameAt(query, table))
+                .collect(Collectors.toSet());
+    Set<Integer> operators = spatialOperators(query);
+    List<Token> qualified = new ArrayList<>();
+    for (int at = from; at < to; at++) {
+      Token token = query.get(at);
+      if (operators.contains(at)) {
+        qualified.addAll(Lexer.tokens("OPERATOR(" + PREFIX + token.text() + ")"));
+        continue;
+      } else if (tables.contains(at) || isOfExtension(query, at)) {
+        qualified.addAll(Lexer.tokens(PREFIX));
+      }
+      qualified.add(token);
+    }
+    return Token.written(qualified);
+  }
+
+  private static int nameAt(List<Token> query, TableReference table) {
+    return IntStream.range(table.start(), table.end())
+        .filter(at -> query.get(at).names(table.name().name()))
+        .max()
+        .orElseThrow();
+  }
+
+  private static boolean isOfExtension(List<Token> query, int at) {
+    Token name = query.get(at);
+    if (at == 0 || !name.names(name.text()) || query.get(at - 1).is(".")) {
+      return false;
+    }
+    Token before = query.get(at - 1);
+    Token after = query.get(Math.min(at + 1, query.size() - 1));
+    return after.is("(")
+        ? FUNCTION.matcher(name.text()).matches()
+        : TYPE.matcher(name.text()).matches()
+            && (before.is("::")
+                || after.kind() == Token.Kind.STRING
+                || (before.is("as") && isInCast(query, at)));
+  }
+
+  private static boolean isInCast(List<Token> query, int position) {
+    int depth = 0;
+    for (int at = position; at > 0; at--) {
+      depth += query.get(at).is(")") ? 1 : query.get(at).is("(") ? -1 : 0;
+      if (depth < 0) {
+        return query.get(at - 1).is("cast");
+      }
+    }
+    return false;
+  }
+
+  /** Returns their positions. Only types tell them apart: {@code &&} also compares arrays. */
+  private Set<Integer> spatialOperators(List<Token> query) {
+    Set<Integer> positions = new HashSet<>();
+    Observer all = new Observer("", true);
+    if (query.stream().anyMatch(token -> token.kind() == Token.Kind.OPERATOR)) {
+      var _ = all.headings(query);
+    }
+    for (int at = 0; at < query.size(); at++) {
+      Token token = query.get(at);
+      if (token.kind() == Token.Kind.OPERATOR && all.spatial.contains(token.text())) {
+        List<Token> probed = new ArrayList<>(query);
+        probed.set(at, new Token(Token.Kind.OPERATOR, PROBE));
+        Observer one = new Observer(token.text(), true);
+        if (one.headings(probed).isPresent() && one.spatial.contains(PROBE)) {
+          positions.add(at);
+        }
+      }
+    }
+    return positions;
+  }
+
+  /** Describes a query, and notes which of its functions and operators take a shape. */
+  private final class Observer implements NameEnvironment {
+    private final Set<String> spatial = new HashSet<>();
+    private final String probed;
+    private final boolean usesKeys;
+
+    Observer(String probed, boolean usesKeys) {
+      this.probed = probed;
+      this.usesKeys = usesKeys;
+    }
+
+    /** Returns nothing if the query has an error. */
+    Optional<List<String>> headings(List<Token> query) {
+      try {
+        return Optional.of(
+            Planner.describe(new Statement.Query(query), this, List.of()).columns().stream()
+                .map(Column::name)
+                .toList());
+      } catch (SqlException error) {
+        if (!error.blamesStatement()) {
+          throw error;
+        }
+        return Optional.empty();
+      }
+    }
+
+    @Override
+    public Snapshot snapshot() {
+      return session.snapshot();
+    }
+
+    @Override
+    public boolean usesKeys() {
+      return usesKeys;
+    }
+
+    @Override
+    public Optional<VirtualTable> virtualTable(String schema, String name) {
+      return session.virtualTable(schema, name);
+    }
+
+    @Override
+    public Optional<Expr> call(String function, List<Expr> arguments) {
+      if (arguments.stream().anyMatch(each -> TYPE.matcher(each.type().sqlName()).matches())
+          && !function.equals("||")) {
+        spatial.add(function);
+      }
+      if (function.matches("pg_get_\\w+def")) {
+        // Its value would be this very text.
+        return Optional.of(new Expr.Constant(null, Type.TEXT));
+      }
+      return function.equals(PROBE)
+          ? Optional.of(Expressions.call(probed, arguments))
+          : new DescribingEnvironment(session).call(function, arguments);
+    }
+  }
+}

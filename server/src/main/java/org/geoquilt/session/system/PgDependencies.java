@@ -1,0 +1,188 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Policy;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * {@code pg_depend}. From it {@code pg_dump} learns what to leave out and in which order to restore
+ * the rest, and dbt which views a dropped table takes with it.
+ */
+record PgDependencies(SystemCatalog database) {
+  private static final String NORMAL = "n";
+  private static final String AUTOMATIC = "a";
+  private static final String INTERNAL = "i";
+
+  SystemView view() {
+    return new SystemView(
+        Schema.PG_CATALOG,
+        "pg_depend",
+        "classid oid, objid oid, objsubid int4=0, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
+        () ->
+            Streams.concat(
+                ofSequences(),
+                ofRelations(),
+                ofViews(),
+                ofIndexes(),
+                ofDefaults(),
+                ofPolicies(),
+                ofExtension()));
+  }
+
+  private static Object[] onRelation(long catalog, long object, long relation, String kind) {
+    return row(catalog, object, CatalogOids.CLASS, relation, 0, kind);
+  }
+
+  private Stream<Object[]> ofSequences() {
+    return database
+        .ownedSequences()
+        .map(
+            each ->
+                row(
+                    CatalogOids.CLASS,
+                    Oids.shown(each.sequence().oid()),
+                    CatalogOids.CLASS,
+                    Oids.shown(each.table().oid()),
+                    each.table().columns().indexOf(each.column()) + 1,
+                    each.sequence().isOfIdentityColumn() ? INTERNAL : AUTOMATIC));
+  }
+
+  private Stream<Object[]> ofRelations() {
+    return Stream.concat(database.tables().stream(), database.sequenceRelations())
+        .map(
+            each ->
+                row(
+                    CatalogOids.CLASS,
+                    each.oid(),
+                    CatalogOids.NAMESPACE,
+                    database.oidOfSchema(each.schema()),
+                    0,
+                    NORMAL));
+  }
+
+  private Stream<Object[]> ofViews() {
+    List<Object[]> rows = new ArrayList<>();
+    List<Table> views = new PgViews(database).stored().toList();
+    for (int position = 0; position < views.size(); position++) {
+      Table view = views.get(position);
+      long rule = CatalogOids.ofRow(CatalogOids.REWRITE, position);
+      List<Long> read = oidsOf(view.view().orElseThrow().sources());
+      rows.add(onRelation(CatalogOids.REWRITE, rule, Oids.shown(view.oid()), INTERNAL));
+      read.forEach(source -> rows.add(onRelation(CatalogOids.REWRITE, rule, source, NORMAL)));
+      if (database.portable().needsKeys(view)) {
+        new PgConstraints(database)
+            .all().stream()
+                .filter(key -> key.kind().equals("p") && read.contains(key.table().oid()))
+                .forEach(
+                    key ->
+                        rows.add(
+                            row(
+                                CatalogOids.REWRITE,
+                                rule,
+                                CatalogOids.CONSTRAINT,
+                                key.oid(),
+                                0,
+                                NORMAL)));
+      }
+    }
+    return rows.stream();
+  }
+
+  private static List<Long> oidsOf(List<ViewSource> sources) {
+    return sources.stream().map(source -> Oids.shown(source.oid())).distinct().toList();
+  }
+
+  private Stream<Object[]> ofIndexes() {
+    List<PgConstraints.Listed> constraints = new PgConstraints(database).all();
+    return Streams.concat(
+        constraints.stream()
+            .map(
+                each ->
+                    onRelation(CatalogOids.CONSTRAINT, each.oid(), each.table().oid(), AUTOMATIC)),
+        constraints.stream()
+            .filter(each -> each.index() != 0)
+            .map(
+                each ->
+                    row(
+                        CatalogOids.CLASS,
+                        each.index(),
+                        CatalogOids.CONSTRAINT,
+                        each.oid(),
+                        0,
+                        INTERNAL)),
+        new PgIndexes(database)
+            .all()
+            .filter(each -> !(each.rule() instanceof TableRule.Key key && key.constraint()))
+            .map(each -> onRelation(CatalogOids.CLASS, each.oid(), each.table().oid(), AUTOMATIC)));
+  }
+
+  private Stream<Object[]> ofDefaults() {
+    List<Object[]> rows = new ArrayList<>();
+    List<PgRelation.Attribute> columns = new PgConstraints(database).withDefaults().toList();
+    for (int position = 0; position < columns.size(); position++) {
+      PgRelation.Attribute column = columns.get(position);
+      long oid = CatalogOids.ofRow(CatalogOids.DEFAULT, position);
+      rows.add(
+          row(
+              CatalogOids.DEFAULT,
+              oid,
+              CatalogOids.CLASS,
+              column.relation().oid(),
+              column.number(),
+              AUTOMATIC));
+      database.stored(column.relation()).rules(TableRule.Default.class).stream()
+          .filter(rule -> rule.column().equals(column.column().name()))
+          .flatMap(rule -> rule.sequences().stream())
+          .forEach(
+              sequence ->
+                  rows.add(onRelation(CatalogOids.DEFAULT, oid, Oids.shown(sequence), NORMAL)));
+    }
+    return rows.stream();
+  }
+
+  private Stream<Object[]> ofPolicies() {
+    List<Object[]> rows = new ArrayList<>();
+    int position = 0;
+    for (PgRelation table : database.tables()) {
+      for (Policy policy : database.stored(table).protection().policies()) {
+        long oid = CatalogOids.ofRow(CatalogOids.POLICY, position++);
+        rows.add(onRelation(CatalogOids.POLICY, oid, table.oid(), AUTOMATIC));
+        oidsOf(policy.sources())
+            .forEach(source -> rows.add(onRelation(CatalogOids.POLICY, oid, source, NORMAL)));
+      }
+    }
+    return rows.stream();
+  }
+
+  /** All that is built in, and is not PostgreSQL's, counts as PostGIS's, so that no dump has it. */
+  private Stream<Object[]> ofExtension() {
+    return Streams.concat(
+        Stream.of(
+            member(CatalogOids.NAMESPACE, database.oidOfSchema("system")),
+            member(CatalogOids.PROCEDURE, PgTypes.POSTGIS_VERSION_OID)),
+        CatalogType.ALL.stream()
+            .filter(PgTypes::isOfExtension)
+            .map(type -> member(CatalogOids.TYPE, type.oid())),
+        database.relations().stream()
+            .filter(
+                each ->
+                    PostgisViews.isListOfSystems(each)
+                        || ((each.isIn("system") || each.isIn(TableName.PUBLIC))
+                            && database.object(each.oid()).isEmpty()))
+            .map(each -> member(CatalogOids.CLASS, each.oid())));
+  }
+
+  private static Object[] member(long catalog, long object) {
+    return row(catalog, object, CatalogOids.EXTENSION, PostgisViews.EXTENSION_OID, 0, "e");
+  }
+}

@@ -1,0 +1,94 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.sql.tree.TableName;
+
+/** The catalogs of types, collations and functions. */
+record PgTypes(SystemCatalog database) {
+  /** Tools look for this function to learn whether PostGIS is there, and in which schema. */
+  static final long POSTGIS_VERSION_OID = 16_500;
+
+  static final long C_COLLATION_OID = 950;
+
+  /** Npgsql knows an array type by this function. */
+  private static final long ARRAY_RECV_OID = 2400;
+
+  List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            Schema.PG_CATALOG,
+            "pg_type",
+            """
+            oid oid, typname name, typnamespace oid, typowner oid=10, typlen int2, typbyval bool,
+            typtype char, typcategory char, typispreferred bool=f, typisdefined bool=t,
+            typdelim char, typrelid oid=0, typelem oid, typarray oid, typinput text,
+            typreceive oid, typalign char=i, typstorage char=p, typnotnull bool=f,
+            typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid=0,
+            typdefault text=null, typacl _text=null
+            """,
+            () -> CatalogType.ALL.stream().map(this::type)),
+        new SystemView(
+            Schema.PG_CATALOG,
+            "pg_collation",
+            "oid oid, collname name, collnamespace oid=11, collowner oid=10, collencoding int4=-1",
+            () -> Stream.<Object[]>of(row(C_COLLATION_OID, "C"))),
+        new SystemView(
+            Schema.PG_CATALOG,
+            "pg_proc",
+            """
+            oid oid, proname name, pronamespace oid, proowner oid=10, prolang oid=12,
+            prokind char=f, proretset bool=f, pronargs int2=0, prorettype oid=25,
+            proargtypes text=, proacl _text=null
+            """,
+            () ->
+                Stream.of(
+                    row(
+                        POSTGIS_VERSION_OID,
+                        "postgis_version",
+                        database.oidOfSchema(TableName.PUBLIC)),
+                    row(ARRAY_RECV_OID, "array_recv", database.oidOfSchema(Schema.PG_CATALOG)))));
+  }
+
+  /** PostgreSQL's own types have OIDs below those of any object that a database makes. */
+  static boolean isOfExtension(Type type) {
+    return type.oid() >= 1 << 14;
+  }
+
+  static String schemaOf(Type type) {
+    return isOfExtension(type) ? TableName.PUBLIC : Schema.PG_CATALOG;
+  }
+
+  private Object[] type(Type type) {
+    boolean isArray = type.element() != null && type != Type.INT2VECTOR;
+    Type scalar = type.element() == null ? type : type.element();
+    return row(
+        type.oid(),
+        CatalogType.name(type),
+        database.oidOfSchema(schemaOf(type)),
+        CatalogType.length(type),
+        type.storage() != Type.Storage.OBJECT,
+        scalar == Type.RECORD || scalar == Type.UNKNOWN ? "p" : "b",
+        category(type),
+        scalar.isSpatial() ? ":" : ",",
+        type.element() == null ? 0 : scalar.oid(),
+        CatalogType.arrayOid(type),
+        isArray ? "array_in" : CatalogType.name(type) + "in",
+        isArray ? ARRAY_RECV_OID : 0);
+  }
+
+  private static String category(Type type) {
+    return switch (type) {
+      case BOOLEAN -> "B";
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
+      case REGCLASS, REGTYPE, REGNAMESPACE -> "N";
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      default -> type.isString() ? "S" : type.element() != null ? "A" : "U";
+    };
+  }
+}

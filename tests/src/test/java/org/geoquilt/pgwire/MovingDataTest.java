@@ -1,0 +1,180 @@
+package org.geoquilt.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.peers.Postgis;
+import org.geoquilt.peers.Programs;
+import org.geoquilt.plan.PlanBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Carries a database between Geoquilt and a real PostGIS, with PostgreSQL's own programs. */
+@Tag("peers")
+@Tag("slow")
+class MovingDataTest {
+  private static final String CONTENTS =
+      """
+      TABLE field.sites ORDER BY 1; TABLE visits ORDER BY 1; TABLE visited ORDER BY 1; TABLE busy ORDER BY 1;
+      TABLE tagged; TABLE located ORDER BY 1; SELECT site, name, twins FROM by_key ORDER BY 1;
+      TABLE field.areas ORDER BY 1; SELECT * FROM spatial_ref_sys WHERE srid > 900913;
+      SELECT sequencename, last_value, increment_by FROM pg_sequences ORDER BY 1;
+      SELECT conname, contype FROM pg_constraint WHERE conrelid = 'field.sites'::regclass ORDER BY 1;
+      SELECT indexname FROM pg_indexes WHERE tablename IN ('sites', 'visits') ORDER BY 1;
+      SELECT obj_description('busy'::regclass), has_sequence_privilege('warden', 'tickets', 'USAGE');
+      SET client_min_messages = warning; SET ROLE warden; SELECT id FROM visits;
+      """;
+
+  private TestCluster cluster;
+  private Postgis peer;
+  private String geoquilt;
+  private String postgis;
+
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void start() throws SQLException {
+    cluster = new TestCluster(3);
+    peer = new Postgis();
+    geoquilt =
+        "host=127.0.0.1 port=%d dbname=postgres user=geoquilt password=%s"
+            .formatted(cluster.port(1), TestCluster.PASSWORD);
+    postgis = "host=127.0.0.1 port=%d dbname=postgres user=postgres".formatted(peer.port());
+    sql(geoquilt, "CREATE ROLE warden");
+    sql(postgis, "CREATE ROLE warden");
+  }
+
+  @AfterEach
+  void stop() {
+    peer.close();
+    cluster.close();
+  }
+
+  @Test
+  void testPlainDumpGoesIntoPostgis() throws Exception {
+    script(geoquilt, resource("estate.sql"));
+    script(postgis, dump(geoquilt, "--no-owner"));
+    assertSameContents();
+  }
+
+  @Test
+  void testParallelDumpGoesIntoPostgis() throws Exception {
+    script(geoquilt, resource("estate.sql"));
+    Programs.run(
+        List.of("pg_restore", "--no-owner", "-j3", "-d", postgis, dump(geoquilt, "-Fd", "-j3")));
+    assertSameContents();
+  }
+
+  @Test
+  void testDumpOfPostgisComesIn() throws Exception {
+    script(postgis, resource("estate.sql"));
+    Programs.run(
+        List.of(
+            "pg_restore",
+            "--no-owner",
+            "--single-transaction",
+            "-d",
+            geoquilt,
+            dump(postgis, "-Fc")));
+    assertSameContents();
+    String questions = resource("catalog_questions.sql");
+    assertThat(script(geoquilt, questions)).isEqualTo(script(postgis, questions));
+  }
+
+  @Test
+  void testDumpNamesWhatIsLacking() {
+    sql(
+        postgis,
+        """
+        CREATE EXTENSION hstore;
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE DOMAIN small AS int CHECK (VALUE < 9);
+        CREATE TABLE parent (id int PRIMARY KEY);
+        CREATE TABLE child (id int REFERENCES parent);
+        CREATE TRIGGER idle BEFORE UPDATE ON child FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        INSERT INTO parent VALUES (1);
+        INSERT INTO child VALUES (1)""");
+    String output =
+        Programs.run(List.of("psql", "-Xq", geoquilt, "-f", dump(postgis, "--no-owner")));
+    assertThat(output)
+        .containsIgnoringCase("foreign key")
+        .contains("hstore", "TYPE", "DOMAIN", "TRIGGER");
+    assertThat(output.lines().filter(line -> line.contains("ERROR")))
+        .hasSize(5)
+        .allMatch(line -> line.endsWith("not supported"));
+    assertThat(sql(geoquilt, "TABLE child")).isEqualTo("1\n");
+  }
+
+  @Test
+  void testBinaryCopyBothWays() throws Exception {
+    script(geoquilt, resource("estate.sql"));
+    script(postgis, resource("estate.sql"));
+    for (List<String> way : List.of(List.of(geoquilt, postgis), List.of(postgis, geoquilt))) {
+      for (String table : List.of("field.sites", "visits")) {
+        Path file = directory.resolve(table);
+        sql(way.getFirst(), "\\copy %s TO '%s' (FORMAT binary)".formatted(table, file));
+        sql(way.getLast(), "TRUNCATE " + table);
+        sql(way.getLast(), "\\copy %s FROM '%s' (FORMAT binary)".formatted(table, file));
+      }
+      assertSameContents();
+    }
+  }
+
+  @Test
+  void testForeignTablesReadAndInsert() throws Exception {
+    script(geoquilt, resource("estate.sql"));
+    sql(
+        postgis,
+        """
+        CREATE EXTENSION postgres_fdw;
+        CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', extensions 'postgis');
+        CREATE USER MAPPING FOR postgres SERVER far OPTIONS (user 'geoquilt', password '%s');
+        CREATE SCHEMA field;
+        IMPORT FOREIGN SCHEMA field FROM SERVER far INTO field;
+        IMPORT FOREIGN SCHEMA public LIMIT TO (visits) FROM SERVER far INTO public;
+        INSERT INTO field.sites (id, "Full name") VALUES (7, 'new'), (8, 'gone');
+        UPDATE visits SET who = 'guest' WHERE id = 8;
+        DELETE FROM field.sites WHERE id = 8"""
+            .formatted(cluster.port(1), TestCluster.PASSWORD));
+    String questions =
+        """
+        TABLE field.sites ORDER BY 1; TABLE visits ORDER BY 1;
+        SELECT s.id, count(*) FROM field.sites s JOIN visits v ON ST_Intersects(s.geom, v.place::geometry) GROUP BY 1 ORDER BY 1""";
+    assertThat(sql(postgis, questions))
+        .isEqualTo(sql(geoquilt, questions))
+        .contains("7|new|", "guest")
+        .doesNotContain("gone");
+  }
+
+  private void assertSameContents() {
+    assertThat(sql(geoquilt, CONTENTS))
+        .isEqualTo(sql(postgis, CONTENTS))
+        .contains("bow tie", "900914");
+  }
+
+  private String dump(String server, String... options) {
+    String file = directory.resolve("dump").toString();
+    Programs.run(
+        PlanBuilder.concat(List.of("pg_dump", "-d", server, "-f", file), List.of(options)));
+    return file;
+  }
+
+  private static String sql(String server, String text) {
+    return Programs.run(List.of("psql", "-XqAt", server, "-c", text));
+  }
+
+  private static String script(String server, String file) {
+    return Programs.run(List.of("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", server, "-f", file));
+  }
+
+  private static String resource(String name) throws Exception {
+    return Path.of(Resources.getResource(MovingDataTest.class, name).toURI()).toString();
+  }
+}
