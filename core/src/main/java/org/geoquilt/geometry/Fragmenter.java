@@ -1,5 +1,7 @@
 package org.geoquilt.geometry;
 
+import org.locationtech.jts.geom.Envelope;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,12 +25,21 @@ public final class Fragmenter {
   private final Fragment whole;
   private final double[] xy;
   private final int edgesPerFragment;
+
+/** Most cells near the root hold all of this box or none, and need no look at each edge. */
+
+private final Box bounds;
+
   private final List<Fragment> fragments = new ArrayList<>();
 
   private Fragmenter(Fragment whole, int edgesPerFragment) {
     this.whole = whole;
     this.xy = whole.coordinates();
     this.edgesPerFragment = edgesPerFragment;
+    
+    Envelope all = new Envelope();
+    for (int at = 0; at < xy.length; at += 2) { all.expandToInclude(xy[at], xy[at + 1]); }
+    bounds = new Box(all.getMinX(), all.getMinY(), all.getMaxX(), all.getMaxY());
   }
 
   /** The fragments, in key order, of what {@link EdgeChains} made. */
@@ -64,11 +75,26 @@ public final class Fragmenter {
   private int[] touching(Cell cell, int[] edges) {
     Box box = cell.box();
     Box closed = new Box(box.minX(), box.minY(), Math.nextUp(box.maxX()), Math.nextUp(box.maxY()));
-    return Arrays.stream(edges)
-        .filter(
-            edge ->
-                closed.contains(xy[edge], xy[edge + 1]) || EdgePredicates.touches(xy, edge, closed))
-        .toArray();
+    if (closed.contains(bounds)) {
+      return edges;
+    }
+    IntArrayList found = new IntArrayList();
+    if (closed.intersects(bounds)) {
+      for (int edge : edges) {
+        if (closed.contains(xy[edge], xy[edge + 1]) || (!isBeside(edge, closed) && EdgePredicates.touches(xy, edge, closed))) {
+          found.add(edge);
+        }
+      }
+    }
+    return found.toIntArray();
+  }
+
+  /** Whether both ends of the edge lie beyond one side of the box, as most do. */
+  private boolean isBeside(int edge, Box box) {
+    return (xy[edge] < box.minX() && xy[edge + 2] < box.minX())
+        || (xy[edge] > box.maxX() && xy[edge + 2] > box.maxX())
+        || (xy[edge + 1] < box.minY() && xy[edge + 3] < box.minY())
+        || (xy[edge + 1] > box.maxY() && xy[edge + 3] > box.maxY());
   }
 
   private boolean separated(Cell parent, Cell child, int[] edges) {
@@ -77,6 +103,11 @@ public final class Fragmenter {
     }
     Box from = parent.box();
     Box to = child.box();
+    boolean mayCrossUpwards = from.minY() != to.minY() && bounds.minX() <= from.minX() && from.minX() < bounds.maxX();
+    boolean mayCrossSideways = from.minX() != to.minX() && bounds.minY() <= to.minY() && to.minY() < bounds.maxY();
+    if (!mayCrossUpwards && !mayCrossSideways) {
+      return false;
+    }
     boolean separated = false;
     for (int edge : edges) {
       separated ^=

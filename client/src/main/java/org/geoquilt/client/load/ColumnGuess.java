@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import org.geoquilt.client.read.CsvBlock;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -69,6 +70,7 @@ final class ColumnGuess {
     ColumnGuess later = new ColumnGuess();
     later.type = type;
     later.hasQuantity = hasQuantity;
+ later.hasValue = hasValue;
     return later;
   }
 
@@ -82,6 +84,15 @@ final class ColumnGuess {
     hasQuantity |= later.hasQuantity;
     placeholder = placeholder == null ? later.placeholder : placeholder;
     later.doubts.forEach(doubts::putIfAbsent);
+  }
+
+  /** Whether a {@link #note} of this value is sure to change nothing. */
+  boolean covers(PlainValues values, CsvBlock.Line line, int at) {
+    if (line.isNull(at) || type == Type.TEXT) {
+      return line.isNull(at) || hasValue;
+    }
+    boolean mayBeQuantity = TypeInference.isNumber(type) && (type != Type.BIGINT || line.bytes()[line.start(at)] == '-');
+    return (hasQuantity || !mayBeQuantity) && values.isPlain(type, line, at);
   }
 
   /** Adds the value at this position of a row. */

@@ -1,5 +1,9 @@
 package org.geoquilt.client.load;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.Optional;
+import org.geoquilt.client.read.CsvBlock;
 import com.google.common.base.Throwables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +35,10 @@ final class ParallelRowReader<R> implements RowVisitor {
     void heading(Heading heading);
 
     /** Returns the work for some rows, which may run on any thread. */
-    Supplier<R> task(List<InputRow> rows);
+    Function<List<InputRow>, R> task();
+
+    /** Returns quicker work for a block of plain CSV, which gives nothing for any other block. */
+    Function<CsvBlock, Optional<R>> plainTask();
 
     void accept(R result);
   }
@@ -70,7 +77,7 @@ final class ParallelRowReader<R> implements RowVisitor {
   @Override
   public void row(InputRow row) {
     if (!parallel) {
-      stages.accept(stages.task(List.of(row)).get());
+      stages.accept(stages.task().apply(List.of(row)));
       return;
     }
     batch.add(row);
@@ -82,17 +89,30 @@ final class ParallelRowReader<R> implements RowVisitor {
         || batchCharacters >= BATCH_CHARACTERS
         || row.values().isEmpty()) {
       startBatch();
-      while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) {
-        finishOldest();
       }
-    }
+  }
+
+  @Override
+  public void block(CsvBlock block) {
+    if (!batch.isEmpty()) { startBatch(); }
+    var plain = stages.plainTask();
+    var general = stages.task();
+    start(() -> plain.apply(block).orElseGet(() -> general.apply(block.rows())), block.characters());
   }
 
   private void startBatch() {
-    pending.add(new Pending<>(CompletableFuture.supplyAsync(stages.task(batch)), batchCharacters));
-    pendingCharacters += batchCharacters;
-    batch = new ArrayList<>(batch.size());
+    List<InputRow> rows = batch;
+    long characters = batchCharacters;
+    batch = new ArrayList<>(rows.size());
     batchCharacters = 0;
+    var task = stages.task();
+    start(() -> task.apply(rows), characters);
+  }
+
+  private void start(Supplier<R> work, long characters) {
+    pending.add(new Pending<>(CompletableFuture.supplyAsync(work), characters));
+    pendingCharacters += characters;
+    while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) { finishOldest(); }
   }
 
   private void finishAll() {

@@ -1,5 +1,9 @@
 package org.geoquilt.client.load;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.Optional;
+import org.geoquilt.client.read.CsvBlock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -55,9 +59,15 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
       }
 
       @Override
-      public Supplier<Fitted> task(List<InputRow> rows) {
-        return () -> fit(fitter, rows);
-      }
+      public Function<List<InputRow>, Fitted> task() { return rows -> fit(fitter, rows); }
+
+ @Override
+ public Function<CsvBlock, Optional<Fitted>> plainTask() {
+   return block -> {
+     PlainBlockFitter plain = new PlainBlockFitter(fitter, file.hints());
+     return plain.fit(block) ? Optional.of(new Fitted(plain.rows(), plain.lines(), List.of(), null)) : Optional.empty();
+   };
+ }
 
       @Override
       public void accept(Fitted fitted) {

@@ -1,5 +1,9 @@
 package org.geoquilt.client.load;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.Optional;
+import org.geoquilt.client.read.CsvBlock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -149,13 +153,36 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   }
 
   @Override
-  public Supplier<Findings> task(List<InputRow> batch) {
+  public Function<List<InputRow>, Findings> task() {
     List<ColumnGuess> later = ofFields.stream().map(ColumnGuess::forLaterRows).toList();
-    return () -> {
+    return batch -> {
       Findings findings = new Findings(batch.size(), later, new HashSet<>());
       batch.forEach(row -> examine(row, findings));
       return findings;
     };
+  }
+
+  /** A block shows no more than its first row, if all its values fit the types that are known. */
+  @Override
+  public Function<CsvBlock, Optional<Findings>> plainTask() {
+    List<ColumnGuess> known = ofFields.stream().map(ColumnGuess::forLaterRows).toList();
+    var general = task();
+    return block -> block.firstRowIfPlain().flatMap(first -> confirm(block, first, general.apply(List.of(first)), known));
+  }
+
+  private Optional<Findings> confirm(CsvBlock block, InputRow first, Findings ofFirst, List<ColumnGuess> known) {
+    Optional<PlainPointReader> points = ofFirst.shapes.isEmpty() ? Optional.empty() : PlainPointReader.ofGeometry(heading, file.hints(), first);
+    PlainValues values = PlainValues.of(heading.csv(), file.hints());
+    int[] lines = {0};
+    Predicate<CsvBlock.Line> showsNothingNew = line -> {
+      lines[0]++;
+      for (int at = 0; at < known.size(); at++) {
+        if (!known.get(at).covers(values, line, at)) { return false; }
+      }
+      return points.isEmpty() || points.get().isNull(line) || points.get().read(line);
+    };
+    return points.isPresent() == heading.located() && block.allLinesMatch(showsNothingNew)
+        ? Optional.of(new Findings(lines[0], ofFirst.ofFields, ofFirst.shapes)) : Optional.empty();
   }
 
   private void examine(InputRow row, Findings findings) {

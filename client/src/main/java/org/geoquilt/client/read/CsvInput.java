@@ -1,5 +1,11 @@
 package org.geoquilt.client.read;
 
+import java.io.UncheckedIOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.Objects;
+import java.util.Optional;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
@@ -33,12 +39,20 @@ import org.locationtech.jts.geom.Geometry;
 final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
+ private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d{1,18}");
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   /** Stands for a quoted empty field. No decoded text has half of a surrogate pair. */
   private static final String EMPTY_TEXT = String.valueOf(Character.MIN_LOW_SURROGATE);
 
-  private CsvInput() {}
+  private final CsvLayout layout;
+  private final InputOptions hints;
+
+  /** These two are set once the header has been read. */
+  private List<String> names;
+  private ShapeColumns shape;
+
+  private CsvInput(CsvLayout layout, InputOptions hints) { this.layout = layout; this.hints = hints; }
 
   /** The dialect is null unless something outside the file declares it. */
   static void read(
@@ -47,35 +61,64 @@ final class CsvInput {
     LastCharacter source = new LastCharacter(decoded(in, encoding));
     BufferedReader text = withoutByteOrderMark(source);
     CsvLayout layout = CsvLayout.of(start(text), declared, hints);
-    try (CsvReader<CsvRecord> reader = open(text, layout)) {
-      reader.skipLines(layout.headerLine() - 1);
-      Iterator<CsvRecord> all = reader.iterator();
-      if (!all.hasNext()) {
-        throw new IllegalArgumentException("it is empty");
-      }
-      List<String> names = List.copyOf(fields(all.next()));
-      ShapeColumns shape = ShapeColumns.byName(names, hints);
-      List<CsvRecord> first =
-          ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
-      shape = shape.orByContent(first.stream().map(CsvInput::fields).toList());
-      visitor.heading(
-          shape.heading(
-              names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), layout));
-      Iterator<CsvRecord> records = Iterators.concat(first.iterator(), all);
+    new CsvInput(layout, hints).readPieces(new CsvSplitter(text, layout), source, visitor);
+  }
+
+  /** The first piece and the last are parsed on this thread. A small file is all one piece. */
+  private void readPieces(CsvSplitter pieces, LastCharacter source, RowVisitor visitor) throws IOException {
+    Optional<String> piece = pieces.next(1 + ShapeColumns.SAMPLED_ROWS);
+    piece.ifPresent(first -> parse(Reader.of(first), 0, () -> true, visitor::heading, visitor::row));
+    while (piece.isPresent()) {
+      long linesBefore = pieces.lines();
+      piece = pieces.next(1);
+      piece.map(text -> new CsvBlock(text, layout, shape, lines -> rowsOf(lines, linesBefore))).ifPresent(visitor::block);
+    }
+    parse(pieces.rest(), pieces.lines(), source::endsLine, visitor::heading, visitor::row);
+  }
+
+  /** Any thread may call this, for a piece after the first. */
+  private List<InputRow> rowsOf(String piece, long linesBefore) {
+    List<InputRow> rows = new ArrayList<>();
+    parse(Reader.of(piece), linesBefore, () -> true, _ -> {}, rows::add);
+    return rows;
+  }
+
+  private void parse(Reader piece, long linesBefore, BooleanSupplier endsLine, Consumer<Heading> headings, Consumer<InputRow> rows) {
+    try (CsvReader<CsvRecord> reader = open(piece, layout)) {
+      Iterator<CsvRecord> records = linesBefore == 0 ? readHeader(reader, headings) : reader.iterator();
       while (records.hasNext()) {
         CsvRecord record = records.next();
         // Under a header of one name, a blank line is a NULL.
         if (names.size() == 1 || !isBlank(record)) {
-          InputRow row = row(record, names, shape, hints.values().nulls());
-          if (!records.hasNext() && !source.endsLine()) {
+          InputRow row = row(record, linesBefore);
+          if (!records.hasNext() && !endsLine.getAsBoolean()) {
             row = withoutLineEnd(row, fields(record), names.size(), shape);
           }
-          visitor.row(row);
+          rows.accept(row);
         }
       }
     } catch (CsvParseException e) {
-      throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+      String reason = LINE_NUMBER.matcher(Objects.toString(Throwables.getRootCause(e).getMessage(), "it ends too soon"))
+          .replaceAll(number -> Long.toString(linesBefore + Long.parseLong(number.group())));
+      throw new UncheckedIOException(new IOException(reason, e));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the records after the header. */
+  private Iterator<CsvRecord> readHeader(CsvReader<CsvRecord> reader, Consumer<Heading> headings) {
+    reader.skipLines(layout.headerLine() - 1);
+    Iterator<CsvRecord> all = reader.iterator();
+    if (!all.hasNext()) {
+      throw new IllegalArgumentException("it is empty");
+    }
+    names = List.copyOf(fields(all.next()));
+    shape = ShapeColumns.byName(names, hints);
+    List<CsvRecord> first = ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
+    shape = shape.orByContent(first.stream().map(CsvInput::fields).toList());
+    headings.accept(shape.heading(names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), layout));
+    return Iterators.concat(first.iterator(), all);
   }
 
   private static boolean isBlank(CsvRecord record) {
@@ -167,7 +210,7 @@ final class CsvInput {
     return start.flip().toString();
   }
 
-  private static CsvReader<CsvRecord> open(BufferedReader text, CsvLayout layout) {
+  private static CsvReader<CsvRecord> open(Reader text, CsvLayout layout) {
     FieldModifier emptyText =
         new FieldModifier() {
           @Override
@@ -193,9 +236,8 @@ final class CsvInput {
             text);
   }
 
-  private static InputRow row(
-      CsvRecord record, List<String> names, ShapeColumns shape, List<String> nulls) {
-    String place = "line " + record.getStartingLineNumber();
+  private InputRow row(CsvRecord record, long linesBefore) {
+ String place = "line " + (linesBefore + record.getStartingLineNumber());
     Supplier<String> original = () -> String.join("\t", fields(record));
     boolean isHeader =
         names.size() > 1
@@ -204,7 +246,7 @@ final class CsvInput {
     if (record.getFieldCount() == names.size() && !isHeader) {
       List<String> values = new ArrayList<>(names.size());
       for (int at = 0; at < record.getFieldCount(); at++) {
-        values.add(value(record.getField(at), nulls));
+        values.add(value(record.getField(at), hints.values().nulls()));
       }
       return shape.row(place, values, original);
     }

@@ -5,4 +5,7 @@ public interface RowVisitor {
   void heading(Heading heading);
 
   void row(InputRow row);
+
+/** Takes the next rows before they are parsed, which a visitor may leave to another thread. */
+ default void block(CsvBlock block) { block.rows().forEach(this::row); }
 }

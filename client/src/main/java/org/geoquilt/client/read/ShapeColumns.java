@@ -115,6 +115,12 @@ public record ShapeColumns(
     return new InputRow(place, ordered, () -> shape(place, values), original);
   }
 
+  /** Returns the file's field for each of a row's values. */
+  int[] fieldsOfValues() {
+    int others = countOthers(names.size());
+    return IntStream.range(0, others + positions.size()).map(at -> fieldOf(at, others)).toArray();
+  }
+
   /** Returns the file's field for a position in a row, in which the geometry's fields come last. */
   private int fieldOf(int at, int others) {
     if (at >= others || !found()) {

@@ -1,5 +1,7 @@
 package org.geoquilt.data.format;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -32,7 +34,10 @@ public final class BinaryFormat {
   private static final short NEGATIVE = 0x4000;
   private static final BigInteger GROUP = BigInteger.valueOf(10_000);
 
-  private BinaryFormat() {}
+  private static final int GROUP_SIZE = 10_000;
+ private static final int DIGITS_THAT_PAD_TO_A_LONG = 15;
+
+private BinaryFormat() {}
 
   /** Reads the bytes from {@code from} up to, and without, {@code to}: all of them. */
   public static Object read(Type type, byte[] bytes, int from, int to) {
@@ -172,20 +177,41 @@ public final class BinaryFormat {
   private static byte[] writeNumeric(BigDecimal value) {
     // A sum can outgrow the format, and its weight would wrap around.
     Numerics.checked(value);
-    int padded = Math.ceilDiv(value.stripTrailingZeros().scale(), Numerics.GROUP_DIGITS);
-    BigInteger digits =
-        value.abs().scaleByPowerOfTen(padded * Numerics.GROUP_DIGITS).toBigInteger();
-    int weight = Numerics.weight(value);
-    int groups = value.signum() == 0 ? 0 : weight + padded + 1;
-    ByteBuffer out = ByteBuffer.allocate((4 + groups) * Short.BYTES);
-    out.putShort((short) groups).putShort((short) weight);
+    IntList groups = groupsFromLast(value);
+    ByteBuffer out = ByteBuffer.allocate((4 + groups.size()) * Short.BYTES);
+    out.putShort((short) groups.size()).putShort((short) Numerics.weight(value));
     out.putShort(value.signum() < 0 ? NEGATIVE : 0).putShort((short) value.scale());
-    for (int group = groups - 1; group >= 0; group--) {
-      BigInteger[] split = digits.divideAndRemainder(GROUP);
-      out.putShort((4 + group) * Short.BYTES, split[1].shortValue());
-      digits = split[0];
+    for (int group = groups.size() - 1; group >= 0; group--) {
+      out.putShort((short) groups.getInt(group));
     }
     return out.array();
+  }
+
+  /** Returns the digits in base 10,000, from the last that is not zero to the first. */
+  private static IntList groupsFromLast(BigDecimal value) {
+    int shift = Math.ceilDiv(value.scale(), Numerics.GROUP_DIGITS) * Numerics.GROUP_DIGITS;
+    IntList groups = new IntArrayList(value.precision() / Numerics.GROUP_DIGITS + 2);
+    long padding = Math.powExact(10L, shift - value.scale());
+    if (value.precision() <= DIGITS_THAT_PAD_TO_A_LONG) {
+      long rest = Math.abs(value.scaleByPowerOfTen(value.scale()).longValue()) * padding;
+      for (; rest != 0; rest /= GROUP_SIZE) {
+        addUnlessTrailingZero(groups, (int) (rest % GROUP_SIZE));
+      }
+      return groups;
+    }
+    BigInteger rest = value.unscaledValue().abs().multiply(BigInteger.valueOf(padding));
+    while (rest.signum() != 0) {
+      BigInteger[] split = rest.divideAndRemainder(GROUP);
+      addUnlessTrailingZero(groups, split[1].intValue());
+      rest = split[0];
+    }
+    return groups;
+  }
+
+  private static void addUnlessTrailingZero(IntList groups, int group) {
+    if (group != 0 || !groups.isEmpty()) {
+      groups.add(group);
+    }
   }
 
   /**

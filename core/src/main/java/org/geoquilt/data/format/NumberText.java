@@ -20,7 +20,9 @@ final class NumberText {
   private static final int DOUBLE_DIGITS = 15;
   private static final int REAL_DIGITS = 6;
 
-  private NumberText() {}
+  private static final int DIGITS_OF_ANY_LONG = 18;
+
+private NumberText() {}
 
   static long parseInteger(Type type, byte[] text, int from, int to) {
     int at = Ascii.skipSpace(text, from, to);
@@ -82,7 +84,31 @@ final class NumberText {
     return false;
   }
 
+  /** Reads digits with an optional minus and point, if they fit a long; otherwise returns null. */
+  private static BigDecimal parseShortNumeric(byte[] text, int from, int to) {
+    if (to == from || to - from > DIGITS_OF_ANY_LONG || !Ascii.isDigit(text[to - 1])) {
+      return null;
+    }
+    boolean negative = text[from] == '-';
+    long unscaled = 0;
+    int scale = 0;
+    for (int at = negative ? from + 1 : from; at < to; at++) {
+      if (Ascii.isDigit(text[at])) {
+        unscaled = unscaled * 10 + (text[at] - '0');
+      } else if (text[at] == '.' && scale == 0) {
+        scale = to - at - 1;
+      } else {
+        return null;
+      }
+    }
+    return BigDecimal.valueOf(negative ? -unscaled : unscaled, scale);
+  }
+
   static BigDecimal parseNumeric(byte[] text, int from, int to) {
+    BigDecimal plain = parseShortNumeric(text, from, to);
+    if (plain != null) {
+      return plain;
+    }
     int at = Ascii.skipSpace(text, from, to);
     String digits = new String(text, at, Ascii.trimEnd(text, at, to) - at, ISO_8859_1);
     if (digits.length() > Numerics.MAX_WHOLE_DIGITS + Numerics.MAX_SCALE) {

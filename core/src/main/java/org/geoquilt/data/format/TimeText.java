@@ -1,5 +1,6 @@
 package org.geoquilt.data.format;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.DateTimeException;
@@ -35,20 +36,24 @@ final class TimeText {
   private static final int DATE_LENGTH = "2000-01-01".length();
   private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
 
-  private TimeText() {}
+  private static final int NO_OFFSET = Integer.MIN_VALUE;
+ private static final int MAX_OFFSET_HOURS = 15;
+ private static final int MICROSECOND_DIGITS = 6;
+
+private TimeText() {}
 
   static long parse(Type type, byte[] text, int from, int to) {
     try {
-      int length = to - from;
-      if (length == DATE_LENGTH || length == TIMESTAMP_LENGTH) {
-        long plain = parsePlain(text, from, length == TIMESTAMP_LENGTH);
-        if (plain != Long.MIN_VALUE) {
-          return switch (type) {
-            case DATE -> Math.floorDiv(plain, Times.MICROS_PER_DAY);
-            case TIMESTAMPTZ -> SessionZone.instant(plain);
-            default -> plain;
-          };
-        }
+      boolean isUtc = to - from > TIMESTAMP_LENGTH && text[to - 1] == 'Z';
+      int offsetHours = isUtc ? 0 : trailingOffset(text, from, to);
+      int end = to - (isUtc ? 1 : offsetHours == NO_OFFSET ? 0 : text[to - 3] == ':' ? 6 : 3);
+      long plain = parsePlain(text, from, end);
+      if (plain != Long.MIN_VALUE) {
+        return switch (type) {
+          case DATE -> Math.floorDiv(plain, Times.MICROS_PER_DAY);
+          case TIMESTAMPTZ -> offsetHours == NO_OFFSET ? SessionZone.instant(plain) : plain - TimeUnit.HOURS.toMicros(offsetHours);
+          default -> plain;
+        };
       }
       return parseAny(type, text, from, to);
     } catch (DateTimeException e) {
@@ -85,12 +90,39 @@ final class TimeText {
     return out.toString();
   }
 
-  /** The layout that nearly all data has, or else {@code Long.MIN_VALUE}. */
-  private static long parsePlain(byte[] text, int at, boolean hasTime) {
+  /** Reads an offset of whole hours after a time of day, such as +02 or -05:00. */
+  private static int trailingOffset(byte[] text, int from, int to) {
+    if (to - from < TIMESTAMP_LENGTH + 3) {
+      return NO_OFFSET;
+    }
+    int sign = text[to - 3] == ':' && digits(text, to - 2, 2) == 0 ? to - 6 : to - 3;
+    int hours = digits(text, sign + 1, 2);
+    if (sign - from < TIMESTAMP_LENGTH || hours < 0 || hours > MAX_OFFSET_HOURS) {
+      return NO_OFFSET;
+    }
+    return text[sign] == '+' ? hours : text[sign] == '-' ? -hours : NO_OFFSET;
+  }
+
+  /** Reads the ISO layouts that nearly all data has, or else returns {@code Long.MIN_VALUE}. */
+  private static long parsePlain(byte[] text, int from, int to) {
+    int length = to - from;
+    if (length == DATE_LENGTH || length == TIMESTAMP_LENGTH) {
+      return parseWholeSeconds(text, from, length == TIMESTAMP_LENGTH);
+    }
+    int decimals = length - TIMESTAMP_LENGTH - 1;
+    if (decimals < 1 || decimals > MICROSECOND_DIGITS || text[from + TIMESTAMP_LENGTH] != '.') {
+      return Long.MIN_VALUE;
+    }
+    int fraction = digits(text, to - decimals, decimals);
+    long whole = fraction < 0 ? Long.MIN_VALUE : parseWholeSeconds(text, from, true);
+    return whole == Long.MIN_VALUE ? whole : whole + fraction * Math.powExact(10L, MICROSECOND_DIGITS - decimals);
+  }
+
+  private static long parseWholeSeconds(byte[] text, int at, boolean hasTime) {
     int year = digits(text, at, 4);
     int month = text[at + 4] == '-' ? digits(text, at + 5, 2) : -1;
     int day = text[at + 7] == '-' ? digits(text, at + 8, 2) : -1;
-    int hour = !hasTime ? 0 : text[at + 10] == ' ' ? digits(text, at + 11, 2) : -1;
+    int hour = !hasTime ? 0 : text[at + 10] == ' ' || text[at + 10] == 'T' ? digits(text, at + 11, 2) : -1;
     int minute = !hasTime ? 0 : text[at + 13] == ':' ? digits(text, at + 14, 2) : -1;
     int second = !hasTime ? 0 : text[at + 16] == ':' ? digits(text, at + 17, 2) : -1;
     if (year < 1 || (month | day | hour | minute | second) < 0 || hour > 23 || second > 59) {

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.write;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.geoquilt.runtime.SpareCores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,21 +61,14 @@ public final class ConstraintChecker {
    * Counts the geometries that have an invalid polygon. A geography's edges are geodesics, about
    * which the planar test says nothing.
    */
-  public long countInvalidShapes(Batch rows) {
-    long count = 0;
+  public long countInvalidShapes(Batch rows) { AtomicLong count = new AtomicLong();
     for (int column = 0; column < constraints.columns().size(); column++) {
       if (constraints.columns().get(column).type() == Type.GEOMETRY
           && PointColumn.of(rows.column(column)) == null) {
         Vector values = rows.column(column).flat();
-        for (int row = 0; row < rows.size(); row++) {
-          if (values.get(row) instanceof Geometry shape
-              && StoredValueCheck.hasInvalidPolygon(shape)) {
-            count++;
-          }
-        }
-      }
-    }
-    return count;
+        SpareCores.forEach(rows.size(), row -> {
+ if (values.get(row) instanceof Geometry shape && StoredValueCheck.hasInvalidPolygon(shape)) { count.incrementAndGet(); } }); } }
+ return count.get();
   }
 
   /** Fails unless each value of the column passes {@link StoredValueCheck}. */

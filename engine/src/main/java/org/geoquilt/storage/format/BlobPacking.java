@@ -1,5 +1,6 @@
 package org.geoquilt.storage.format;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.IntToLongFunction;
 public record BlobPacking(
     long offset, int entries, boolean dictionary, NumberPacking starts, NumberPacking ids) {
   private static final NumberPacking UNUSED = new NumberPacking(0, 0, 0);
+ private static final int MAX_CHUNK_BYTES = 1 << 19;
 
   public static BlobPacking blank(int count) {
     return new BlobPacking(0, count, false, UNUSED, UNUSED);
@@ -43,8 +45,42 @@ public record BlobPacking(
           }
           return start[0];
         };
-    NumberPacking packed = NumberPacking.write(out, count + 1, 0, out.position() - offset, starts);
-    return new BlobPacking(offset, count, false, packed, UNUSED);
+    return withStarts(out, offset, count, starts);
+  }
+
+  /** Writes an entry for each row. Short strings are moved a chunk of rows at a time. */
+  public static BlobPacking write(BlockOutput out, int count, Blobs values) throws IOException {
+    long offset = out.position();
+    long[] lengths = new long[Math.min(count, Numbers.CHUNK)];
+    for (int from = 0, rows; from < count; from += rows) {
+      rows = Math.min(lengths.length, count - from);
+      values.copyLengths(from, from + rows, lengths, 0);
+      long bytes = Arrays.stream(lengths, 0, rows).sum();
+      if (bytes > MAX_CHUNK_BYTES) {
+        for (int row = from; row < from + rows; row++) {
+          out.write(values.get(row));
+        }
+      } else if (bytes > 0) {
+        out.write(MemorySegment.ofArray(values.concatenate(from, from + rows, (int) bytes)));
+      }
+    }
+    long[] start = {0};
+    IntToLongFunction starts =
+        entry -> {
+          int inChunk = entry % Numbers.CHUNK;
+          if (inChunk == 0 && entry < count) {
+            values.copyLengths(entry, Math.min(count, entry + Numbers.CHUNK), lengths, 0);
+          }
+          long own = start[0];
+          start[0] += entry < count ? lengths[inChunk] : 0;
+          return own;
+        };
+    return withStarts(out, offset, count, starts);
+  }
+
+  private static BlobPacking withStarts(BlockOutput out, long offset, int count, IntToLongFunction starts) throws IOException {
+    NumberPacking  ofEntries = NumberPacking.write(out, count + 1, 0, out.position() - offset, starts);
+    return new BlobPacking(offset, count, false, ofEntries, UNUSED);
   }
 
   /** Writes each distinct value once if they are few, and otherwise an entry for each row. */
@@ -55,7 +91,7 @@ public record BlobPacking(
       rows = Math.min(ids.length, count - from);
       dictionary.copy(from, from + rows, ids, 0);
       if (dictionary.isFull()) {
-        return write(out, count, row -> List.of(values.get(row)));
+        return write(out, count, values);
       }
     }
     BlobPacking entries = write(out, dictionary.size(), id -> List.of(dictionary.entry(id)));

@@ -1,5 +1,6 @@
 package org.geoquilt.storage.format;
 
+import java.lang.foreign.ValueLayout;
 import java.lang.foreign.MemorySegment;
 
 /** A string of bytes for each row. */
@@ -8,6 +9,24 @@ public interface Blobs {
   boolean isBlank();
 
   MemorySegment get(int row);
+
+  /** Writes the lengths of the rows [from, to) to an array, from this place on. */
+  default void copyLengths(int from, int to, long[] lengths, int at) {
+    for (int row = from; row < to; row++) {
+      lengths[at + row - from] = get(row).byteSize();
+    }
+  }
+
+  /** Returns the strings of the rows [from, to) end to end, given the sum of their lengths. */
+  default byte[] concatenate(int from, int to, int length) {
+    byte[] bytes = new byte[length];
+    for (int row = from, at = 0; row < to; row++) {
+      MemorySegment value = get(row);
+      MemorySegment.copy(value, ValueLayout.JAVA_BYTE, 0, bytes, at, (int) value.byteSize());
+      at += (int) value.byteSize();
+    }
+    return bytes;
+  }
 
   /**
    * Small numbers, from 0, such that rows with the same number have the same string. Null if there

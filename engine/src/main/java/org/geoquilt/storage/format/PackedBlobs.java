@@ -30,6 +30,30 @@ final class PackedBlobs implements Blobs {
     return blocks.slice(from, end(entry, from));
   }
 
+  @Override
+  public void copyLengths(int from, int to, long[] lengths, int at) {
+    if (ids != null) {
+      for (int row = from; row < to; row++) {
+        lengths[at + row - from] = length(row);
+      }
+      return;
+    }
+    starts.copy(from + 1, to + 1, lengths, at);
+    long start = starts.get(from);
+    for (int i = at; i < at + to - from; i++) {
+      lengths[i] -= start;
+      start += lengths[i];
+      if (lengths[i] < 0) {
+        throw blocks.corruption("a value lies outside its body");
+      }
+    }
+  }
+
+  @Override
+  public byte[] concatenate(int from, int to, int length) {
+    return ids != null ? Blobs.super.concatenate(from, to, length) : blocks.bytes(start(from), end(to - 1, start(from)));
+  }
+
   /** A row's bytes, as an array of the caller's own. */
   byte[] copy(int row) {
     return entry(entryOf(row));

@@ -45,6 +45,48 @@ final class NumberBuffer implements Numbers {
     size++;
   }
 
+  /** Adds the first so many of the values. */
+  void addAll(long[] values, int count) {
+    int from = 0;
+    for (; from < count && pages == null; from++) {
+      add(values[from]);
+    }
+    long low = least;
+    long high = greatest;
+    for (int at = from; at < count; at++) {
+      low = Math.min(low, values[at]);
+      high = Math.max(high, values[at]);
+    }
+    least = low;
+    greatest = high;
+    for (int taken; from < count; from += taken) {
+      if (size == capacity) {
+        grow();
+      }
+      taken = Math.min(count - from, capacity - size);
+      System.arraycopy(values, from, pages[size >>> PAGE_SHIFT], size & (PAGE - 1), taken);
+      size += taken;
+    }
+  }
+
+  void addAll(double[] values, int count) {
+    long[] bits = new long[count];
+    for (int at = 0; at < count; at++) {
+      bits[at] = Double.doubleToLongBits(values[at]);
+    }
+    addAll(bits, count);
+  }
+
+  void addRepeated(long value, int count) {
+    for (int left = count; left > 0; left--) {
+      add(value);
+      if (pages == null) {
+        size += left - 1;
+        return;
+      }
+    }
+  }
+
   private void store(int row, long value) {
     if (row == capacity) {
       grow();
@@ -105,8 +147,15 @@ final class NumberBuffer implements Numbers {
   /** A loop this tight overlaps its cache misses. */
   @Override
   public void copy(int from, int to, long[] into, int at) {
+    if (pages == null) {
+      Arrays.fill(into, at, at + to - from, least);
+      return;
+    }
+    long[][] values = pages;
+    int[] places = order;
     for (int row = from; row < to; row++) {
-      into[at + row - from] = get(row);
+      int stored = places == null ? row : places[row];
+      into[at + row - from] = values[stored >>> PAGE_SHIFT][stored & (PAGE - 1)];
     }
   }
 

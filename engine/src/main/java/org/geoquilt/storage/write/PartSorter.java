@@ -1,5 +1,6 @@
 package org.geoquilt.storage.write;
 
+import org.geoquilt.runtime.SpareCores;
 import com.google.common.base.Throwables;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -94,12 +95,14 @@ public final class PartSorter implements AutoCloseable {
 
   private void appendGeometries(Vector geometries, long[] rowIds) {
     boolean onGlobe = schema.isOnGlobe();
+    Geometry[] shapes = new Geometry[rowIds.length];
+    Arrays.setAll(shapes, row -> geometries == null ? null : (Geometry) geometries.get(row));
+    Presence[] presences = new Presence[rowIds.length];
+    SpareCores.forEach(rowIds.length, row -> presences[row] = presence(shapes[row], rowIds[row], onGlobe));
     for (int row = 0; row < rowIds.length; row++) {
-      Geometry geometry = geometries == null ? null : (Geometry) geometries.get(row);
-      Presence presence = presence(geometry, rowIds[row], onGlobe);
-      buffer.addRow(rowIds[row], presence, geometry);
-      facts.add(geometry, presence);
-      observer.added(geometry, presence);
+      buffer.addRow(rowIds[row], presences[row], shapes[row]);
+      facts.add(shapes[row], presences[row]);
+      observer.added(shapes[row], presences[row]);
     }
   }
 

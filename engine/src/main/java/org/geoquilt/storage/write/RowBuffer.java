@@ -1,5 +1,8 @@
 package org.geoquilt.storage.write;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import org.geoquilt.data.type.Geometries;
 import static org.geoquilt.storage.format.Blocks.LONG;
 import static org.geoquilt.storage.format.SegmentFields.FORM;
 import static org.geoquilt.storage.format.SegmentFields.FRAGMENTS;
@@ -100,23 +103,24 @@ final class RowBuffer {
 
   /** Starts a row for each point, as {@link #addRow} would. Tombstones keep no SRID. */
   void addPoints(long[] rowIds, long[] keys, PointColumn points, boolean keepSrid) {
-    for (int row = 0; row < keys.length; row++) {
-      numbers[ROW_ID].add(rowIds[row]);
-      numbers[FORM].add(SpatialForm.POINT.code());
-      numbers[HOME_KEY].add(keys[row]);
-      numbers[MIN_X].addDouble(points.x()[row]);
-      numbers[MIN_Y].addDouble(points.y()[row]);
-      if (!onlyPoints) {
-        numbers[MAX_X].addDouble(points.x()[row]);
-        numbers[MAX_Y].addDouble(points.y()[row]);
-      }
-      if (keepSrid) {
-        numbers[SRID].add(points.srid());
-      } else {
+    int count = keys.length;
+    numbers[ROW_ID].addAll(rowIds, count);
+    numbers[FORM].addRepeated(SpatialForm.POINT.code(), count);
+    numbers[HOME_KEY].addAll(keys, count);
+    numbers[MIN_X].addAll(points.x(), count);
+    numbers[MIN_Y].addAll(points.y(), count);
+    if (!onlyPoints) {
+      numbers[MAX_X].addAll(points.x(), count);
+      numbers[MAX_Y].addAll(points.y(), count);
+    }
+    if (keepSrid) {
+      numbers[SRID].addRepeated(points.srid(), count);
+    } else {
+      for (int row = 0; row < count; row++) {
         numbers[SRID].skip();
       }
     }
-    rows += keys.length;
+    rows += count;
   }
 
   private void keepHighCorners() {
@@ -130,15 +134,45 @@ final class RowBuffer {
   /** Gives the rows that were last started their other columns. */
   void addColumns(Batch batch) {
     for (int column = 0; column < schema.types().size(); column++) {
-      if (column != schema.tiled()) {
+      if (column == schema.tiled()) {
+        continue;
+      }
+      boolean spatial = schema.types().get(column).isSpatial() && batch.size() > 0;
+      PointColumn points = spatial ? PointColumn.of(batch.column(column)) : null;
+      if (points != null) {
+        addColumn(column, points);
+      } else {
         addColumn(column, batch.column(column).flat());
       }
+    }
+  }
+
+  /** The points' EWKB differs only in the coordinates at its end. */
+  private void addColumn(int column, PointColumn points) {
+    byte[] ewkb = Ewkb.write(Geometries.point(0, 0, points.srid()));
+    ByteBuffer coordinates = ByteBuffer.wrap(ewkb).order(ByteOrder.LITTLE_ENDIAN);
+    int count = points.x().length;
+ numbers[SegmentFields.nulls(column)].addRepeated(0, count);
+    for (int row = 0; row < count; row++) {
+      coordinates.putDouble(ewkb.length - 2 * Double.BYTES, points.x()[row]);
+      coordinates.putDouble(ewkb.length - Double.BYTES, points.y()[row]);
+      blobs[SegmentFields.objects(column)].setCopy(rows - count + row, ewkb);
     }
   }
 
   private void addColumn(int column, Vector vector) {
     NumberBuffer nulls = numbers[SegmentFields.nulls(column)];
     NumberBuffer values = numbers[SegmentFields.values(column)];
+    if (vector instanceof LongVector longs && longs.nulls() == null) {
+      nulls.addRepeated(0, vector.size());
+      values.addAll(longs.values(), vector.size());
+      return;
+    }
+    if (vector instanceof DoubleVector doubles && doubles.nulls() == null) {
+      nulls.addRepeated(0, vector.size());
+      values.addAll(doubles.values(), vector.size());
+      return;
+    }
     for (int row = 0; row < vector.size(); row++) {
       boolean isNull = vector.isNull(row);
       nulls.add(isNull ? 1 : 0);
@@ -166,9 +200,7 @@ final class RowBuffer {
 
   /** Writes all the rows as a segment that covers every key. */
   void writeSorted(PartIdentity part, OutputStream out, Runnable pause) throws IOException {
-    int[] sorted = RowNumbers.range(0, rows);
-    LongArrays.radixSortIndirect(
-        sorted, numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray(), false);
+    int[] sorted = KeyOrder.of(numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray());
     Arrays.stream(numbers).forEach(field -> field.reorder(sorted));
     Arrays.stream(blobs).forEach(field -> field.reorder(sorted));
     List<SegmentFields> source = List.of(new SegmentFields(List.of(numbers), List.of(blobs)));

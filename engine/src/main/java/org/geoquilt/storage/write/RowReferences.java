@@ -1,5 +1,6 @@
 package org.geoquilt.storage.write;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -67,16 +68,15 @@ record RowReferences(
    * source is read in one piece unless that would be wasteful.
    */
   private static void resolve(Numbers[] bySource, long[] entries, int from, int to) {
-    int[] firsts = new int[bySource.length];
-    int[] ends = new int[bySource.length];
-    for (int i = from, j = to - 1; i < to; i++, j--) {
-      ends[(int) (entries[i] >>> Integer.SIZE)] = (int) entries[i] + 1;
-      firsts[(int) (entries[j] >>> Integer.SIZE)] = (int) entries[j];
+    if (from == to) { return; }
+    Spans spans = Spans.of(bySource.length, entries, from, to);
+    int[] firsts = spans.firsts;
+    int[] ends = spans.ends;
+    if (bySource.length == 1 && ends[0] - firsts[0] == to - from) {
+      bySource[0].copy(firsts[0], ends[0], entries, from);
+      return;
     }
-    long spanned = 0;
-    for (int source = 0; source < bySource.length; source++) {
-      spanned += ends[source] - firsts[source];
-    }
+    long spanned = spans.rows();
     if (spanned > MOST_ROWS_READ_FOR_EACH * (to - from)) {
       for (int i = from; i < to; i++) {
         entries[i] = bySource[(int) (entries[i] >>> Integer.SIZE)].get((int) entries[i]);
@@ -91,6 +91,91 @@ record RowReferences(
       at += ends[source] - firsts[source];
     }
     pick(read, shifts, entries, from, to);
+  }
+
+  /** For each source, the least span of its rows that holds all of some entries. */
+  private static final class Spans {
+    final int[] firsts;
+    final int[] ends;
+
+    private Spans(int sources) {
+      firsts = new int[sources];
+      ends = new int[sources];
+    }
+
+    /** It looks from either end, only until it has met every source. */
+    static Spans of(int sources, long[] entries, int from, int to) {
+      Spans spans = new Spans(sources);
+      int present = 0;
+      for (int i = to - 1; i >= from && present < sources; i--) {
+        int source = (int) (entries[i] >>> Integer.SIZE);
+        if (spans.ends[source] == 0) {
+          spans.ends[source] = (int) entries[i] + 1;
+          spans.firsts[source] = -1;
+          present++;
+        }
+      }
+      for (int i = from; present > 0; i++) {
+        int source = (int) (entries[i] >>> Integer.SIZE);
+        if (spans.firsts[source] < 0) {
+          spans.firsts[source] = (int) entries[i];
+          present--;
+        }
+      }
+      return spans;
+    }
+
+    long rows() {
+      return IntStream.range(0, ends.length).mapToLong(source -> ends[source] - firsts[source]).sum();
+    }
+  }
+
+  /** Reads each source's strings in one piece, and interleaves them. No source may have a gap. */
+  private static byte[] interleave(Blobs[] bySource, Spans spans, long[] entries, int length) {
+    long[][] lengths = new long[bySource.length][];
+    byte[][] pieces = new byte[bySource.length][];
+    for (int source = 0; source < bySource.length; source++) {
+      int first = spans.firsts[source];
+      int end = spans.ends[source];
+      if (first < end) {
+        lengths[source] = new long[end - first];
+        bySource[source].copyLengths(first, end, lengths[source], 0);
+        pieces[source] = bySource[source].concatenate(first, end, (int) Arrays.stream(lengths[source]).sum());
+      }
+    }
+    byte[] bytes = new byte[length];
+    int[] taken = new int[bySource.length];
+    int at = 0;
+    for (long entry : entries) {
+      int source = (int) (entry >>> Integer.SIZE);
+      int own = (int) lengths[source][(int) entry - spans.firsts[source]];
+      System.arraycopy(pieces[source], taken[source], bytes, at, own);
+      taken[source] += own;
+      at += own;
+    }
+    return bytes;
+  }
+
+  private static Numbers lengthsOf(Blobs values) {
+    return new Numbers() {
+      @Override
+      public long least() { return 0; }
+
+      @Override
+      public long greatest() { return Integer.MAX_VALUE; }
+
+      @Override
+      public long get(int row) {
+        long[] length = new long[1];
+        copy(row, row + 1, length, 0);
+        return length[0];
+      }
+
+      @Override
+      public void copy(int from, int to, long[] lengths, int at) {
+        if (from < to) { values.copyLengths(from, to, lengths, at); }
+      }
+    };
   }
 
   private static void pick(long[] read, int[] shifts, long[] entries, int from, int to) {
@@ -115,10 +200,24 @@ record RowReferences(
 
   Blobs blob(int field) {
     Blobs[] bySource = sources.stream().map(each -> each.blob(field)).toArray(Blobs[]::new);
-    return new Blobs() {
+    Numbers lengths = selected(Arrays.stream(bySource).map(RowReferences::lengthsOf).toArray(Numbers[]::new));
+return new Blobs() {
       @Override
       public boolean isBlank() {
         return Arrays.stream(bySource).allMatch(Blobs::isBlank);
+      }
+
+      @Override
+      public void copyLengths(int from, int to, long[] into, int at) {
+        lengths.copy(from, to, into, at);
+      }
+
+      @Override
+      public byte[] concatenate(int from, int to, int length) {
+        long[] entries = new long[to - from];
+        order.entries.copy(from, to, entries, 0);
+        Spans spans = Spans.of(bySource.length, entries, 0, entries.length);
+        return spans.rows() == entries.length ? interleave(bySource, spans, entries, length) : Blobs.super.concatenate(from, to, length);
       }
 
       @Override

@@ -87,12 +87,13 @@ final class SegmentWriter {
         && schema.types().get(field - SegmentFields.objects(0)).isString()) {
       return BlobPacking.writeText(out, rows, values);
     }
-    return BlobPacking.write(out, rows, row -> List.of(values.get(row)));
+    return BlobPacking.write(out, rows, values);
   }
 
   /** A giant is whole only where its home is covered. */
   private BlobPacking writeShapes(Blobs shapes) throws IOException {
     Numbers forms = selection.number(FORM);
+ if (forms.greatest() < SpatialForm.GIANT.code()) { return BlobPacking.write(out, rows, shapes); }
     Numbers keys = selection.number(HOME_KEY);
     return BlobPacking.write(
         out,

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import java.util.concurrent.ConcurrentHashMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -29,7 +31,9 @@ final class EpochTransport implements Transport {
   /** A worker that has so many bytes of calls open is sent no more segments. */
   private static final long MAX_OPEN_BYTES = 8 << 20;
 
-  private final RpcClient client;
+  private static final int WORKERS_WORTH_ALL_CORES = 48;
+
+private final RpcClient client;
 
   /** For each worker, the bytes of the open calls of this epoch and earlier ones. */
   private final Map<String, Long> openBytes;
@@ -38,10 +42,9 @@ final class EpochTransport implements Transport {
   private final Map<String, List<ReplicaRequest>> unsent = new LinkedHashMap<>();
   private final BlockingQueue<List<ReplicaRequest.Report>> reports = new LinkedBlockingQueue<>();
 
-  /** Mirrors hold the same keys, and so get the same bytes. */
-  private final Map<Share, SegmentProtocol.Chunk> segments = new HashMap<>();
+  private final Map<ReplicaRequest.Segment, SegmentProtocol.Chunk> segments = new ConcurrentHashMap<>();
 
-  private record Share(long part, KeyRanges ranges) {}
+  
 
   /** The map is shared by all of a committer's epochs, and must be thread-safe. */
   EpochTransport(RpcClient client, Map<String, Long> openBytes) {
@@ -57,12 +60,24 @@ final class EpochTransport implements Transport {
 
   @Override
   public List<ReplicaRequest.Report> await(Duration limit) {
-    unsent.forEach(this::send);
+    cutSegments();
+unsent.forEach(this::send);
     unsent.clear();
     List<List<ReplicaRequest.Report>> arrived = new ArrayList<>();
     Queues.drainUninterruptibly(reports, arrived, 1, limit);
     reports.drainTo(arrived);
     return arrived.stream().flatMap(List::stream).toList();
+  }
+
+  /** In a large cluster, all the gateway's cores cut the workers' segments. */
+  private void cutSegments() {
+    if (unsent.size() >= WORKERS_WORTH_ALL_CORES) {
+      Map<ReplicaRequest.Segment, ReplicaRequest.Ship> distinct = new HashMap<>();
+      for (ReplicaRequest request : Iterables.concat(unsent.values())) {
+        if (request instanceof ReplicaRequest.Ship ship) { distinct.put(ship.segment(), ship); }
+      }
+      List.copyOf(distinct.values()).parallelStream().forEach(this::segment);
+    }
   }
 
   private void send(String worker, List<ReplicaRequest> requests) {
@@ -99,7 +114,7 @@ final class EpochTransport implements Transport {
 
   private SegmentProtocol.Chunk segment(ReplicaRequest.Ship ship) {
     return segments.computeIfAbsent(
-        new Share(ship.part(), ship.ranges()),
+        ship.segment(),
         _ -> {
           ByteArrayOutputStream out = new ByteArrayOutputStream();
           ship.sorter().writeSegment(ship.ranges(), out);

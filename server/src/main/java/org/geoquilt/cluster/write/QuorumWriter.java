@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import java.util.LinkedHashMap;
+import org.geoquilt.tiling.ReplicaSet;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,11 +64,13 @@ final class QuorumWriter {
   private final Catalog catalog;
   private final Transport transport;
   private final WritePatience patience;
-  private final Map<String, ReplicaState> replicas = new TreeMap<>();
+  private final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
+ private List<Member> allMembers = List.of();
   private Map<String, Member> members = Map.of();
   private Layout layout;
   private Map<String, KeyRanges> assigned;
-  private Proof proof = Proof.EVERY_TILE;
+  private List<ReplicaSet> replicaSets;
+private Proof proof = Proof.EVERY_TILE;
   private long started;
 
   QuorumWriter(Catalog catalog, Transport transport) {
@@ -168,7 +172,7 @@ final class QuorumWriter {
       if (awaited.isEmpty() && (!awaitsThird || !anyShipping() || waited.compareTo(grace) > 0)) {
         return;
       }
-      boolean moved = absorbReports();
+      boolean moved = absorbReports(awaited);
       if (stalled.lasted(!moved).compareTo(patience.stall()) > 0 && awaited.isPresent()) {
         throw refusal(awaited.get(), latest);
       }
@@ -232,9 +236,14 @@ final class QuorumWriter {
     if (!current.equals(layout)) {
       layout = current;
       assigned = current.rangesByWorker();
+ replicaSets = current.replicaSets();
     }
-    members = new TreeMap<>();
-    catalog.members().workers().forEach(member -> members.put(member.name(), member));
+    List<Member> all = catalog.members().all();
+    if (!all.equals(allMembers)) {
+      allMembers = all;
+      members = new LinkedHashMap<>();
+      all.stream().filter(member -> member.role() == Member.Role.WORKER).forEach(member -> members.put(member.name(), member));
+    }
   }
 
   private ReplicaState stateOf(String worker) {
@@ -315,8 +324,7 @@ final class QuorumWriter {
               && replica.beginProbe(transport.nanoTime(), probeAgain)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }
-          for (StagedPart each : staged) {
-            KeyRanges lacking =
+          for (StagedPart each : staged) { if (replica.isShipping(each.part().id())) { continue; } KeyRanges lacking =
                 keys.intersection(each.part().footprint()).minus(synced(worker, each));
             if (!lacking.isEmpty()
                 && replica.lostSpool(each).isEmpty()
@@ -366,19 +374,43 @@ final class QuorumWriter {
                     && !transport.isLagging(member.name()));
   }
 
-  /** Waits for a round at most, and says whether any segment got further. */
-  private boolean absorbReports() {
+  /**
+   * Waits for a round at most, and says whether any segment got further. A decision takes time in
+   * proportion to the workers, so it goes on waiting until the reports may settle the matter.
+   *
+   * @param awaited a tile that lacks answers, or nothing if only third replicas are awaited
+   */
+  private boolean absorbReports(Optional<Tile> awaited) {
+    long left = Comparators.min(ROUND, patience.thirdReplica()).toNanos();
+    long deadline = transport.nanoTime() + left;
     boolean shipped = false;
-    for (ReplicaRequest.Report report :
-        transport.await(Comparators.min(ROUND, patience.thirdReplica()))) {
-      String worker = report.request().worker();
-      Member member = catalog.members().named(worker).orElseThrow(() -> forgotten(worker));
-      stateOf(worker).absorb(report, member, transport.nanoTime());
-      shipped |=
-          report instanceof ReplicaRequest.Done
-              && report.request() instanceof ReplicaRequest.Shipment;
+    boolean heardOfTile = false;
+    for (boolean due = false; !due && left > 0; left = deadline - transport.nanoTime()) {
+      List<ReplicaRequest.Report> reports = transport.await(Duration.ofNanos(left));
+      for (ReplicaRequest.Report report : reports) {
+        String worker = report.request().worker();
+        Member member = catalog.members().named(worker).orElseThrow(() -> forgotten(worker));
+        stateOf(worker).absorb(report, member, transport.nanoTime());
+        boolean done = report instanceof ReplicaRequest.Done;
+        shipped |= done && report.request() instanceof ReplicaRequest.Shipment;
+        heardOfTile |= awaited.isPresent() && awaited.get().replicas().contains(worker);
+        due |= !done;
+      }
+      due |= reports.isEmpty() || (awaited.isEmpty() ? !anyShipping() : heardOfTile && !isAnyQuorumShipping());
     }
     return transport.hasProgressed() || shipped;
+  }
+
+  /** Whether two replicas of some tile have yet to answer. */
+  private boolean isAnyQuorumShipping() {
+    for (ReplicaSet set : replicaSets) {
+      int shipping = 0;
+      for (String worker : set.replicas()) {
+        shipping += stateOf(worker).isShipping() ? 1 : 0;
+      }
+      if (shipping > 1) { return true; }
+    }
+    return false;
   }
 
   /** No member is ever removed, so the catalog has gone back. */
@@ -392,41 +424,8 @@ final class QuorumWriter {
             .map(worker -> stateOf(worker).failure())
             .filter(Objects::nonNull)
             .toList();
-    for (SqlException failure : failures) {
-      if (failure.state() == SqlState.DISK_FULL) {
-        return failure;
-      }
-    }
     boolean reached = tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
-    return new SqlException(
-        SqlState.UNAVAILABLE,
-        "the load is refused: tile "
-            + tile.cell()
-            + (reached
-                ? " could not be stored on two replicas"
-                : " has no reachable replica that is up to date")
-            + (failures.isEmpty() ? "" : " (" + failures.getFirst().getMessage() + ")"),
-        "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(tile, latest)),
-        null);
-  }
-
-  private static String remedy(Tile tile) {
-    return tile.replicas().isEmpty()
-        ? "Start the workers, then load again."
-        : "Check " + String.join(", ", tile.replicas()) + ", then load again.";
-  }
-
-  /** Names the tables that keep the tile from being given to other workers. */
-  private static String lastResort(Tile tile, Snapshot latest) {
-    List<String> tables =
-        latest.tables().stream()
-            .filter(table -> table.footprint().intersects(tile.cell()))
-            .map(table -> '"' + table.name() + '"')
-            .toList();
-    return tables.isEmpty()
-        ? ""
-        : " If their disks are gone for good, DROP or TRUNCATE %s, and commit that first."
-            .formatted(String.join(", ", tables));
+ return LoadRefusal.of(tile, failures, reached, latest);
   }
 
   private boolean isCurrent(String worker, Tile tile) {

@@ -72,7 +72,9 @@ final class ReplicaState {
     return !probed && failure == null;
   }
 
-  boolean isShipping() {
+  boolean isShipping(long part) { return shipping.contains(part); }
+
+boolean isShipping() {
     return !shipping.isEmpty();
   }
 

@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.write;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,17 +31,24 @@ import org.geoquilt.storage.store.Inventory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a load's requests as calls. Segments are merged straight into the socket. */
+/** Runs a load's requests as calls. A segment is merged once for all the mirrors that hold its keys, straight into their sockets. */
 final class RpcTransport implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(RpcTransport.class);
 
-  /** Each takes about 2 MiB. A few workers that hang must not hold up the others. */
+  /** Each takes about 4 MiB. A few workers that hang must not hold up the others. */
   private static final int MAX_SHIPMENTS_AT_ONCE = 16;
 
   private static final Duration PROBE_LIMIT = Duration.ofSeconds(5);
   private static final Duration RETRACT_LIMIT = Duration.ofMinutes(1);
 
-  private final RpcClient client;
+  /** For how long one worker may hold up a merge that its mirrors share. */
+ private static final Duration MIRROR_PATIENCE = Duration.ofMillis(500);
+
+ private final RpcClient client;
+
+ /** The shipments that were started since the last {@link #await}. */
+ private final Map<ReplicaRequest.Segment, List<ReplicaRequest.Ship>> unsent = new LinkedHashMap<>();
+ 
   private final AtomicBoolean sent = new AtomicBoolean();
 
   /**
@@ -64,7 +74,7 @@ final class RpcTransport implements Transport {
   @Override
   public void start(ReplicaRequest request) {
     switch (request) {
-      case ReplicaRequest.Ship ship -> shippers.execute(() -> ship(ship));
+      case ReplicaRequest.Ship ship -> unsent.computeIfAbsent(ship.segment(), _ -> new ArrayList<>()).add(ship);
       case ReplicaRequest.Assemble order -> leaveToWorker(order, () -> assemble(order));
       case ReplicaRequest.Copy order -> leaveToWorker(order, () -> copy(order));
       case ReplicaRequest.Probe probe ->
@@ -93,44 +103,55 @@ final class RpcTransport implements Transport {
     reports.add(new ReplicaRequest.Failed(request, SegmentProtocol.explain(request.worker(), e)));
   }
 
-  /** The thread goes on to the next worker while this one syncs. */
-  private void ship(ReplicaRequest.Ship ship) {
+  /** The thread goes on to the next segment while these workers sync. */
+  private void merge(List<ReplicaRequest.Ship> mirrors) {
+    MirrorFanOut<SegmentProtocol.Chunk> chunks = new MirrorFanOut<>(MIRROR_PATIENCE);
+    for (ReplicaRequest.Ship ship : mirrors) {
+      var reader = chunks.addReader();
+      inBackground(waiters, () -> send(ship, reader));
+    }
+    ReplicaRequest.Ship any = mirrors.getFirst();
+    Consumer<SegmentProtocol.Chunk> put =
+        chunk -> {
+          sorting.remove(any);
+          chunks.put(chunk);
+        };
     try {
-      var call = client.open(ship.worker(), SegmentProtocol.RECEIVE);
-      try {
-        send(ship, call);
-        waiters.execute(() -> report(ship, () -> awaitSync(ship, call)));
-      } catch (RuntimeException | Error e) {
-        call.close();
-        throw e;
+      if (chunks.awaitDemand()) {
+        sorting.add(any);
+        any.sorter().writeSegment(any.ranges(), SegmentProtocol.sending(any.part(), put));
+        chunks.finish();
       }
+    } catch (RuntimeException e) {
+      chunks.fail(e);
+    } catch (Error e) {
+      chunks.fail(new SqlException(SqlState.INTERNAL_ERROR, e.toString(), null, e));
+    } finally {
+      sorting.remove(any);
+    }
+  }
+
+  private void send(ReplicaRequest.Ship ship, MirrorFanOut<SegmentProtocol.Chunk>.Reader chunks) {
+    try (chunks; var call = client.open(ship.worker(), SegmentProtocol.RECEIVE)) {
+      // This waits for the connection, so that no rows are merged for a worker that is down.
+      call.send(new SegmentProtocol.Chunk(ship.part(), new byte[0]));
+      for (var chunk = chunks.next(); chunk != null; chunk = chunks.next()) {
+        call.send(chunk);
+        sent.set(true);
+      }
+      reports.add(done(ship, call.finish()));
+    } catch (MirrorFanOut.DroppedException _) {
+      inBackground(shippers, () -> merge(List.of(ship)));
     } catch (RuntimeException | Error e) {
       reportFailure(ship, e);
     }
   }
 
-  private static ReplicaRequest.Done awaitSync(
-      ReplicaRequest.Ship ship, OutgoingCall<SegmentProtocol.Chunk, Inventory> call) {
-    try (call) {
-      return done(ship, call.finish());
-    }
-  }
-
-  private void send(ReplicaRequest.Ship ship, OutgoingCall<SegmentProtocol.Chunk, Inventory> call) {
-    long part = ship.sorter().part();
+  private static void inBackground(ExecutorService threads, Runnable work) {
     try {
-      // This waits for the connection, so that no rows are merged for a worker that is down.
-      call.send(new SegmentProtocol.Chunk(part, new byte[0]));
-      Consumer<SegmentProtocol.Chunk> send =
-          chunk -> {
-            sorting.remove(ship);
-            call.send(chunk);
-            sent.set(true);
-          };
-      sorting.add(ship);
-      ship.sorter().writeSegment(ship.ranges(), SegmentProtocol.sending(part, send));
-    } finally {
-      sorting.remove(ship);
+      threads.execute(work);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("the load has ended", e);
     }
   }
 
@@ -174,7 +195,9 @@ final class RpcTransport implements Transport {
 
   @Override
   public List<ReplicaRequest.Report> await(Duration limit) {
-    List<ReplicaRequest.Report> arrived = new ArrayList<>();
+    unsent.values().forEach(mirrors -> shippers.execute(() -> merge(mirrors)));
+ unsent.clear();
+List<ReplicaRequest.Report> arrived = new ArrayList<>();
     try {
       ReplicaRequest.Report first = reports.poll(limit.toNanos(), TimeUnit.NANOSECONDS);
       Optional.ofNullable(first).ifPresent(arrived::add);

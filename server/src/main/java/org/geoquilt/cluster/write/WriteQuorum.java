@@ -34,7 +34,7 @@ final class WriteQuorum {
         .filter(
             set ->
                 !isMet(
-                    set.replicas(), needed, worker -> !lacks.apply(worker).intersects(set.keys())))
+                    set.replicas(), needed, worker -> has.apply(worker).contains(set.keys())))
         .flatMap(set -> layout.touching(set.keys()).stream())
         .filter(
             tile ->

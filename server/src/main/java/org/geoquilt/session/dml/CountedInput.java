@@ -1,5 +1,6 @@
 package org.geoquilt.session.dml;
 
+import org.geoquilt.data.format.copy.CopyPipeline;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,14 +9,14 @@ import org.geoquilt.session.state.SessionMemory;
 
 /**
  * Memory accounting for a COPY's data, which the gateway keeps until it has a whole batch, however
- * slowly that comes. It counts the most that any batch took, since the buffers do not shrink.
+ * slowly that comes. It counts the most that was ever kept at once, since the buffers do not shrink.
  */
 final class CountedInput extends FilterInputStream {
   private static final long STEP_BYTES = 1 << 18;
 
   private final SessionMemory memory;
   private final Runnable checkpoint;
-  private long ofBatch;
+  private long kept;
   private long counted;
 
   CountedInput(InputStream data, SessionMemory memory, Runnable checkpoint) {
@@ -29,17 +30,16 @@ final class CountedInput extends FilterInputStream {
     int read = in.read(target, offset, length);
     // It may have waited, and so lost its turn.
     checkpoint.run();
-    ofBatch += Math.max(0, read);
-    if (ofBatch >= counted + STEP_BYTES) {
-      counted = ofBatch;
+    kept += Math.max(0, read);
+    if (kept >= counted + STEP_BYTES) {
+      counted = kept;
       memory.keepInPassing(this, counted);
     }
     return read;
   }
 
-  /** Says that all which has been read is in this batch, and returns it. */
-  Batch endOf(Batch batch) {
-    ofBatch = 0;
+  /** Takes the next batch of a source that reads this input. */
+  Batch nextOf(BatchSource batches) { Batch batch = batches.next(); kept = batches instanceof CopyPipeline pipeline ? pipeline.pendingBytes() : 0;
     return batch;
   }
 

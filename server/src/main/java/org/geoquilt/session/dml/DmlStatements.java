@@ -1,5 +1,7 @@
 package org.geoquilt.session.dml;
 
+import org.geoquilt.runtime.SpareCores;
+import org.geoquilt.data.format.copy.CopyPipeline;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -106,9 +108,7 @@ public final class DmlStatements {
         reader.columnCount(),
         reader.isBinary(),
         data -> {
-          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
-            BatchSource batches = reader.read(input);
-            return drain(() -> input.endOf(batches.next()), checkpoint, append);
+          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) { return SpareCores.during(parsers -> { BatchSource batches = reader.read(input, parsers); return drain(() -> input.nextOf(batches), checkpoint, append); });
           }
         });
   }

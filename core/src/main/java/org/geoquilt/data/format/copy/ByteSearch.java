@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Searches eight bytes at a time, with arithmetic on a long (SWAR). */
-final class ByteSearch {
+public final class ByteSearch {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
@@ -14,7 +14,7 @@ final class ByteSearch {
   private ByteSearch() {}
 
   /** Returns the first position in [from, to) of one of three bytes, or else {@code to}. */
-  static int indexOfAny(byte[] bytes, int from, int to, byte first, byte second, byte third) {
+  public static int indexOfAny(byte[] bytes, int from, int to, byte first, byte second, byte third) {
     int at = from;
     for (; to - at >= Long.BYTES; at += Long.BYTES) {
       long word = (long) WORDS.get(bytes, at);

@@ -20,6 +20,7 @@ final class ColumnParser {
   private final Type type;
   private final TypeModifiers modifiers;
   private final boolean stored;
+ private final int rows;
   private final boolean unboxed;
   private final long[] longs;
   private final double[] doubles;
@@ -29,16 +30,17 @@ final class ColumnParser {
   /** It holds all the rows of the batch so far, in place of {@link #objects}, or else is null. */
   private HexPointRun points;
 
-  ColumnParser(Column column, boolean stored) {
+  ColumnParser(Column column, boolean stored, int rows) {
+ this.rows = rows;
     this.stored = stored;
     this.column = column;
     this.type = column.type();
     this.modifiers = TypeModifierText.parse(column);
     this.unboxed = type.storage() != Type.Storage.OBJECT && column.modifiers().isEmpty();
     this.longs =
-        unboxed && type.storage() == Type.Storage.LONG ? new long[Batch.TARGET_ROWS] : null;
-    this.doubles = unboxed && longs == null ? new double[Batch.TARGET_ROWS] : null;
-    this.objects = unboxed ? null : new Object[Batch.TARGET_ROWS];
+        unboxed && type.storage() == Type.Storage.LONG ? new long[rows] : null;
+    this.doubles = unboxed && longs == null ? new double[rows] : null;
+    this.objects = unboxed ? null : new Object[rows];
   }
 
   Column column() {
@@ -93,30 +95,20 @@ final class ColumnParser {
     StoredValueCheck.check(column, null);
     endPoints();
     if (unboxed) {
-      nulls = nulls == null ? new boolean[Batch.TARGET_ROWS] : nulls;
+      nulls = nulls == null ? new boolean[rows] : nulls;
       nulls[row] = true;
     }
   }
 
-  /** Hands over the rows so far, and starts again at row 0. */
-  Vector take(int rows) {
-    if (points != null) {
-      Vector all = points.points();
-      points = null;
-      objects[0] = null;
-      return all;
-    }
-    if (!unboxed) {
-      Object[] values = Arrays.copyOf(objects, rows);
-      Arrays.fill(objects, 0, rows, null);
-      return type.storage() == Type.Storage.OBJECT
-          ? new ObjectVector(values)
-          : Vector.of(type, values);
-    }
-    boolean[] taken = nulls == null ? null : Arrays.copyOf(nulls, rows);
-    nulls = null;
-    return longs != null
-        ? new LongVector(Arrays.copyOf(longs, rows), taken)
-        : new DoubleVector(Arrays.copyOf(doubles, rows), taken);
+  /** Returns the column, once so many rows are set. */
+ Vector finish(int count) {
+   Vector all = toVector();
+   return all.size() == count ? all : all.take(RowNumbers.range(0, count));
+ }
+
+ private Vector toVector() {
+    if (points != null) { return points.points(); }
+    if (!unboxed) { return type.storage() == Type.Storage.OBJECT ? new ObjectVector(objects) : Vector.of(type, objects); }
+    return longs != null ? new LongVector(longs, nulls) : new DoubleVector(doubles, nulls);
   }
 }

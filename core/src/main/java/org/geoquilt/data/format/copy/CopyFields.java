@@ -29,11 +29,7 @@ final class CopyFields {
     this.special = format.csv() ? format.quote() : (byte) '\\';
   }
 
-  void reset(LineReader line) {
-    bytes = line.bytes();
-    position = line.start();
-    lineEnd = line.end();
-  }
+  void reset(byte[] line, int from, int to) { bytes = line; position = from; lineEnd = to; }
 
   boolean hasNext() {
     return position <= lineEnd;

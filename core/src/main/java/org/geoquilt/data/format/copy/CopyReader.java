@@ -1,5 +1,6 @@
 package org.geoquilt.data.format.copy;
 
+import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,8 +18,7 @@ import org.geoquilt.error.SqlState;
 
 /** Reads the data of one COPY FROM as batches of valid rows. */
 public final class CopyReader {
-  /** A batch ends early once its text is this long, so that large shapes cannot fill the heap. */
-  private static final int BATCH_BYTES = 1 << 22;
+  
 
   private static final int QUOTED_BYTES = 100;
 
@@ -26,31 +26,27 @@ public final class CopyReader {
   private final CopyOptions options;
   private final List<Column> tableColumns;
   private final List<Integer> positions;
-  private final ColumnParser[] parsers;
+  private final List<Column> columns;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
-  private final CopyFields fields;
+  private final CopyFormat format;
 
   /** Checks the statement against the table, before the client is asked for any data. */
   public CopyReader(
       String table, List<Column> tableColumns, List<String> named, CopyOptions options) {
     this.table = table;
     this.options = options;
-    CopyFormat format = CopyFormat.of(options);
+    this.format = CopyFormat.of(options);
     this.tableColumns = List.copyOf(tableColumns);
     this.positions = Column.positions(tableColumns, named.isEmpty() ? List.of("*") : named);
     if (Set.copyOf(positions).size() < positions.size()) {
       throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column is specified more than once");
     }
-    List<Column> columns = positions.stream().map(tableColumns::get).toList();
-    boolean stored = options.format() == CopyOptions.Format.BACKUP;
-    this.parsers =
-        columns.stream()
-            .map(column -> new ColumnParser(column, stored))
-            .toArray(ColumnParser[]::new);
+    this.columns = positions.stream().map(tableColumns::get).toList();
+    
     this.forceNull = CopyFormat.mark(columns, options.forceNull());
     this.forceNotNull = CopyFormat.mark(columns, options.forceNotNull());
-    this.fields = new CopyFields(format);
+    
   }
 
   public boolean isBinary() {
@@ -59,24 +55,16 @@ public final class CopyReader {
 
   /** How many fields each line has. */
   public int columnCount() {
-    return parsers.length;
+    return columns.size();
   }
 
-  /** Batches with all the table's columns. Those that the statement leaves out are NULL. */
-  public BatchSource read(InputStream input) {
-    if (isBinary()) {
-      return readBinary(new BinaryRowReader(input));
-    }
-    LineReader lines = new CopyLines(input, options).reader();
-    return () -> {
-      try {
-        return readBatch(lines);
-      } catch (IOException failure) {
-        throw CopyLines.explain(failure);
-      } catch (SqlException error) {
-        throw error.context() == null ? error.within(where(lines.number())) : error;
-      }
-    };
+  /**
+   * Returns batches with all the table's columns. Those that the statement leaves out are NULL.
+   *
+   * @param parsers parses full batches of text, on any threads
+   */
+  public BatchSource read(InputStream input, Executor parsers) { if (isBinary()) { return readBinary(new BinaryRowReader(input)); }
+    return new CopyPipeline(this, new CopyLines(input, options).reader(), parsers);
   }
 
   private BatchSource readBinary(BinaryRowReader input) {
@@ -86,14 +74,13 @@ public final class CopyReader {
       } catch (IOException failure) {
         throw CopyLines.explain(failure);
       } catch (SqlException error) {
-        throw error.context() == null ? error.within(where(input.rowNumber())) : error;
+        throw located(error, input.rowNumber());
       }
     };
   }
 
-  private Batch readBinaryBatch(BinaryRowReader input) throws IOException {
-    int rows = 0;
-    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES; rows++) {
+  private Batch readBinaryBatch(BinaryRowReader input) throws IOException { ColumnParser[] parsers = newParsers(Batch.TARGET_ROWS); int rows = 0;
+    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < LineBatch.FULL_BYTES; rows++) {
       int count = input.nextRow();
       if (count == BinaryRowReader.NONE) {
         break;
@@ -114,19 +101,18 @@ public final class CopyReader {
         }
       }
     }
-    return rows == 0 ? null : assemble(rows);
+    return rows == 0 ? null : assemble(parsers, rows);
   }
 
-  private Batch readBatch(LineReader lines) throws IOException {
-    if (lines.number() == 0 && options.header() && !skipHeader(lines)) {
-      return null;
+  /** Moves to the next line of data, and returns whether there is one. */
+  boolean advance(LineReader lines) {
+    try {
+      return (lines.number() > 0 || !options.header() || skipHeader(lines)) && lines.advance();
+    } catch (IOException failure) {
+      throw CopyLines.explain(failure);
+    } catch (SqlException error) {
+      throw located(error, lines.number());
     }
-    int rows = 0;
-    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && lines.advance(); ) {
-      bytes += lines.end() - lines.start();
-      readRow(lines, rows++);
-    }
-    return rows == 0 ? null : assemble(rows);
   }
 
   /** Its fields are read, so that an end-of-data mark among them is not overlooked. */
@@ -134,15 +120,34 @@ public final class CopyReader {
     if (!lines.advance()) {
       return false;
     }
-    fields.reset(lines);
+    CopyFields fields = new CopyFields(format);
+    fields.reset(lines.bytes(), lines.start(), lines.start() + lines.length());
     while (fields.hasNext()) {
       fields.advance();
     }
     return true;
   }
 
-  private void readRow(LineReader line, int row) {
-    fields.reset(line);
+  /** Any number of threads may call this at once. */
+  Batch parse(LineBatch lines) {
+    ColumnParser[] parsers = newParsers(lines.size());
+    CopyFields fields = new CopyFields(format);
+    for (int row = 0; row < lines.size(); row++) {
+      try {
+        readRow(lines, row, fields, parsers);
+      } catch (SqlException error) {
+        throw located(error, lines.number(row));
+      }
+    }
+    return assemble(parsers, lines.size());
+  }
+
+  private ColumnParser[] newParsers(int rows) {
+boolean stored = options.format() == CopyOptions.Format.BACKUP;
+return columns.stream().map(column -> new ColumnParser(column, stored, rows)).toArray(ColumnParser[]::new); }
+
+private void readRow(LineBatch lines, int row, CopyFields fields, ColumnParser[] parsers) {
+    fields.reset(lines.bytes(), lines.start(row), lines.end(row));
     for (int field = 0; field < parsers.length; field++) {
       ColumnParser parser = parsers[field];
       if (!fields.hasNext()) {
@@ -154,23 +159,23 @@ public final class CopyReader {
         if (fields.isNullMarker() && (fields.quoted() ? forceNull[field] : !forceNotNull[field])) {
           parser.setNull(row);
         } else {
-          parser.parse(row, line.bytes(), fields.start(), fields.end());
+          parser.parse(row, lines.bytes(), fields.start(), fields.end());
         }
       } catch (SqlException error) {
-        throw error.within(
-            where(line.number()) + ", column " + parser.column().name() + quoteField(line));
+        String column = ", column " + parser.column().name();
+        throw error.within(where(lines.number(row)) + column + quoteField(lines, fields));
       }
     }
     // A row without columns is an empty line.
-    if (fields.hasNext() && (parsers.length > 0 || line.end() > line.start())) {
+    if (fields.hasNext() && (parsers.length > 0 || lines.end(row) > lines.start(row))) {
       throw new SqlException(SqlState.BAD_COPY_FORMAT, "extra data after last expected column");
     }
   }
 
-  private Batch assemble(int rows) {
+  private Batch assemble(ColumnParser[] parsers, int rows) {
     Vector[] vectors = new Vector[tableColumns.size()];
     for (int field = 0; field < parsers.length; field++) {
-      vectors[positions.get(field)] = parsers[field].take(rows);
+      vectors[positions.get(field)] = parsers[field].finish(rows);
     }
     for (int column = 0; column < vectors.length; column++) {
       if (vectors[column] == null) {
@@ -188,13 +193,13 @@ public final class CopyReader {
         .toList();
   }
 
-  private String where(long line) {
-    return "COPY " + table + ", line " + line;
-  }
+  private SqlException located(SqlException error, long line) { return error.context() == null ? error.within(where(line)) : error; }
 
-  private String quoteField(LineReader line) {
+private String where(long line) { return "COPY " + table + ", line " + line; }
+
+  private static String quoteField(LineBatch lines, CopyFields fields) {
     int length = fields.end() - fields.start();
-    String text = new String(line.bytes(), fields.start(), Math.min(length, QUOTED_BYTES), UTF_8);
+    String text = new String(lines.bytes(), fields.start(), Math.min(length, QUOTED_BYTES), UTF_8);
     return ": \"" + text + (length > QUOTED_BYTES ? "...\"" : "\"");
   }
 }

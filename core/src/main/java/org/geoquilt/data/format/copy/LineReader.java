@@ -53,9 +53,7 @@ final class LineReader {
     return start;
   }
 
-  int end() {
-    return start + length;
-  }
+  int length() { return length; }
 
   /** Counted from 1, as an editor would show the line on which the current row ends. */
   long number() {

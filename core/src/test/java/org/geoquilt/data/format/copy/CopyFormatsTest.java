@@ -1,5 +1,7 @@
 package org.geoquilt.data.format.copy;
 
+import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -214,6 +216,16 @@ class CopyFormatsTest {
         StandardCharsets.UTF_8);
   }
 
+  @Test
+  void testBatchesAndErrorsKeepTheirOrder() {
+    List<Column> numbers = List.of(new Column("n", Type.BIGINT));
+    String lines = LongStream.range(0, 20_000).mapToObj(n -> n + "\n").collect(Collectors.joining());
+    assertThat(read(CSV, numbers, lines)).isEqualTo(LongStream.range(0, 20_000).mapToObj(List::<Object>of).toList());
+    String damaged = lines + "x\n" + lines + "y\n\"";
+    assertThat(catchThrowableOfType(SqlException.class, () -> read(CSV, numbers, damaged)).context())
+        .startsWith("COPY t, line 20001,");
+  }
+
   private static String failure(String data) {
     SqlException error = catchThrowableOfType(SqlException.class, () -> read(CSV, PLACES, data));
     return error.state().code() + " " + error.context() + ": " + error.getMessage();
@@ -221,7 +233,7 @@ class CopyFormatsTest {
 
   private static List<List<Object>> read(CopyOptions options, List<Column> columns, String data) {
     BatchSource source =
-        new CopyReader("t", columns, List.of(), options).read(trickle(data.getBytes(UTF_8)));
+        new CopyReader("t", columns, List.of(), options).read(trickle(data.getBytes(UTF_8)), Thread::startVirtualThread);
     List<List<Object>> rows = new ArrayList<>();
     for (Batch batch = source.next(); batch != null; batch = source.next()) {
       rows.addAll(boxed(batch));

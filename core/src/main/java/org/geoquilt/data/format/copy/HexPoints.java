@@ -1,0 +1,67 @@
+package org.geoquilt.data.format.copy;
+
+import java.util.stream.IntStream;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Reads points in hexadecimal EWKB without making objects. Such a text is a header, which has the
+ * kind, the dimensions and the SRID, and then the two coordinates.
+ */
+public final class HexPoints {
+  private static final int ORDINATE_DIGITS = 2 * Double.BYTES;
+  public static final int COORDINATE_DIGITS = 2 * ORDINATE_DIGITS;
+
+  /** This is a little-endian point without Z or M, and with or without an SRID. */
+  private static final Pattern POINT = Pattern.compile("01010000(00|20\\p{XDigit}{8})\\p{XDigit}{32}");
+
+  public static final int MOST_DIGITS = 50;
+
+  /** The value of each byte as a digit, or -1. */
+  private static final int[] DIGITS =
+      IntStream.range(0, 256).map(each -> HexFormat.isHexDigit(each) ? HexFormat.fromHexDigit(each) : -1).toArray();
+
+  private HexPoints() {}
+
+  /** Returns the header, if the text is a point that this class can read. */
+  public static Optional<byte[]> headerOf(byte[] text, int from, int to) {
+    return to - from <= MOST_DIGITS && POINT.matcher(new String(text, from, to - from, ISO_8859_1)).matches()
+        ? Optional.of(Arrays.copyOfRange(text, from, to - COORDINATE_DIGITS))
+        : Optional.empty();
+  }
+
+  /** Whether the text has this header, and the length of a point. */
+  public static boolean hasHeader(byte[] header, byte[] text, int from, int to) {
+    return to - from == header.length + COORDINATE_DIGITS
+        && Arrays.equals(text, from, from + header.length, header, 0, header.length);
+  }
+
+  /** Of the point that ends here. It returns NaN if a character is no hexadecimal digit. */
+  public static double x(byte[] text, int end) {
+    return ordinate(text, end - COORDINATE_DIGITS);
+  }
+
+  public static double y(byte[] text, int end) {
+    return ordinate(text, end - ORDINATE_DIGITS);
+  }
+
+  /** A geometry shows a negative zero as zero to all who compute with it, and a column would not. */
+  public static boolean isPlain(double ordinate) {
+    return Double.isFinite(ordinate) && Double.compare(ordinate, -0.0) != 0;
+  }
+
+  private static double ordinate(byte[] text, int from) {
+    long bits = 0;
+    int signs = 0;
+    for (int at = from; at < from + ORDINATE_DIGITS; at += 2) {
+      int octet = DIGITS[text[at] & 0xFF] << 4 | DIGITS[text[at + 1] & 0xFF];
+      signs |= octet;
+      bits = bits << Byte.SIZE | octet;
+    }
+    return signs < 0 ? Double.NaN : Double.longBitsToDouble(Long.reverseBytes(bits));
+  }
+}

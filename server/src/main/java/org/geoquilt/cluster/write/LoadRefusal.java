@@ -1,0 +1,55 @@
+package org.geoquilt.cluster.write;
+
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.error.SqlException;
+import java.util.List;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlState;
+/** Words the error of a load that a tile's replicas could not take. */
+final class LoadRefusal {
+  private LoadRefusal() {}
+
+  /**
+   * Returns the error.
+   *
+   * @param failures those of the tile's replicas
+   * @param reached whether any replica has answered as up to date
+   */
+  static SqlException of(Tile tile, List<SqlException> failures, boolean reached, Snapshot latest) {
+    for (SqlException failure : failures) {
+      if (failure.state() == SqlState.DISK_FULL) {
+        return failure;
+      }
+    }
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the load is refused: tile "
+            + tile.cell()
+            + (reached
+                ? " could not be stored on two replicas"
+                : " has no reachable replica that is up to date")
+            + (failures.isEmpty() ? "" : " (" + failures.getFirst().getMessage() + ")"),
+        "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(tile, latest)),
+        null);
+  }
+
+  private static String remedy(Tile tile) {
+    return tile.replicas().isEmpty()
+        ? "Start the workers, then load again."
+        : "Check " + String.join(", ", tile.replicas()) + ", then load again.";
+  }
+
+  /** Names the tables that keep the tile from being given to other workers. */
+  private static String lastResort(Tile tile, Snapshot latest) {
+    List<String> tables =
+        latest.tables().stream()
+            .filter(table -> table.footprint().intersects(tile.cell()))
+            .map(table -> '"' + table.name() + '"')
+            .toList();
+    return tables.isEmpty()
+        ? ""
+        : " If their disks are gone for good, DROP or TRUNCATE %s, and commit that first."
+            .formatted(String.join(", ", tables));
+  }
+
+}
