@@ -1,10 +1,9 @@
 package org.geoquilt.geometry;
 
-import org.locationtech.jts.geom.Envelope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.locationtech.jts.geom.Envelope;
 
 /**
  * Quadtree decomposition, as in S2's shape index: cuts a giant into {@link Fragment}s on a quadtree
@@ -26,9 +25,8 @@ public final class Fragmenter {
   private final double[] xy;
   private final int edgesPerFragment;
 
-/** Most cells near the root hold all of this box or none, and need no look at each edge. */
-
-private final Box bounds;
+  /** Most cells near the root hold all of this box or none, and need no look at each edge. */
+  private final Box bounds;
 
   private final List<Fragment> fragments = new ArrayList<>();
 
@@ -36,9 +34,11 @@ private final Box bounds;
     this.whole = whole;
     this.xy = whole.coordinates();
     this.edgesPerFragment = edgesPerFragment;
-    
+
     Envelope all = new Envelope();
-    for (int at = 0; at < xy.length; at += 2) { all.expandToInclude(xy[at], xy[at + 1]); }
+    for (int at = 0; at < xy.length; at += 2) {
+      all.expandToInclude(xy[at], xy[at + 1]);
+    }
     bounds = new Box(all.getMinX(), all.getMinY(), all.getMaxX(), all.getMaxY());
   }
 
@@ -81,7 +81,8 @@ private final Box bounds;
     IntArrayList found = new IntArrayList();
     if (closed.intersects(bounds)) {
       for (int edge : edges) {
-        if (closed.contains(xy[edge], xy[edge + 1]) || (!isBeside(edge, closed) && EdgePredicates.touches(xy, edge, closed))) {
+        if (closed.contains(xy[edge], xy[edge + 1])
+            || (!isBeside(edge, closed) && EdgePredicates.touches(xy, edge, closed))) {
           found.add(edge);
         }
       }
@@ -103,8 +104,10 @@ private final Box bounds;
     }
     Box from = parent.box();
     Box to = child.box();
-    boolean mayCrossUpwards = from.minY() != to.minY() && bounds.minX() <= from.minX() && from.minX() < bounds.maxX();
-    boolean mayCrossSideways = from.minX() != to.minX() && bounds.minY() <= to.minY() && to.minY() < bounds.maxY();
+    boolean mayCrossUpwards =
+        from.minY() != to.minY() && bounds.minX() <= from.minX() && from.minX() < bounds.maxX();
+    boolean mayCrossSideways =
+        from.minX() != to.minX() && bounds.minY() <= to.minY() && to.minY() < bounds.maxY();
     if (!mayCrossUpwards && !mayCrossSideways) {
       return false;
     }

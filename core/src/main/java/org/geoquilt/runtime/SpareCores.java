@@ -1,21 +1,21 @@
 package org.geoquilt.runtime;
 
 import com.google.common.base.Throwables;
-import java.util.concurrent.Executors;
-import java.util.function.IntConsumer;
-import java.util.concurrent.TimeUnit;
-import org.geoquilt.error.SqlState;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.CompletableFuture;
-import org.geoquilt.error.SqlException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * Fork-join for one bulk statement, on threads that all the node's statements share. When none is
@@ -23,7 +23,8 @@ import java.util.function.Function;
  */
 public final class SpareCores implements Executor {
   private static final ScopedValue<SpareCores> CURRENT = ScopedValue.newInstance();
-  private static final Semaphore FREE = new Semaphore(Runtime.getRuntime().availableProcessors() - 1);
+  private static final Semaphore FREE =
+      new Semaphore(Runtime.getRuntime().availableProcessors() - 1);
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("spare-", 0).daemon().factory());
 
@@ -34,8 +35,8 @@ public final class SpareCores implements Executor {
 
   private volatile boolean ended;
 
-/** Until the statement has used its executor it may be small, and its loops wake no thread. */
-private boolean isBulk;
+  /** Until the statement has used its executor it may be small, and its loops wake no thread. */
+  private boolean isBulk;
 
   private SpareCores() {}
 
@@ -49,7 +50,10 @@ private boolean isBulk;
     }
   }
 
-  /** Runs a step for each number below the count. Within {@link #during}, several run at once. If this throws, some may still be running, so a step must change nothing but its own result. */
+  /**
+   * Runs a step for each number below the count. Within {@link #during}, several run at once. If
+   * this throws, some may still be running, so a step must change nothing but its own result.
+   */
   public static void forEach(int count, IntConsumer step) {
     if (!CURRENT.isBound() || !CURRENT.get().isBulk) {
       IntStream.range(0, count).forEach(step);
@@ -97,7 +101,7 @@ private boolean isBulk;
 
   @Override
   public void execute(Runnable work) {
- isBulk = true;
+    isBulk = true;
     if (!tryFork(work)) {
       work.run();
     }
@@ -119,7 +123,12 @@ private boolean isBulk;
 
   private void runAndRelease(Runnable work) {
     try {
-      Checkpoint.during(this::stopIfEnded, () -> { work.run(); return null; });
+      Checkpoint.during(
+          this::stopIfEnded,
+          () -> {
+            work.run();
+            return null;
+          });
     } finally {
       FREE.release();
     }

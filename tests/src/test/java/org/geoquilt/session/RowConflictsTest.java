@@ -102,6 +102,17 @@ class RowConflictsTest {
     assertThat(bob.run("SELECT * FROM plots ORDER BY id")).isEqualTo(stored);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"NULL", "'POINT EMPTY'", "'SRID=3857;POINT(1.1 1e300)'", "'LINESTRING(1 1,1 2)'"})
+  void testRowIsFoundAgainWhereverItLies(String shape) throws SQLException {
+    ann.run("INSERT INTO plots VALUES (9, 0, " + shape + ")");
+    ann.run("BEGIN; DELETE FROM plots WHERE id = 9");
+    bob.run("DELETE FROM plots WHERE id = 2");
+    assertThat(ann.run("SELECT count(*) FROM plots")).containsExactly("7");
+    ann.run("COMMIT");
+  }
+
   @Test
   void testConflictFailsTheNextStatementUntilItIsRolledBack() throws SQLException {
     ann.run("BEGIN; UPDATE plots SET n = 1 WHERE id = 1; SAVEPOINT edit");

@@ -1,10 +1,10 @@
 package org.geoquilt.client.load;
 
-import org.geoquilt.client.read.CsvBlock;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
@@ -70,7 +70,7 @@ final class ColumnGuess {
     ColumnGuess later = new ColumnGuess();
     later.type = type;
     later.hasQuantity = hasQuantity;
- later.hasValue = hasValue;
+    later.hasValue = hasValue;
     return later;
   }
 
@@ -91,7 +91,9 @@ final class ColumnGuess {
     if (line.isNull(at) || type == Type.TEXT) {
       return line.isNull(at) || hasValue;
     }
-    boolean mayBeQuantity = TypeInference.isNumber(type) && (type != Type.BIGINT || line.bytes()[line.start(at)] == '-');
+    boolean mayBeQuantity =
+        TypeInference.isNumber(type)
+            && (type != Type.BIGINT || line.bytes()[line.start(at)] == '-');
     return (hasQuantity || !mayBeQuantity) && values.isPlain(type, line, at);
   }
 

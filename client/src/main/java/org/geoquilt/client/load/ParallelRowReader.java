@@ -1,17 +1,16 @@
 package org.geoquilt.client.load;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.Optional;
-import org.geoquilt.client.read.CsvBlock;
 import com.google.common.base.Throwables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
@@ -89,15 +88,18 @@ final class ParallelRowReader<R> implements RowVisitor {
         || batchCharacters >= BATCH_CHARACTERS
         || row.values().isEmpty()) {
       startBatch();
-      }
+    }
   }
 
   @Override
   public void block(CsvBlock block) {
-    if (!batch.isEmpty()) { startBatch(); }
+    if (!batch.isEmpty()) {
+      startBatch();
+    }
     var plain = stages.plainTask();
     var general = stages.task();
-    start(() -> plain.apply(block).orElseGet(() -> general.apply(block.rows())), block.characters());
+    start(
+        () -> plain.apply(block).orElseGet(() -> general.apply(block.rows())), block.characters());
   }
 
   private void startBatch() {
@@ -112,7 +114,9 @@ final class ParallelRowReader<R> implements RowVisitor {
   private void start(Supplier<R> work, long characters) {
     pending.add(new Pending<>(CompletableFuture.supplyAsync(work), characters));
     pendingCharacters += characters;
-    while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) { finishOldest(); }
+    while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) {
+      finishOldest();
+    }
   }
 
   private void finishAll() {

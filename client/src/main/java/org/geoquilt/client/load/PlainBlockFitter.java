@@ -1,20 +1,19 @@
 package org.geoquilt.client.load;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
-import org.geoquilt.data.format.copy.HexPoints;
-import org.geoquilt.data.type.Column;
-import java.util.stream.IntStream;
-
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.ShapeColumns;
 import org.geoquilt.data.format.TypeModifierText;
+import org.geoquilt.data.format.copy.HexPoints;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
@@ -23,8 +22,8 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * The fast path of {@link RowFitter}, for a block of CSV that has only {@link PlainValues} and
- * {@link PlainPointReader}. It fits the first row in the general way, and then copies the fields' bytes.
- * If any field is of another kind it gives up, and so it never has to report an error.
+ * {@link PlainPointReader}. It fits the first row in the general way, and then copies the fields'
+ * bytes. If any field is of another kind it gives up, and so it never has to report an error.
  */
 final class PlainBlockFitter {
   /** Appends one column's text for a line, or returns false. */
@@ -60,13 +59,15 @@ final class PlainBlockFitter {
 
   /** Returns the rows as lines of COPY's CSV. */
   @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here.
- byte[] lines() {
+  byte[] lines() {
     return Arrays.copyOf(out.array(), out.position());
   }
 
   private boolean write(CsvBlock.Line line, List<ColumnWriter> columns) {
     int most = line.length() + columns.size() * (1 + HexPoints.MOST_DIGITS);
-    if (out.remaining() < most) { out = ByteBuffer.allocate(2 * out.capacity() + most).put(out.flip()); }
+    if (out.remaining() < most) {
+      out = ByteBuffer.allocate(2 * out.capacity() + most).put(out.flip());
+    }
     for (int at = 0; at < columns.size(); at++) {
       if (!columns.get(at).write(line)) {
         return false;
@@ -81,7 +82,9 @@ final class PlainBlockFitter {
     try {
       String[] fitted = fitter.fit(first);
       List<RowFitter.Source> sources = fitter.sources();
-      return IntStream.range(0, fitted.length).mapToObj(at -> writer(sources.get(at), first, fitted[at])).toList();
+      return IntStream.range(0, fitted.length)
+          .mapToObj(at -> writer(sources.get(at), first, fitted[at]))
+          .toList();
     } catch (SqlException | IllegalArgumentException _) {
       return List.of();
     }
@@ -97,7 +100,7 @@ final class PlainBlockFitter {
     }
     Predicate<CsvBlock.Line> isPlain = testOf(column, value, first);
     return line -> {
-      out.put( line.bytes(), line.start(value), line.end(value) - line.start(value));
+      out.put(line.bytes(), line.start(value), line.end(value) - line.start(value));
       return line.isNull(value) ? !column.notNull() : isPlain.test(line);
     };
   }
@@ -121,7 +124,9 @@ final class PlainBlockFitter {
     PlainPointReader points = PlainPointReader.ofGeometry(heading, hints, first).orElse(null);
     byte[] header = PlainPointReader.headerOf(fitted).orElse(null);
     Geometry given = first.shape().get();
-    if (points == null || header == null || ShapeColumns.parse(fitted, 0).getSRID() != given.getSRID()) {
+    if (points == null
+        || header == null
+        || ShapeColumns.parse(fitted, 0).getSRID() != given.getSRID()) {
       return _ -> false;
     }
     boolean inDegrees = column.type() == Type.GEOGRAPHY || given.getSRID() == Geometries.WGS_84;
@@ -131,7 +136,7 @@ final class PlainBlockFitter {
       } else if (!points.read(line) || (inDegrees && !points.isOnGlobe())) {
         return false;
       }
-      out.put( header);
+      out.put(header);
       points.appendCoordinates(line, out);
       return true;
     };

@@ -1,10 +1,8 @@
 package org.geoquilt.client.load;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.geoquilt.client.read.CsvBlock;
@@ -40,7 +38,8 @@ final class PlainPointReader {
   }
 
   /** For the file's geometry. */
-  static Optional<PlainPointReader> ofGeometry(Heading heading, InputOptions hints, InputRow first) {
+  static Optional<PlainPointReader> ofGeometry(
+      Heading heading, InputOptions hints, InputRow first) {
     int value = heading.fields().size();
     return switch (heading.geometryFields().size()) {
       case 1 -> ofHexField(value, first);
@@ -96,9 +95,9 @@ final class PlainPointReader {
   /** Appends the coordinates that were last read from this line, as hexadecimal EWKB has them. */
   void appendCoordinates(CsvBlock.Line line, ByteBuffer out) {
     if (header != null) {
-      out.put( line.bytes(), line.start(value) + header.length, HexPoints.COORDINATE_DIGITS);
+      out.put(line.bytes(), line.start(value) + header.length, HexPoints.COORDINATE_DIGITS);
     } else {
-      out.put( (digits(x) + digits(y)).getBytes(US_ASCII));
+      out.put((digits(x) + digits(y)).getBytes(US_ASCII));
     }
   }
 

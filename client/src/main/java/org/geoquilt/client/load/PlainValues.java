@@ -1,6 +1,5 @@
 package org.geoquilt.client.load;
 
-import org.geoquilt.data.format.copy.ByteSearch;
 import java.math.BigDecimal;
 import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.CsvLayout;
@@ -8,6 +7,7 @@ import org.geoquilt.client.read.DecimalMark;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.TypeInference;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.copy.ByteSearch;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
@@ -58,7 +58,8 @@ record PlainValues(boolean pointIsDecimal) {
   /** Whether a plain number is kept exactly by a numeric column's precision and scale. */
   static boolean fitsPrecision(TypeModifiers modifiers, CsvBlock.Line line, int value) {
     try {
-      Object number = TextFormat.parse(Type.NUMERIC, line.bytes(), line.start(value), line.end(value));
+      Object number =
+          TextFormat.parse(Type.NUMERIC, line.bytes(), line.start(value), line.end(value));
       return ((BigDecimal) number).compareTo((BigDecimal) modifiers.coerce(number)) == 0;
     } catch (SqlException _) {
       return false;
@@ -75,7 +76,9 @@ record PlainValues(boolean pointIsDecimal) {
     if (point == to) {
       return 0;
     }
-    return text[point] == '.' && point + 1 < to && skipDigits(text, point + 1, to) == to ? to - point - 1 : -1;
+    return text[point] == '.' && point + 1 < to && skipDigits(text, point + 1, to) == to
+        ? to - point - 1
+        : -1;
   }
 
   private static int skipDigits(byte[] text, int from, int to) {
@@ -97,7 +100,10 @@ record PlainValues(boolean pointIsDecimal) {
   }
 
   private static boolean isFraction(byte[] text, int point, int to) {
-    return text[point] == '.' && point + 1 < to && to - point - 1 <= MICROSECOND_DIGITS && skipDigits(text, point + 1, to) == to;
+    return text[point] == '.'
+        && point + 1 < to
+        && to - point - 1 <= MICROSECOND_DIGITS
+        && skipDigits(text, point + 1, to) == to;
   }
 
   /** A zero in the layout stands for any digit. */

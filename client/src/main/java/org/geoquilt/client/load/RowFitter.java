@@ -109,15 +109,21 @@ final class RowFitter {
    */
   record Source(Column column, int value, boolean isGeometry) {}
 
-  /** Returns one for each filled column. It throws if a field has no column, and so must be blank. */
+  /**
+   * Returns one for each filled column. It throws if a field has no column, and so must be blank.
+   */
   List<Source> sources() {
     if (Arrays.stream(targets, 0, heading.fields().size()).anyMatch(at -> at < 0)) {
       throw new IllegalArgumentException("a field has no name in the header");
     }
-    return filled.stream().map(at -> new Source(columns.get(at), sources[at], Ints.contains(shaped, at))).toList();
+    return filled.stream()
+        .map(at -> new Source(columns.get(at), sources[at], Ints.contains(shaped, at)))
+        .toList();
   }
 
-  Heading latestHeading() { return heading; }
+  Heading latestHeading() {
+    return heading;
+  }
 
   /** The columns that {@link #fit} fills: all but a serial one that the latest heading lacks. */
   List<Column> filled() {

@@ -1,15 +1,13 @@
 package org.geoquilt.client.load;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.Optional;
-import org.geoquilt.client.read.CsvBlock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.function.Function;
+import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
@@ -59,15 +57,19 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
       }
 
       @Override
-      public Function<List<InputRow>, Fitted> task() { return rows -> fit(fitter, rows); }
+      public Function<List<InputRow>, Fitted> task() {
+        return rows -> fit(fitter, rows);
+      }
 
- @Override
- public Function<CsvBlock, Optional<Fitted>> plainTask() {
-   return block -> {
-     PlainBlockFitter plain = new PlainBlockFitter(fitter, file.hints());
-     return plain.fit(block) ? Optional.of(new Fitted(plain.rows(), plain.lines(), List.of(), null)) : Optional.empty();
-   };
- }
+      @Override
+      public Function<CsvBlock, Optional<Fitted>> plainTask() {
+        return block -> {
+          PlainBlockFitter plain = new PlainBlockFitter(fitter, file.hints());
+          return plain.fit(block)
+              ? Optional.of(new Fitted(plain.rows(), plain.lines(), List.of(), null))
+              : Optional.empty();
+        };
+      }
 
       @Override
       public void accept(Fitted fitted) {

@@ -1,18 +1,17 @@
 package org.geoquilt.client.load;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.Optional;
-import org.geoquilt.client.read.CsvBlock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
@@ -167,22 +166,33 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   public Function<CsvBlock, Optional<Findings>> plainTask() {
     List<ColumnGuess> known = ofFields.stream().map(ColumnGuess::forLaterRows).toList();
     var general = task();
-    return block -> block.firstRowIfPlain().flatMap(first -> confirm(block, first, general.apply(List.of(first)), known));
+    return block ->
+        block
+            .firstRowIfPlain()
+            .flatMap(first -> confirm(block, first, general.apply(List.of(first)), known));
   }
 
-  private Optional<Findings> confirm(CsvBlock block, InputRow first, Findings ofFirst, List<ColumnGuess> known) {
-    Optional<PlainPointReader> points = ofFirst.shapes.isEmpty() ? Optional.empty() : PlainPointReader.ofGeometry(heading, file.hints(), first);
+  private Optional<Findings> confirm(
+      CsvBlock block, InputRow first, Findings ofFirst, List<ColumnGuess> known) {
+    Optional<PlainPointReader> points =
+        ofFirst.shapes.isEmpty()
+            ? Optional.empty()
+            : PlainPointReader.ofGeometry(heading, file.hints(), first);
     PlainValues values = PlainValues.of(heading.csv(), file.hints());
     int[] lines = {0};
-    Predicate<CsvBlock.Line> showsNothingNew = line -> {
-      lines[0]++;
-      for (int at = 0; at < known.size(); at++) {
-        if (!known.get(at).covers(values, line, at)) { return false; }
-      }
-      return points.isEmpty() || points.get().isNull(line) || points.get().read(line);
-    };
+    Predicate<CsvBlock.Line> showsNothingNew =
+        line -> {
+          lines[0]++;
+          for (int at = 0; at < known.size(); at++) {
+            if (!known.get(at).covers(values, line, at)) {
+              return false;
+            }
+          }
+          return points.isEmpty() || points.get().isNull(line) || points.get().read(line);
+        };
     return points.isPresent() == heading.located() && block.allLinesMatch(showsNothingNew)
-        ? Optional.of(new Findings(lines[0], ofFirst.ofFields, ofFirst.shapes)) : Optional.empty();
+        ? Optional.of(new Findings(lines[0], ofFirst.ofFields, ofFirst.shapes))
+        : Optional.empty();
   }
 
   private void examine(InputRow row, Findings findings) {

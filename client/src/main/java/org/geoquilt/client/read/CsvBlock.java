@@ -1,13 +1,13 @@
 package org.geoquilt.client.read;
 
-import java.util.Arrays;
-import org.geoquilt.data.format.copy.ByteSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.geoquilt.data.format.copy.ByteSearch;
 
 /** Whole records of a CSV file that are yet to be parsed, by any one thread. */
 public final class CsvBlock {
@@ -29,9 +29,11 @@ public final class CsvBlock {
       return bytes;
     }
 
-    public int length() { return starts[starts.length - 1] - starts[0]; }
+    public int length() {
+      return starts[starts.length - 1] - starts[0];
+    }
 
-public int start(int value) {
+    public int start(int value) {
       return starts[fieldOfValue[value]];
     }
 
@@ -47,7 +49,9 @@ public int start(int value) {
     private int split(int from, byte separator) {
       starts[0] = from;
       for (int field = 1; field < starts.length; field++) {
-        int end = ByteSearch.indexOfAny(bytes, starts[field - 1], bytes.length, separator, (byte) '\r', (byte) '\n');
+        int end =
+            ByteSearch.indexOfAny(
+                bytes, starts[field - 1], bytes.length, separator, (byte) '\r', (byte) '\n');
         if ((bytes[end] == separator) == (field == starts.length - 1)) {
           return -1;
         }
@@ -60,7 +64,8 @@ public int start(int value) {
     /** Whether it is sure to be neither a blank line nor the header again. */
     private boolean isData(byte[] firstName) {
       int at = starts[0];
-      while (at < starts[starts.length - 1] && (bytes[at] < 0 || !Character.isLetterOrDigit(bytes[at]))) {
+      while (at < starts[starts.length - 1]
+          && (bytes[at] < 0 || !Character.isLetterOrDigit(bytes[at]))) {
         at++;
       }
       return at < starts[starts.length - 1]
@@ -74,7 +79,8 @@ public int start(int value) {
   private final Function<String, List<InputRow>> parser;
 
   /** The parser reads the text, or its first lines. */
-  CsvBlock(String text, CsvLayout layout, ShapeColumns shape, Function<String, List<InputRow>> parser) {
+  CsvBlock(
+      String text, CsvLayout layout, ShapeColumns shape, Function<String, List<InputRow>> parser) {
     this.text = text;
     this.layout = layout;
     this.shape = shape;

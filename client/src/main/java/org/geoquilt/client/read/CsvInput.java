@@ -1,11 +1,5 @@
 package org.geoquilt.client.read;
 
-import java.io.UncheckedIOException;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.Objects;
-import java.util.Optional;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
@@ -22,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
@@ -29,7 +24,12 @@ import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -39,7 +39,7 @@ import org.locationtech.jts.geom.Geometry;
 final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
- private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d{1,18}");
+  private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d{1,18}");
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   /** Stands for a quoted empty field. No decoded text has half of a surrogate pair. */
@@ -50,9 +50,13 @@ final class CsvInput {
 
   /** These two are set once the header has been read. */
   private List<String> names;
+
   private ShapeColumns shape;
 
-  private CsvInput(CsvLayout layout, InputOptions hints) { this.layout = layout; this.hints = hints; }
+  private CsvInput(CsvLayout layout, InputOptions hints) {
+    this.layout = layout;
+    this.hints = hints;
+  }
 
   /** The dialect is null unless something outside the file declares it. */
   static void read(
@@ -65,13 +69,17 @@ final class CsvInput {
   }
 
   /** The first piece and the last are parsed on this thread. A small file is all one piece. */
-  private void readPieces(CsvSplitter pieces, LastCharacter source, RowVisitor visitor) throws IOException {
+  private void readPieces(CsvSplitter pieces, LastCharacter source, RowVisitor visitor)
+      throws IOException {
     Optional<String> piece = pieces.next(1 + ShapeColumns.SAMPLED_ROWS);
-    piece.ifPresent(first -> parse(Reader.of(first), 0, () -> true, visitor::heading, visitor::row));
+    piece.ifPresent(
+        first -> parse(Reader.of(first), 0, () -> true, visitor::heading, visitor::row));
     while (piece.isPresent()) {
       long linesBefore = pieces.lines();
       piece = pieces.next(1);
-      piece.map(text -> new CsvBlock(text, layout, shape, lines -> rowsOf(lines, linesBefore))).ifPresent(visitor::block);
+      piece
+          .map(text -> new CsvBlock(text, layout, shape, lines -> rowsOf(lines, linesBefore)))
+          .ifPresent(visitor::block);
     }
     parse(pieces.rest(), pieces.lines(), source::endsLine, visitor::heading, visitor::row);
   }
@@ -83,9 +91,15 @@ final class CsvInput {
     return rows;
   }
 
-  private void parse(Reader piece, long linesBefore, BooleanSupplier endsLine, Consumer<Heading> headings, Consumer<InputRow> rows) {
+  private void parse(
+      Reader piece,
+      long linesBefore,
+      BooleanSupplier endsLine,
+      Consumer<Heading> headings,
+      Consumer<InputRow> rows) {
     try (CsvReader<CsvRecord> reader = open(piece, layout)) {
-      Iterator<CsvRecord> records = linesBefore == 0 ? readHeader(reader, headings) : reader.iterator();
+      Iterator<CsvRecord> records =
+          linesBefore == 0 ? readHeader(reader, headings) : reader.iterator();
       while (records.hasNext()) {
         CsvRecord record = records.next();
         // Under a header of one name, a blank line is a NULL.
@@ -98,8 +112,11 @@ final class CsvInput {
         }
       }
     } catch (CsvParseException e) {
-      String reason = LINE_NUMBER.matcher(Objects.toString(Throwables.getRootCause(e).getMessage(), "it ends too soon"))
-          .replaceAll(number -> Long.toString(linesBefore + Long.parseLong(number.group())));
+      String reason =
+          LINE_NUMBER
+              .matcher(
+                  Objects.toString(Throwables.getRootCause(e).getMessage(), "it ends too soon"))
+              .replaceAll(number -> Long.toString(linesBefore + Long.parseLong(number.group())));
       throw new UncheckedIOException(new IOException(reason, e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -115,9 +132,11 @@ final class CsvInput {
     }
     names = List.copyOf(fields(all.next()));
     shape = ShapeColumns.byName(names, hints);
-    List<CsvRecord> first = ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
+    List<CsvRecord> first =
+        ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
     shape = shape.orByContent(first.stream().map(CsvInput::fields).toList());
-    headings.accept(shape.heading(names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), layout));
+    headings.accept(
+        shape.heading(names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), layout));
     return Iterators.concat(first.iterator(), all);
   }
 
@@ -237,7 +256,7 @@ final class CsvInput {
   }
 
   private InputRow row(CsvRecord record, long linesBefore) {
- String place = "line " + (linesBefore + record.getStartingLineNumber());
+    String place = "line " + (linesBefore + record.getStartingLineNumber());
     Supplier<String> original = () -> String.join("\t", fields(record));
     boolean isHeader =
         names.size() > 1

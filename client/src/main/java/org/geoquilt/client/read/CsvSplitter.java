@@ -44,7 +44,9 @@ final class CsvSplitter {
     int linesOfRecords = 0;
     boolean quoted = false;
     int quote = window.indexOf(layout.quote());
-    for (int at = window.indexOf('\n'), line = 1; at >= 0; at = window.indexOf('\n', at + 1), line++) {
+    for (int at = window.indexOf('\n'), line = 1;
+        at >= 0;
+        at = window.indexOf('\n', at + 1), line++) {
       for (; quote >= 0 && quote < at; quote = window.indexOf(layout.quote(), quote + 1)) {
         if (!isBoundary(window, quoted ? quote + 1 : quote - 1)) {
           return Optional.empty();

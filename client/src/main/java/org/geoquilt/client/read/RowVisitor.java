@@ -6,6 +6,8 @@ public interface RowVisitor {
 
   void row(InputRow row);
 
-/** Takes the next rows before they are parsed, which a visitor may leave to another thread. */
- default void block(CsvBlock block) { block.rows().forEach(this::row); }
+  /** Takes the next rows before they are parsed, which a visitor may leave to another thread. */
+  default void block(CsvBlock block) {
+    block.rows().forEach(this::row);
+  }
 }

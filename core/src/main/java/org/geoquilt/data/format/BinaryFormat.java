@@ -1,9 +1,9 @@
 package org.geoquilt.data.format;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -35,9 +35,9 @@ public final class BinaryFormat {
   private static final BigInteger GROUP = BigInteger.valueOf(10_000);
 
   private static final int GROUP_SIZE = 10_000;
- private static final int DIGITS_THAT_PAD_TO_A_LONG = 15;
+  private static final int DIGITS_THAT_PAD_TO_A_LONG = 15;
 
-private BinaryFormat() {}
+  private BinaryFormat() {}
 
   /** Reads the bytes from {@code from} up to, and without, {@code to}: all of them. */
   public static Object read(Type type, byte[] bytes, int from, int to) {

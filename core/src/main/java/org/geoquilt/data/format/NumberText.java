@@ -22,7 +22,7 @@ final class NumberText {
 
   private static final int DIGITS_OF_ANY_LONG = 18;
 
-private NumberText() {}
+  private NumberText() {}
 
   static long parseInteger(Type type, byte[] text, int from, int to) {
     int at = Ascii.skipSpace(text, from, to);

@@ -1,6 +1,5 @@
 package org.geoquilt.data.format;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.DateTimeException;
@@ -10,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.type.SessionZone;
@@ -37,10 +37,10 @@ final class TimeText {
   private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
 
   private static final int NO_OFFSET = Integer.MIN_VALUE;
- private static final int MAX_OFFSET_HOURS = 15;
- private static final int MICROSECOND_DIGITS = 6;
+  private static final int MAX_OFFSET_HOURS = 15;
+  private static final int MICROSECOND_DIGITS = 6;
 
-private TimeText() {}
+  private TimeText() {}
 
   static long parse(Type type, byte[] text, int from, int to) {
     try {
@@ -51,7 +51,10 @@ private TimeText() {}
       if (plain != Long.MIN_VALUE) {
         return switch (type) {
           case DATE -> Math.floorDiv(plain, Times.MICROS_PER_DAY);
-          case TIMESTAMPTZ -> offsetHours == NO_OFFSET ? SessionZone.instant(plain) : plain - TimeUnit.HOURS.toMicros(offsetHours);
+          case TIMESTAMPTZ ->
+              offsetHours == NO_OFFSET
+                  ? SessionZone.instant(plain)
+                  : plain - TimeUnit.HOURS.toMicros(offsetHours);
           default -> plain;
         };
       }
@@ -115,14 +118,17 @@ private TimeText() {}
     }
     int fraction = digits(text, to - decimals, decimals);
     long whole = fraction < 0 ? Long.MIN_VALUE : parseWholeSeconds(text, from, true);
-    return whole == Long.MIN_VALUE ? whole : whole + fraction * Math.powExact(10L, MICROSECOND_DIGITS - decimals);
+    return whole == Long.MIN_VALUE
+        ? whole
+        : whole + fraction * Math.powExact(10L, MICROSECOND_DIGITS - decimals);
   }
 
   private static long parseWholeSeconds(byte[] text, int at, boolean hasTime) {
     int year = digits(text, at, 4);
     int month = text[at + 4] == '-' ? digits(text, at + 5, 2) : -1;
     int day = text[at + 7] == '-' ? digits(text, at + 8, 2) : -1;
-    int hour = !hasTime ? 0 : text[at + 10] == ' ' || text[at + 10] == 'T' ? digits(text, at + 11, 2) : -1;
+    int hour =
+        !hasTime ? 0 : text[at + 10] == ' ' || text[at + 10] == 'T' ? digits(text, at + 11, 2) : -1;
     int minute = !hasTime ? 0 : text[at + 13] == ':' ? digits(text, at + 14, 2) : -1;
     int second = !hasTime ? 0 : text[at + 16] == ':' ? digits(text, at + 17, 2) : -1;
     if (year < 1 || (month | day | hour | minute | second) < 0 || hour > 23 || second > 59) {

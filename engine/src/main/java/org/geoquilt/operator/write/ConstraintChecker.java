@@ -1,11 +1,10 @@
 package org.geoquilt.operator.write;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.geoquilt.runtime.SpareCores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.data.format.copy.StoredValueCheck;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -17,6 +16,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.plan.RowConstraints;
+import org.geoquilt.runtime.SpareCores;
 import org.locationtech.jts.geom.Geometry;
 
 /** Completes a table's new rows, and refuses those that it cannot take. For one thread. */
@@ -61,14 +61,23 @@ public final class ConstraintChecker {
    * Counts the geometries that have an invalid polygon. A geography's edges are geodesics, about
    * which the planar test says nothing.
    */
-  public long countInvalidShapes(Batch rows) { AtomicLong count = new AtomicLong();
+  public long countInvalidShapes(Batch rows) {
+    AtomicLong count = new AtomicLong();
     for (int column = 0; column < constraints.columns().size(); column++) {
       if (constraints.columns().get(column).type() == Type.GEOMETRY
           && PointColumn.of(rows.column(column)) == null) {
         Vector values = rows.column(column).flat();
-        SpareCores.forEach(rows.size(), row -> {
- if (values.get(row) instanceof Geometry shape && StoredValueCheck.hasInvalidPolygon(shape)) { count.incrementAndGet(); } }); } }
- return count.get();
+        SpareCores.forEach(
+            rows.size(),
+            row -> {
+              if (values.get(row) instanceof Geometry shape
+                  && StoredValueCheck.hasInvalidPolygon(shape)) {
+                count.incrementAndGet();
+              }
+            });
+      }
+    }
+    return count.get();
   }
 
   /** Fails unless each value of the column passes {@link StoredValueCheck}. */

@@ -1,8 +1,8 @@
 package org.geoquilt.storage.format;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -16,7 +16,7 @@ import java.util.function.IntToLongFunction;
 public record BlobPacking(
     long offset, int entries, boolean dictionary, NumberPacking starts, NumberPacking ids) {
   private static final NumberPacking UNUSED = new NumberPacking(0, 0, 0);
- private static final int MAX_CHUNK_BYTES = 1 << 19;
+  private static final int MAX_CHUNK_BYTES = 1 << 19;
 
   public static BlobPacking blank(int count) {
     return new BlobPacking(0, count, false, UNUSED, UNUSED);
@@ -78,8 +78,10 @@ public record BlobPacking(
     return withStarts(out, offset, count, starts);
   }
 
-  private static BlobPacking withStarts(BlockOutput out, long offset, int count, IntToLongFunction starts) throws IOException {
-    NumberPacking  ofEntries = NumberPacking.write(out, count + 1, 0, out.position() - offset, starts);
+  private static BlobPacking withStarts(
+      BlockOutput out, long offset, int count, IntToLongFunction starts) throws IOException {
+    NumberPacking ofEntries =
+        NumberPacking.write(out, count + 1, 0, out.position() - offset, starts);
     return new BlobPacking(offset, count, false, ofEntries, UNUSED);
   }
 

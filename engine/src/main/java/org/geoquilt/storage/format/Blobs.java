@@ -1,7 +1,7 @@
 package org.geoquilt.storage.format;
 
-import java.lang.foreign.ValueLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 
 /** A string of bytes for each row. */
 public interface Blobs {

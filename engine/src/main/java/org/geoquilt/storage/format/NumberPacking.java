@@ -57,8 +57,10 @@ public record NumberPacking(long offset, long least, long greatest) {
   /** Turns the first values into words, in place, and returns the number of words. */
   private int pack(long[] values, int count) {
     int bits = bits();
-    if (bits == Long.SIZE) { return count; }
-long base = base();
+    if (bits == Long.SIZE) {
+      return count;
+    }
+    long base = base();
     int words = 0;
     for (int row = 0; row < count; words++) {
       long word = 0;

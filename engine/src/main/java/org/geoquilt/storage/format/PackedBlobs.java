@@ -51,7 +51,9 @@ final class PackedBlobs implements Blobs {
 
   @Override
   public byte[] concatenate(int from, int to, int length) {
-    return ids != null ? Blobs.super.concatenate(from, to, length) : blocks.bytes(start(from), end(to - 1, start(from)));
+    return ids != null
+        ? Blobs.super.concatenate(from, to, length)
+        : blocks.bytes(start(from), end(to - 1, start(from)));
   }
 
   /** A row's bytes, as an array of the caller's own. */

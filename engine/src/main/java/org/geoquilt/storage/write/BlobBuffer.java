@@ -1,7 +1,7 @@
 package org.geoquilt.storage.write;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
@@ -15,10 +15,12 @@ import org.geoquilt.storage.format.Numbers;
 
 /**
  * Strings of bytes that are being collected on the heap. Rows that were not set are empty. Texts
- * are dictionary encoded while few of them differ. Short strings lie end to end in pages, so that they are no objects.
+ * are dictionary encoded while few of them differ. Short strings lie end to end in pages, so that
+ * they are no objects.
  */
 final class BlobBuffer implements Blobs {
   static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);
+
   /** A place in a page, and the length of a short string, each fit in so many bits. */
   private static final int PAGE_BITS = 16;
 
@@ -29,7 +31,6 @@ final class BlobBuffer implements Blobs {
 
   /** This length stands for that of the whole page. */
   private static final int WHOLE_PAGE = PAGE_MASK;
-
 
   private static final int BYTES_PER_TEXT = 80;
   private static final int MOST_TEXTS = 4096;
@@ -144,7 +145,9 @@ final class BlobBuffer implements Blobs {
   @Override
   public MemorySegment get(int row) {
     long entry = entries.getLong(entryOf(row));
-    return entry == 0 ? EMPTY : MemorySegment.ofArray(pageOf(entry)).asSlice(startOf(entry), lengthOf(entry));
+    return entry == 0
+        ? EMPTY
+        : MemorySegment.ofArray(pageOf(entry)).asSlice(startOf(entry), lengthOf(entry));
   }
 
   @Override

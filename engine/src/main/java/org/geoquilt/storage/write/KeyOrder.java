@@ -1,8 +1,8 @@
 package org.geoquilt.storage.write;
 
-import org.geoquilt.data.vector.RowNumbers;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.geoquilt.data.vector.RowNumbers;
 
 /**
  * Sorts rows by key, and then by id. Each row's number is packed under the leading bits of its key,

@@ -1,6 +1,5 @@
 package org.geoquilt.storage.write;
 
-import org.geoquilt.runtime.SpareCores;
 import com.google.common.base.Throwables;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -21,6 +20,7 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.runtime.SpareCores;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
@@ -98,7 +98,8 @@ public final class PartSorter implements AutoCloseable {
     Geometry[] shapes = new Geometry[rowIds.length];
     Arrays.setAll(shapes, row -> geometries == null ? null : (Geometry) geometries.get(row));
     Presence[] presences = new Presence[rowIds.length];
-    SpareCores.forEach(rowIds.length, row -> presences[row] = presence(shapes[row], rowIds[row], onGlobe));
+    SpareCores.forEach(
+        rowIds.length, row -> presences[row] = presence(shapes[row], rowIds[row], onGlobe));
     for (int row = 0; row < rowIds.length; row++) {
       buffer.addRow(rowIds[row], presences[row], shapes[row]);
       facts.add(shapes[row], presences[row]);

@@ -1,8 +1,5 @@
 package org.geoquilt.storage.write;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import org.geoquilt.data.type.Geometries;
 import static org.geoquilt.storage.format.Blocks.LONG;
 import static org.geoquilt.storage.format.SegmentFields.FORM;
 import static org.geoquilt.storage.format.SegmentFields.FRAGMENTS;
@@ -15,20 +12,21 @@ import static org.geoquilt.storage.format.SegmentFields.ROW_ID;
 import static org.geoquilt.storage.format.SegmentFields.SHAPE;
 import static org.geoquilt.storage.format.SegmentFields.SRID;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.EdgeChains;
@@ -152,7 +150,7 @@ final class RowBuffer {
     byte[] ewkb = Ewkb.write(Geometries.point(0, 0, points.srid()));
     ByteBuffer coordinates = ByteBuffer.wrap(ewkb).order(ByteOrder.LITTLE_ENDIAN);
     int count = points.x().length;
- numbers[SegmentFields.nulls(column)].addRepeated(0, count);
+    numbers[SegmentFields.nulls(column)].addRepeated(0, count);
     for (int row = 0; row < count; row++) {
       coordinates.putDouble(ewkb.length - 2 * Double.BYTES, points.x()[row]);
       coordinates.putDouble(ewkb.length - Double.BYTES, points.y()[row]);

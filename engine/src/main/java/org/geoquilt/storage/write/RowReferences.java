@@ -1,11 +1,11 @@
 package org.geoquilt.storage.write;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.geoquilt.storage.format.Blobs;
 import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.SegmentFields;
@@ -68,7 +68,9 @@ record RowReferences(
    * source is read in one piece unless that would be wasteful.
    */
   private static void resolve(Numbers[] bySource, long[] entries, int from, int to) {
-    if (from == to) { return; }
+    if (from == to) {
+      return;
+    }
     Spans spans = Spans.of(bySource.length, entries, from, to);
     int[] firsts = spans.firsts;
     int[] ends = spans.ends;
@@ -126,7 +128,9 @@ record RowReferences(
     }
 
     long rows() {
-      return IntStream.range(0, ends.length).mapToLong(source -> ends[source] - firsts[source]).sum();
+      return IntStream.range(0, ends.length)
+          .mapToLong(source -> ends[source] - firsts[source])
+          .sum();
     }
   }
 
@@ -140,7 +144,8 @@ record RowReferences(
       if (first < end) {
         lengths[source] = new long[end - first];
         bySource[source].copyLengths(first, end, lengths[source], 0);
-        pieces[source] = bySource[source].concatenate(first, end, (int) Arrays.stream(lengths[source]).sum());
+        pieces[source] =
+            bySource[source].concatenate(first, end, (int) Arrays.stream(lengths[source]).sum());
       }
     }
     byte[] bytes = new byte[length];
@@ -159,10 +164,14 @@ record RowReferences(
   private static Numbers lengthsOf(Blobs values) {
     return new Numbers() {
       @Override
-      public long least() { return 0; }
+      public long least() {
+        return 0;
+      }
 
       @Override
-      public long greatest() { return Integer.MAX_VALUE; }
+      public long greatest() {
+        return Integer.MAX_VALUE;
+      }
 
       @Override
       public long get(int row) {
@@ -173,7 +182,9 @@ record RowReferences(
 
       @Override
       public void copy(int from, int to, long[] lengths, int at) {
-        if (from < to) { values.copyLengths(from, to, lengths, at); }
+        if (from < to) {
+          values.copyLengths(from, to, lengths, at);
+        }
       }
     };
   }
@@ -200,8 +211,9 @@ record RowReferences(
 
   Blobs blob(int field) {
     Blobs[] bySource = sources.stream().map(each -> each.blob(field)).toArray(Blobs[]::new);
-    Numbers lengths = selected(Arrays.stream(bySource).map(RowReferences::lengthsOf).toArray(Numbers[]::new));
-return new Blobs() {
+    Numbers lengths =
+        selected(Arrays.stream(bySource).map(RowReferences::lengthsOf).toArray(Numbers[]::new));
+    return new Blobs() {
       @Override
       public boolean isBlank() {
         return Arrays.stream(bySource).allMatch(Blobs::isBlank);
@@ -217,7 +229,9 @@ return new Blobs() {
         long[] entries = new long[to - from];
         order.entries.copy(from, to, entries, 0);
         Spans spans = Spans.of(bySource.length, entries, 0, entries.length);
-        return spans.rows() == entries.length ? interleave(bySource, spans, entries, length) : Blobs.super.concatenate(from, to, length);
+        return spans.rows() == entries.length
+            ? interleave(bySource, spans, entries, length)
+            : Blobs.super.concatenate(from, to, length);
       }
 
       @Override

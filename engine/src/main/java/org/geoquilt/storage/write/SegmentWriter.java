@@ -93,7 +93,9 @@ final class SegmentWriter {
   /** A giant is whole only where its home is covered. */
   private BlobPacking writeShapes(Blobs shapes) throws IOException {
     Numbers forms = selection.number(FORM);
- if (forms.greatest() < SpatialForm.GIANT.code()) { return BlobPacking.write(out, rows, shapes); }
+    if (forms.greatest() < SpatialForm.GIANT.code()) {
+      return BlobPacking.write(out, rows, shapes);
+    }
     Numbers keys = selection.number(HOME_KEY);
     return BlobPacking.write(
         out,

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
 import java.io.ByteArrayOutputStream;
@@ -12,11 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.storage.layer.ChangeLog;
 
@@ -33,7 +32,7 @@ final class EpochTransport implements Transport {
 
   private static final int WORKERS_WORTH_ALL_CORES = 48;
 
-private final RpcClient client;
+  private final RpcClient client;
 
   /** For each worker, the bytes of the open calls of this epoch and earlier ones. */
   private final Map<String, Long> openBytes;
@@ -42,9 +41,8 @@ private final RpcClient client;
   private final Map<String, List<ReplicaRequest>> unsent = new LinkedHashMap<>();
   private final BlockingQueue<List<ReplicaRequest.Report>> reports = new LinkedBlockingQueue<>();
 
-  private final Map<ReplicaRequest.Segment, SegmentProtocol.Chunk> segments = new ConcurrentHashMap<>();
-
-  
+  private final Map<ReplicaRequest.Segment, SegmentProtocol.Chunk> segments =
+      new ConcurrentHashMap<>();
 
   /** The map is shared by all of a committer's epochs, and must be thread-safe. */
   EpochTransport(RpcClient client, Map<String, Long> openBytes) {
@@ -61,7 +59,7 @@ private final RpcClient client;
   @Override
   public List<ReplicaRequest.Report> await(Duration limit) {
     cutSegments();
-unsent.forEach(this::send);
+    unsent.forEach(this::send);
     unsent.clear();
     List<List<ReplicaRequest.Report>> arrived = new ArrayList<>();
     Queues.drainUninterruptibly(reports, arrived, 1, limit);
@@ -74,7 +72,9 @@ unsent.forEach(this::send);
     if (unsent.size() >= WORKERS_WORTH_ALL_CORES) {
       Map<ReplicaRequest.Segment, ReplicaRequest.Ship> distinct = new HashMap<>();
       for (ReplicaRequest request : Iterables.concat(unsent.values())) {
-        if (request instanceof ReplicaRequest.Ship ship) { distinct.put(ship.segment(), ship); }
+        if (request instanceof ReplicaRequest.Ship ship) {
+          distinct.put(ship.segment(), ship);
+        }
       }
       List.copyOf(distinct.values()).parallelStream().forEach(this::segment);
     }

@@ -1,28 +1,15 @@
 package org.geoquilt.cluster.write;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Expressions;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.Join;
-import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.Values;
 
 /**
  * Group commit, as one load sees it: its {@link UnsortedRows} go to a committer, which writes them
@@ -74,8 +61,7 @@ final class GroupCommit {
 
   private void checkDeletions(Snapshot seen, Snapshot later, LoadQueries queries) {
     for (Table table : contested(seen, later)) {
-      long[] ids = SmallLoad.rowIds(rows().of(table.id(), true));
-      if (countRows(table, ids, later, queries) != ids.length) {
+      if (!RowSearch.findsAll(table, rows().of(table.id(), true), later, queries)) {
         throw rowConflict(table);
       }
     }
@@ -95,30 +81,6 @@ final class GroupCommit {
                     .isPresent())
         .filter(now -> !rows().of(now.id(), true).isEmpty())
         .toList();
-  }
-
-  private static long countRows(Table table, long[] ids, Snapshot snapshot, LoadQueries queries) {
-    List<Type> types = List.of(Type.BIGINT);
-    Plan stored = new Scan(table.id(), table.name(), List.of(Scan.ROW_ID), types, Expr.TRUE);
-    Expr id = PlanBuilder.lastColumn(stored);
-    LongSummaryStatistics span = Arrays.stream(ids).summaryStatistics();
-    Plan near =
-        PlanBuilder.filter(
-            stored,
-            List.of(
-                Expressions.call(">=", id, PlanBuilder.bigint(span.getMin())),
-                Expressions.call("<=", id, PlanBuilder.bigint(span.getMax()))));
-    Batch wanted =
-        Batch.ofRows(types, Arrays.stream(ids).mapToObj(each -> new Object[] {each}).toList());
-    Plan found =
-        new Join(
-            JoinKind.SEMI,
-            near,
-            new Values(types, wanted),
-            Expressions.call("=", id, PlanBuilder.columns(types, 1).getFirst()));
-    Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
-    String purpose = "search for conflicts in " + table.name();
-    return (Long) queries.firstRows(count, snapshot, purpose).orElseThrow().column(0).get(0);
   }
 
   private UnsortedRows rows() {

@@ -46,7 +46,7 @@ final class LoadCommitter {
   private static final int MAX_VALIDATIONS = 100;
 
   /** A load that is slower to commit than a stream of others would lose every race for the head. */
-  private static final int LOST_RACES = 30;
+  private static final int LOST_RACES = 5;
 
   /** After so many validations others must wait, or a feed would outdate every one of them. */
   private static final int VALIDATIONS_WITHOUT_PRIORITY = 2;

@@ -1,10 +1,11 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.tiling.Tile;
-import org.geoquilt.error.SqlException;
 import java.util.List;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.tiling.Tile;
+
 /** Words the error of a load that a tile's replicas could not take. */
 final class LoadRefusal {
   private LoadRefusal() {}
@@ -51,5 +52,4 @@ final class LoadRefusal {
         : " If their disks are gone for good, DROP or TRUNCATE %s, and commit that first."
             .formatted(String.join(", ", tables));
   }
-
 }

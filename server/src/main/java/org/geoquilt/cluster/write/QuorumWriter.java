@@ -1,19 +1,17 @@
 package org.geoquilt.cluster.write;
 
-import java.util.LinkedHashMap;
-import org.geoquilt.tiling.ReplicaSet;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +26,7 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.write.Spool;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -65,12 +64,12 @@ final class QuorumWriter {
   private final Transport transport;
   private final WritePatience patience;
   private final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
- private List<Member> allMembers = List.of();
+  private List<Member> allMembers = List.of();
   private Map<String, Member> members = Map.of();
   private Layout layout;
   private Map<String, KeyRanges> assigned;
   private List<ReplicaSet> replicaSets;
-private Proof proof = Proof.EVERY_TILE;
+  private Proof proof = Proof.EVERY_TILE;
   private long started;
 
   QuorumWriter(Catalog catalog, Transport transport) {
@@ -236,13 +235,15 @@ private Proof proof = Proof.EVERY_TILE;
     if (!current.equals(layout)) {
       layout = current;
       assigned = current.rangesByWorker();
- replicaSets = current.replicaSets();
+      replicaSets = current.replicaSets();
     }
     List<Member> all = catalog.members().all();
     if (!all.equals(allMembers)) {
       allMembers = all;
       members = new LinkedHashMap<>();
-      all.stream().filter(member -> member.role() == Member.Role.WORKER).forEach(member -> members.put(member.name(), member));
+      all.stream()
+          .filter(member -> member.role() == Member.Role.WORKER)
+          .forEach(member -> members.put(member.name(), member));
     }
   }
 
@@ -324,7 +325,11 @@ private Proof proof = Proof.EVERY_TILE;
               && replica.beginProbe(transport.nanoTime(), probeAgain)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }
-          for (StagedPart each : staged) { if (replica.isShipping(each.part().id())) { continue; } KeyRanges lacking =
+          for (StagedPart each : staged) {
+            if (replica.isShipping(each.part().id())) {
+              continue;
+            }
+            KeyRanges lacking =
                 keys.intersection(each.part().footprint()).minus(synced(worker, each));
             if (!lacking.isEmpty()
                 && replica.lostSpool(each).isEmpty()
@@ -396,7 +401,9 @@ private Proof proof = Proof.EVERY_TILE;
         heardOfTile |= awaited.isPresent() && awaited.get().replicas().contains(worker);
         due |= !done;
       }
-      due |= reports.isEmpty() || (awaited.isEmpty() ? !anyShipping() : heardOfTile && !isAnyQuorumShipping());
+      due |=
+          reports.isEmpty()
+              || (awaited.isEmpty() ? !anyShipping() : heardOfTile && !isAnyQuorumShipping());
     }
     return transport.hasProgressed() || shipped;
   }
@@ -408,7 +415,9 @@ private Proof proof = Proof.EVERY_TILE;
       for (String worker : set.replicas()) {
         shipping += stateOf(worker).isShipping() ? 1 : 0;
       }
-      if (shipping > 1) { return true; }
+      if (shipping > 1) {
+        return true;
+      }
     }
     return false;
   }
@@ -425,7 +434,7 @@ private Proof proof = Proof.EVERY_TILE;
             .filter(Objects::nonNull)
             .toList();
     boolean reached = tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
- return LoadRefusal.of(tile, failures, reached, latest);
+    return LoadRefusal.of(tile, failures, reached, latest);
   }
 
   private boolean isCurrent(String worker, Tile tile) {

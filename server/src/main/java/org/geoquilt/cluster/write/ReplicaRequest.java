@@ -24,12 +24,16 @@ sealed interface ReplicaRequest {
   record Ship(String worker, PartSorter sorter, KeyRanges ranges) implements Shipment {
     @Override
     public long part() {
-      return sorter.part(); }
+      return sorter.part();
+    }
 
- Segment segment() { return new Segment(part(), ranges); } }
+    Segment segment() {
+      return new Segment(part(), ranges);
+    }
+  }
 
- /** Names the bytes of a shipment. Mirrors hold the same keys, and so get the same segment. */
- record Segment(long part, KeyRanges ranges) {}
+  /** Names the bytes of a shipment. Mirrors hold the same keys, and so get the same segment. */
+  record Segment(long part, KeyRanges ranges) {}
 
   /** From these spools. */
   record Assemble(String worker, PartIdentity identity, KeyRanges ranges, List<Spool> spools)

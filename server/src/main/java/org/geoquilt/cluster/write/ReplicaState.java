@@ -72,9 +72,11 @@ final class ReplicaState {
     return !probed && failure == null;
   }
 
-  boolean isShipping(long part) { return shipping.contains(part); }
+  boolean isShipping(long part) {
+    return shipping.contains(part);
+  }
 
-boolean isShipping() {
+  boolean isShipping() {
     return !shipping.isEmpty();
   }
 

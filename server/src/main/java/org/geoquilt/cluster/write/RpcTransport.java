@@ -1,11 +1,10 @@
 package org.geoquilt.cluster.write;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -22,7 +22,6 @@ import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
@@ -31,7 +30,10 @@ import org.geoquilt.storage.store.Inventory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a load's requests as calls. A segment is merged once for all the mirrors that hold its keys, straight into their sockets. */
+/**
+ * Runs a load's requests as calls. A segment is merged once for all the mirrors that hold its keys,
+ * straight into their sockets.
+ */
 final class RpcTransport implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(RpcTransport.class);
 
@@ -42,13 +44,14 @@ final class RpcTransport implements Transport {
   private static final Duration RETRACT_LIMIT = Duration.ofMinutes(1);
 
   /** For how long one worker may hold up a merge that its mirrors share. */
- private static final Duration MIRROR_PATIENCE = Duration.ofMillis(500);
+  private static final Duration MIRROR_PATIENCE = Duration.ofMillis(500);
 
- private final RpcClient client;
+  private final RpcClient client;
 
- /** The shipments that were started since the last {@link #await}. */
- private final Map<ReplicaRequest.Segment, List<ReplicaRequest.Ship>> unsent = new LinkedHashMap<>();
- 
+  /** The shipments that were started since the last {@link #await}. */
+  private final Map<ReplicaRequest.Segment, List<ReplicaRequest.Ship>> unsent =
+      new LinkedHashMap<>();
+
   private final AtomicBoolean sent = new AtomicBoolean();
 
   /**
@@ -74,7 +77,8 @@ final class RpcTransport implements Transport {
   @Override
   public void start(ReplicaRequest request) {
     switch (request) {
-      case ReplicaRequest.Ship ship -> unsent.computeIfAbsent(ship.segment(), _ -> new ArrayList<>()).add(ship);
+      case ReplicaRequest.Ship ship ->
+          unsent.computeIfAbsent(ship.segment(), _ -> new ArrayList<>()).add(ship);
       case ReplicaRequest.Assemble order -> leaveToWorker(order, () -> assemble(order));
       case ReplicaRequest.Copy order -> leaveToWorker(order, () -> copy(order));
       case ReplicaRequest.Probe probe ->
@@ -132,7 +136,8 @@ final class RpcTransport implements Transport {
   }
 
   private void send(ReplicaRequest.Ship ship, MirrorFanOut<SegmentProtocol.Chunk>.Reader chunks) {
-    try (chunks; var call = client.open(ship.worker(), SegmentProtocol.RECEIVE)) {
+    try (chunks;
+        var call = client.open(ship.worker(), SegmentProtocol.RECEIVE)) {
       // This waits for the connection, so that no rows are merged for a worker that is down.
       call.send(new SegmentProtocol.Chunk(ship.part(), new byte[0]));
       for (var chunk = chunks.next(); chunk != null; chunk = chunks.next()) {
@@ -196,8 +201,8 @@ final class RpcTransport implements Transport {
   @Override
   public List<ReplicaRequest.Report> await(Duration limit) {
     unsent.values().forEach(mirrors -> shippers.execute(() -> merge(mirrors)));
- unsent.clear();
-List<ReplicaRequest.Report> arrived = new ArrayList<>();
+    unsent.clear();
+    List<ReplicaRequest.Report> arrived = new ArrayList<>();
     try {
       ReplicaRequest.Report first = reports.poll(limit.toNanos(), TimeUnit.NANOSECONDS);
       Optional.ofNullable(first).ifPresent(arrived::add);

@@ -32,9 +32,7 @@ final class WriteQuorum {
     // A set of replicas is mostly complete as a whole, and then none of its tiles is looked at.
     return layout.replicaSets(keys).stream()
         .filter(
-            set ->
-                !isMet(
-                    set.replicas(), needed, worker -> has.apply(worker).contains(set.keys())))
+            set -> !isMet(set.replicas(), needed, worker -> has.apply(worker).contains(set.keys())))
         .flatMap(set -> layout.touching(set.keys()).stream())
         .filter(
             tile ->

@@ -1,15 +1,17 @@
 package org.geoquilt.session.dml;
 
-import org.geoquilt.data.format.copy.CopyPipeline;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import org.geoquilt.data.format.copy.CopyPipeline;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.session.state.SessionMemory;
 
 /**
  * Memory accounting for a COPY's data, which the gateway keeps until it has a whole batch, however
- * slowly that comes. It counts the most that was ever kept at once, since the buffers do not shrink.
+ * slowly that comes. It counts the most that was ever kept at once, since the buffers do not
+ * shrink.
  */
 final class CountedInput extends FilterInputStream {
   private static final long STEP_BYTES = 1 << 18;
@@ -39,7 +41,9 @@ final class CountedInput extends FilterInputStream {
   }
 
   /** Takes the next batch of a source that reads this input. */
-  Batch nextOf(BatchSource batches) { Batch batch = batches.next(); kept = batches instanceof CopyPipeline pipeline ? pipeline.pendingBytes() : 0;
+  Batch nextOf(BatchSource batches) {
+    Batch batch = batches.next();
+    kept = batches instanceof CopyPipeline pipeline ? pipeline.pendingBytes() : 0;
     return batch;
   }
 

@@ -1,7 +1,5 @@
 package org.geoquilt.session.dml;
 
-import org.geoquilt.runtime.SpareCores;
-import org.geoquilt.data.format.copy.CopyPipeline;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,6 +20,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.runtime.SpareCores;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
@@ -108,7 +107,12 @@ public final class DmlStatements {
         reader.columnCount(),
         reader.isBinary(),
         data -> {
-          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) { return SpareCores.during(parsers -> { BatchSource batches = reader.read(input, parsers); return drain(() -> input.nextOf(batches), checkpoint, append); });
+          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
+            return SpareCores.during(
+                parsers -> {
+                  BatchSource batches = reader.read(input, parsers);
+                  return drain(() -> input.nextOf(batches), checkpoint, append);
+                });
           }
         });
   }

@@ -1,14 +1,15 @@
 package org.geoquilt.cluster.write;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class MirrorFanOutTest {
   private static final List<Integer> CHUNKS = IntStream.range(0, 500).boxed().toList();
@@ -54,6 +55,7 @@ class MirrorFanOutTest {
 
   private static CompletableFuture<List<Integer>> readAll(MirrorFanOut<Integer>.Reader reader) {
     return CompletableFuture.supplyAsync(
-        () -> Stream.generate(reader::next).takeWhile(Objects::nonNull).toList(), Thread::startVirtualThread);
+        () -> Stream.generate(reader::next).takeWhile(Objects::nonNull).toList(),
+        Thread::startVirtualThread);
   }
 }

@@ -1,31 +1,32 @@
 package org.geoquilt.client.load;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.geoquilt.client.read.RowVisitor;
-import org.geoquilt.client.read.Heading;
-import java.nio.file.Path;
-import org.geoquilt.client.RowCounter;
-import org.geoquilt.client.read.InputRow;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.client.read.InputFile;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
-import org.geoquilt.client.read.CsvBlock;
-import org.geoquilt.client.read.InputOptions;
-import org.junit.jupiter.api.io.TempDir;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.read.CsvBlock;
+import org.geoquilt.client.read.Heading;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.client.read.InputRow;
+import org.geoquilt.client.read.RowVisitor;
+import org.geoquilt.data.type.Column;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A large CSV file that is read in blocks gives what it gives when it is read row by row. */
 class CsvBlocksTest {
   private static final InputOptions OPTIONS = new InputOptions(null, null, null, null);
-  private static final List<String> NAMES = List.of("n", "amount", "day", "seen", "note", "lon", "lat");
+  private static final List<String> NAMES =
+      List.of("n", "amount", "day", "seen", "note", "lon", "lat");
   private static final int ROWS = 24_000;
 
   /** It lies in a block that is neither the first piece of its file nor the last. */
@@ -72,14 +73,17 @@ class CsvBlocksTest {
   void testOnlyHexPointsLikeTheFirstAreCopied() throws IOException {
     String point = "1,0101000020E6100000545D1B85FFA15EC0FCA71B28F0F03940\n";
     String projected = point.replace("E610", "110F");
-    InputFile file = write("hex.csv", "n,geom\n" + point.repeat(12_000) + projected + point.repeat(12_000));
+    InputFile file =
+        write("hex.csv", "n,geom\n" + point.repeat(12_000) + projected + point.repeat(12_000));
     assertThat(countPlainBlocks(file, columns(file))).isEqualTo(2);
   }
 
   private static String text(int field, String odd) {
     StringBuilder text = new StringBuilder(String.join(",", NAMES)).append("\r\n");
     for (int row = 0; row < ROWS; row++) {
-      String[] values = {row + "", "-" + row + ".25", "2026-04-17", "2026-04-17T10:00:01.5", "oak", "1." + row, "-3"};
+      String[] values = {
+        row + "", "-" + row + ".25", "2026-04-17", "2026-04-17T10:00:01.5", "oak", "1." + row, "-3"
+      };
       values[field] = row == ODD_ROW ? odd : values[field];
       text.append(String.join(",", values)).append("\r\n");
     }

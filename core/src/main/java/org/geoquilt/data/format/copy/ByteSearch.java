@@ -14,7 +14,8 @@ public final class ByteSearch {
   private ByteSearch() {}
 
   /** Returns the first position in [from, to) of one of three bytes, or else {@code to}. */
-  public static int indexOfAny(byte[] bytes, int from, int to, byte first, byte second, byte third) {
+  public static int indexOfAny(
+      byte[] bytes, int from, int to, byte first, byte second, byte third) {
     int at = from;
     for (; to - at >= Long.BYTES; at += Long.BYTES) {
       long word = (long) WORDS.get(bytes, at);

@@ -1,6 +1,5 @@
 package org.geoquilt.data.format.copy;
 
-import java.util.Arrays;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.format.TextFormat;
@@ -8,10 +7,10 @@ import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
 /** Collects one column of a batch from its fields. Numbers, dates and most points are not boxed. */
@@ -20,7 +19,7 @@ final class ColumnParser {
   private final Type type;
   private final TypeModifiers modifiers;
   private final boolean stored;
- private final int rows;
+  private final int rows;
   private final boolean unboxed;
   private final long[] longs;
   private final double[] doubles;
@@ -31,14 +30,13 @@ final class ColumnParser {
   private HexPointRun points;
 
   ColumnParser(Column column, boolean stored, int rows) {
- this.rows = rows;
+    this.rows = rows;
     this.stored = stored;
     this.column = column;
     this.type = column.type();
     this.modifiers = TypeModifierText.parse(column);
     this.unboxed = type.storage() != Type.Storage.OBJECT && column.modifiers().isEmpty();
-    this.longs =
-        unboxed && type.storage() == Type.Storage.LONG ? new long[rows] : null;
+    this.longs = unboxed && type.storage() == Type.Storage.LONG ? new long[rows] : null;
     this.doubles = unboxed && longs == null ? new double[rows] : null;
     this.objects = unboxed ? null : new Object[rows];
   }
@@ -101,14 +99,20 @@ final class ColumnParser {
   }
 
   /** Returns the column, once so many rows are set. */
- Vector finish(int count) {
-   Vector all = toVector();
-   return all.size() == count ? all : all.take(RowNumbers.range(0, count));
- }
+  Vector finish(int count) {
+    Vector all = toVector();
+    return all.size() == count ? all : all.take(RowNumbers.range(0, count));
+  }
 
- private Vector toVector() {
-    if (points != null) { return points.points(); }
-    if (!unboxed) { return type.storage() == Type.Storage.OBJECT ? new ObjectVector(objects) : Vector.of(type, objects); }
+  private Vector toVector() {
+    if (points != null) {
+      return points.points();
+    }
+    if (!unboxed) {
+      return type.storage() == Type.Storage.OBJECT
+          ? new ObjectVector(objects)
+          : Vector.of(type, objects);
+    }
     return longs != null ? new LongVector(longs, nulls) : new DoubleVector(doubles, nulls);
   }
 }

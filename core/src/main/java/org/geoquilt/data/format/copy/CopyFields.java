@@ -29,7 +29,11 @@ final class CopyFields {
     this.special = format.csv() ? format.quote() : (byte) '\\';
   }
 
-  void reset(byte[] line, int from, int to) { bytes = line; position = from; lineEnd = to; }
+  void reset(byte[] line, int from, int to) {
+    bytes = line;
+    position = from;
+    lineEnd = to;
+  }
 
   boolean hasNext() {
     return position <= lineEnd;

@@ -1,21 +1,15 @@
 package org.geoquilt.data.format.copy;
 
-import org.geoquilt.data.type.TimeSettings;
-import org.geoquilt.data.type.SessionZone;
-import org.geoquilt.runtime.SpareCores;
-import org.geoquilt.data.vector.BatchSource;
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.geoquilt.data.type.SessionZone;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.SpareCores;
 
 /**
  * An ordered pipeline for one COPY FROM. The caller's thread cuts the input into batches of lines,
@@ -26,14 +20,12 @@ public final class CopyPipeline implements BatchSource {
   private static final long MAX_PENDING_BYTES =
       Math.min(1 << 24, Runtime.getRuntime().maxMemory() / 256);
 
-  
-
   private record Pending(CompletableFuture<Batch> rows, int bytes) {}
 
   private final CopyReader reader;
   private final LineReader lines;
   private final Executor parsers;
- private final TimeSettings times = SessionZone.settings();
+  private final TimeSettings times = SessionZone.settings();
   private final Queue<Pending> pending = new ArrayDeque<>();
   private long pendingBytes;
   private int expectedBytes;
@@ -94,10 +86,11 @@ public final class CopyPipeline implements BatchSource {
       // Each line counts as a few bytes more, so that a run of empty ones is bounded too.
       int bytes = batch.length() + Long.BYTES * batch.size();
       pending.add(
-          new Pending(CompletableFuture.supplyAsync(() -> SessionZone.during(times, () -> reader.parse(batch)), executor), bytes));
+          new Pending(
+              CompletableFuture.supplyAsync(
+                  () -> SessionZone.during(times, () -> reader.parse(batch)), executor),
+              bytes));
       pendingBytes += bytes;
     }
   }
-
-  
 }

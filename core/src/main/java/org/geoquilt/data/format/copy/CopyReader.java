@@ -1,6 +1,5 @@
 package org.geoquilt.data.format.copy;
 
-import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
@@ -18,7 +18,6 @@ import org.geoquilt.error.SqlState;
 
 /** Reads the data of one COPY FROM as batches of valid rows. */
 public final class CopyReader {
-  
 
   private static final int QUOTED_BYTES = 100;
 
@@ -43,10 +42,9 @@ public final class CopyReader {
       throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column is specified more than once");
     }
     this.columns = positions.stream().map(tableColumns::get).toList();
-    
+
     this.forceNull = CopyFormat.mark(columns, options.forceNull());
     this.forceNotNull = CopyFormat.mark(columns, options.forceNotNull());
-    
   }
 
   public boolean isBinary() {
@@ -63,7 +61,10 @@ public final class CopyReader {
    *
    * @param parsers parses full batches of text, on any threads
    */
-  public BatchSource read(InputStream input, Executor parsers) { if (isBinary()) { return readBinary(new BinaryRowReader(input)); }
+  public BatchSource read(InputStream input, Executor parsers) {
+    if (isBinary()) {
+      return readBinary(new BinaryRowReader(input));
+    }
     return new CopyPipeline(this, new CopyLines(input, options).reader(), parsers);
   }
 
@@ -79,7 +80,9 @@ public final class CopyReader {
     };
   }
 
-  private Batch readBinaryBatch(BinaryRowReader input) throws IOException { ColumnParser[] parsers = newParsers(Batch.TARGET_ROWS); int rows = 0;
+  private Batch readBinaryBatch(BinaryRowReader input) throws IOException {
+    ColumnParser[] parsers = newParsers(Batch.TARGET_ROWS);
+    int rows = 0;
     for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < LineBatch.FULL_BYTES; rows++) {
       int count = input.nextRow();
       if (count == BinaryRowReader.NONE) {
@@ -143,10 +146,13 @@ public final class CopyReader {
   }
 
   private ColumnParser[] newParsers(int rows) {
-boolean stored = options.format() == CopyOptions.Format.BACKUP;
-return columns.stream().map(column -> new ColumnParser(column, stored, rows)).toArray(ColumnParser[]::new); }
+    boolean stored = options.format() == CopyOptions.Format.BACKUP;
+    return columns.stream()
+        .map(column -> new ColumnParser(column, stored, rows))
+        .toArray(ColumnParser[]::new);
+  }
 
-private void readRow(LineBatch lines, int row, CopyFields fields, ColumnParser[] parsers) {
+  private void readRow(LineBatch lines, int row, CopyFields fields, ColumnParser[] parsers) {
     fields.reset(lines.bytes(), lines.start(row), lines.end(row));
     for (int field = 0; field < parsers.length; field++) {
       ColumnParser parser = parsers[field];
@@ -193,9 +199,13 @@ private void readRow(LineBatch lines, int row, CopyFields fields, ColumnParser[]
         .toList();
   }
 
-  private SqlException located(SqlException error, long line) { return error.context() == null ? error.within(where(line)) : error; }
+  private SqlException located(SqlException error, long line) {
+    return error.context() == null ? error.within(where(line)) : error;
+  }
 
-private String where(long line) { return "COPY " + table + ", line " + line; }
+  private String where(long line) {
+    return "COPY " + table + ", line " + line;
+  }
 
   private static String quoteField(LineBatch lines, CopyFields fields) {
     int length = fields.end() - fields.start();

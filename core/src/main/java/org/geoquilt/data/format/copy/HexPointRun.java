@@ -1,11 +1,6 @@
 package org.geoquilt.data.format.copy;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.regex.Pattern;
 import org.geoquilt.data.vector.ComputedPoints;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
@@ -17,7 +12,6 @@ import org.locationtech.jts.geom.Point;
  * dimensions and SRID, so only its coordinates are left to check.
  */
 final class HexPointRun {
-  
 
   private final byte[] header;
   private final int srid;
@@ -32,15 +26,22 @@ final class HexPointRun {
   /** Returns a run that starts with a field and its checked value, or null if none can. */
   static HexPointRun startingWith(Object value, byte[] text, int from, int to) {
     return value instanceof Point point
- ? HexPoints.headerOf(text, from, to).map(header -> new HexPointRun(header, point.getSRID())).filter(run -> run.tryAdd(text, from, to)).orElse(null) : null;
+        ? HexPoints.headerOf(text, from, to)
+            .map(header -> new HexPointRun(header, point.getSRID()))
+            .filter(run -> run.tryAdd(text, from, to))
+            .orElse(null)
+        : null;
   }
 
   /** Adds a field, unless it is anything but a finite point with the run's header. */
   boolean tryAdd(byte[] text, int from, int to) {
-    if (!HexPoints.hasHeader(header, text, from, to)) { return false; }
+    if (!HexPoints.hasHeader(header, text, from, to)) {
+      return false;
+    }
     double pointX = HexPoints.x(text, to);
     double pointY = HexPoints.y(text, to);
-    return HexPoints.isPlain(pointX) && HexPoints.isPlain(pointY) && x.add(pointX) && y.add(pointY); }
+    return HexPoints.isPlain(pointX) && HexPoints.isPlain(pointY) && x.add(pointX) && y.add(pointY);
+  }
 
   Vector points() {
     return new ComputedPoints(new PointColumn(x.toDoubleArray(), y.toDoubleArray(), srid));

@@ -1,12 +1,12 @@
 package org.geoquilt.data.format.copy;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Reads points in hexadecimal EWKB without making objects. Such a text is a header, which has the
@@ -17,19 +17,23 @@ public final class HexPoints {
   public static final int COORDINATE_DIGITS = 2 * ORDINATE_DIGITS;
 
   /** This is a little-endian point without Z or M, and with or without an SRID. */
-  private static final Pattern POINT = Pattern.compile("01010000(00|20\\p{XDigit}{8})\\p{XDigit}{32}");
+  private static final Pattern POINT =
+      Pattern.compile("01010000(00|20\\p{XDigit}{8})\\p{XDigit}{32}");
 
   public static final int MOST_DIGITS = 50;
 
   /** The value of each byte as a digit, or -1. */
   private static final int[] DIGITS =
-      IntStream.range(0, 256).map(each -> HexFormat.isHexDigit(each) ? HexFormat.fromHexDigit(each) : -1).toArray();
+      IntStream.range(0, 256)
+          .map(each -> HexFormat.isHexDigit(each) ? HexFormat.fromHexDigit(each) : -1)
+          .toArray();
 
   private HexPoints() {}
 
   /** Returns the header, if the text is a point that this class can read. */
   public static Optional<byte[]> headerOf(byte[] text, int from, int to) {
-    return to - from <= MOST_DIGITS && POINT.matcher(new String(text, from, to - from, ISO_8859_1)).matches()
+    return to - from <= MOST_DIGITS
+            && POINT.matcher(new String(text, from, to - from, ISO_8859_1)).matches()
         ? Optional.of(Arrays.copyOfRange(text, from, to - COORDINATE_DIGITS))
         : Optional.empty();
   }
@@ -49,7 +53,9 @@ public final class HexPoints {
     return ordinate(text, end - ORDINATE_DIGITS);
   }
 
-  /** A geometry shows a negative zero as zero to all who compute with it, and a column would not. */
+  /**
+   * A geometry shows a negative zero as zero to all who compute with it, and a column would not.
+   */
   public static boolean isPlain(double ordinate) {
     return Double.isFinite(ordinate) && Double.compare(ordinate, -0.0) != 0;
   }

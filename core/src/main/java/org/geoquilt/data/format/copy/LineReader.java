@@ -53,7 +53,9 @@ final class LineReader {
     return start;
   }
 
-  int length() { return length; }
+  int length() {
+    return length;
+  }
 
   /** Counted from 1, as an editor would show the line on which the current row ends. */
   long number() {

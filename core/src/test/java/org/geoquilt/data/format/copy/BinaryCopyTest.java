@@ -83,7 +83,7 @@ class BinaryCopyTest {
 
   private static Batch read(String hex) {
     return new CopyReader("t", COLUMNS, List.of(), BINARY)
-        .read(new ByteArrayInputStream(HexFormat.of().parseHex(hex)))
+        .read(new ByteArrayInputStream(HexFormat.of().parseHex(hex)), Runnable::run)
         .next();
   }
 }

@@ -1,7 +1,5 @@
 package org.geoquilt.data.format.copy;
 
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -16,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.copy.CopyOptions.Format;
 import org.geoquilt.data.type.Column;
@@ -219,10 +219,13 @@ class CopyFormatsTest {
   @Test
   void testBatchesAndErrorsKeepTheirOrder() {
     List<Column> numbers = List.of(new Column("n", Type.BIGINT));
-    String lines = LongStream.range(0, 20_000).mapToObj(n -> n + "\n").collect(Collectors.joining());
-    assertThat(read(CSV, numbers, lines)).isEqualTo(LongStream.range(0, 20_000).mapToObj(List::<Object>of).toList());
+    String lines =
+        LongStream.range(0, 20_000).mapToObj(n -> n + "\n").collect(Collectors.joining());
+    assertThat(read(CSV, numbers, lines))
+        .isEqualTo(LongStream.range(0, 20_000).mapToObj(List::<Object>of).toList());
     String damaged = lines + "x\n" + lines + "y\n\"";
-    assertThat(catchThrowableOfType(SqlException.class, () -> read(CSV, numbers, damaged)).context())
+    assertThat(
+            catchThrowableOfType(SqlException.class, () -> read(CSV, numbers, damaged)).context())
         .startsWith("COPY t, line 20001,");
   }
 
@@ -233,7 +236,8 @@ class CopyFormatsTest {
 
   private static List<List<Object>> read(CopyOptions options, List<Column> columns, String data) {
     BatchSource source =
-        new CopyReader("t", columns, List.of(), options).read(trickle(data.getBytes(UTF_8)), Thread::startVirtualThread);
+        new CopyReader("t", columns, List.of(), options)
+            .read(trickle(data.getBytes(UTF_8)), Thread::startVirtualThread);
     List<List<Object>> rows = new ArrayList<>();
     for (Batch batch = source.next(); batch != null; batch = source.next()) {
       rows.addAll(boxed(batch));

@@ -1,0 +1,93 @@
+package org.geoquilt.cluster.write;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Values;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+
+/** The query that tells whether the rows which a small load deletes are still there. */
+final class RowSearch {
+  private RowSearch() {}
+
+  /** Each row is given as its id and then, if the table has one, its tiled geometry. */
+  static boolean findsAll(Table table, List<Batch> rows, Snapshot snapshot, LoadQueries queries) {
+    List<Type> types = List.of(Type.BIGINT);
+    long[] ids = SmallLoad.rowIds(rows);
+    Plan stored = idsAround(table, rows);
+    Expr id = PlanBuilder.lastColumn(stored);
+    LongSummaryStatistics span = Arrays.stream(ids).summaryStatistics();
+    Plan near =
+        PlanBuilder.filter(
+            stored,
+            List.of(
+                Expressions.call(">=", id, PlanBuilder.bigint(span.getMin())),
+                Expressions.call("<=", id, PlanBuilder.bigint(span.getMax()))));
+    Batch wanted =
+        Batch.ofRows(types, Arrays.stream(ids).mapToObj(each -> new Object[] {each}).toList());
+    Plan found =
+        new Join(
+            JoinKind.SEMI,
+            near,
+            new Values(types, wanted),
+            Expressions.call("=", id, PlanBuilder.columns(types, 1).getFirst()));
+    Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    String purpose = "search for conflicts in " + table.name();
+    return (Long) queries.firstRows(count, snapshot, purpose).orElseThrow().column(0).get(0)
+        == ids.length;
+  }
+
+  /** Returns a plan for the ids of some rows that include these. It reads only their tiles. */
+  private static Plan idsAround(Table table, List<Batch> rows) {
+    int tiled = Column.tiledAmong(table.columns());
+    boolean planar = tiled >= 0 && table.columns().get(tiled).type() == Type.GEOMETRY;
+    Optional<Geometry> box = planar ? boxAround(rows) : Optional.empty();
+    if (box.isEmpty()) {
+      return new Scan(
+          table.id(), table.name(), List.of(Scan.ROW_ID), List.of(Type.BIGINT), Expr.TRUE);
+    }
+    Plan scan =
+        new Scan(
+            table.id(),
+            table.name(),
+            List.of(Scan.ROW_ID, tiled),
+            List.of(Type.BIGINT, Type.GEOMETRY),
+            Expr.TRUE);
+    Expr inBox =
+        Expressions.call(
+            "&&", PlanBuilder.lastColumn(scan), new Expr.Constant(box.get(), Type.GEOMETRY));
+    return new Project(
+        PlanBuilder.filter(scan, inBox), List.of(PlanBuilder.columns(scan).getFirst()));
+  }
+
+  /** Returns nothing if any row has no place. */
+  private static Optional<Geometry> boxAround(List<Batch> rows) {
+    Envelope box = new Envelope();
+    for (Batch batch : rows) {
+      for (int row = 0; row < batch.size(); row++) {
+        if (!(batch.column(1).get(row) instanceof Geometry shape) || shape.isEmpty()) {
+          return Optional.empty();
+        }
+        box.expandToInclude(shape.getEnvelopeInternal());
+      }
+    }
+    return Optional.of(Geometries.factory(0).toGeometry(box));
+  }
+}
