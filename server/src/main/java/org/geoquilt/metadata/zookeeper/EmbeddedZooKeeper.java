@@ -45,6 +45,12 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private static final Duration START_POLL = Duration.ofMillis(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
 
+  /** A leader waits 4 s for a follower. That includes its sync, so less would punish a busy disk. */
+  private static final int TICKS_FOR_A_FOLLOWER = 8;
+
+  /** A follower waits 1.5 s for its leader, which pings four times a second whatever its disk does. */
+  private static final int TICKS_FOR_THE_LEADER = 3;
+
   /** What ZooKeeper only takes from system properties. */
   private static final Map<String, String> PROCESS_SETTINGS =
       Map.of(
@@ -195,6 +201,8 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
 
             @Override
             protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+              // ZooKeeper has one setting for both limits, so it changes with the role.
+              setSyncLimit(TICKS_FOR_A_FOLLOWER);
               leadership = new Leadership(this, new LeaderZooKeeperServer(files, this, database()));
               return leadership;
             }
@@ -202,6 +210,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
             @Override
             protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
               leadership = null;
+              setSyncLimit(TICKS_FOR_THE_LEADER);
               return super.makeFollower(files);
             }
 
@@ -235,10 +244,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     settings.put("clientPort", Integer.toString(bind.getPort() + 1));
     settings.put("quorumListenOnAllIPs", Boolean.toString(everywhere));
     settings.put("standaloneEnabled", "false");
-    // A peer is given up after 4 s of silence, and has 20 s to catch up. The same 4 s limit a
-    // follower's sync, so less would turn a busy disk into an election.
+    // A peer has 20 s to catch up.
     settings.put("tickTime", "500");
-    settings.put("syncLimit", "8");
+    settings.put("syncLimit", Integer.toString(TICKS_FOR_A_FOLLOWER));
     settings.put("initLimit", "40");
     settings.put("maxSessionTimeout", Long.toString(ZooKeeperStore.SESSION_TIMEOUT.toMillis()));
     // A thousand workers may connect from one host, all at once.
