@@ -1,5 +1,6 @@
 package org.geoquilt.storage.layer;
 
+import java.util.function.Supplier;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Multimap;
@@ -259,11 +260,13 @@ public final class LayerCompactor {
       if (!table.settled && table.checkpoint != null) {
         Duration unchanged = Duration.ofNanos(set.now() - table.changedAt);
         Duration sinceCopy = Duration.ofNanos(set.now() - table.copiedAt);
+        MergePolicy.Joining joining = MergePolicy.joining(sinceCopy, table.consolidationDelay);
         table.settled =
-            Comparators.min(unchanged, sinceCopy).compareTo(MergePolicy.SETTLED) >= 0
+            unchanged.compareTo(MergePolicy.SETTLED) >= 0
+                && joining == MergePolicy.Joining.ALL_SHAPES
                 && !merging.containsKey(table.storage)
                 && !rests.containsKey(table.storage);
-        merge(table, MergePolicy.onDisk(unchanged, sinceCopy), pause);
+        merge(table, () -> table.checkpoint, MergePolicy.onDisk(unchanged, joining), pause);
       }
     }
   }
@@ -279,16 +282,28 @@ public final class LayerCompactor {
   public boolean mergeLoaded(long storage, Runnable pause) {
     TableLayers table = set.table(storage);
     if (table.checkpoint != null) {
-      merge(table, MergePolicy.onDisk(MergePolicy.QUIET, Duration.ZERO), pause);
+      merge(table, () -> table.checkpoint, MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.BY_SIZE), pause);
     }
     return !merging.containsKey(storage);
   }
 
-  private void merge(TableLayers table, MergePolicy policy, Runnable pause) {
+  /**
+   * Joins the copies of a log's rows, if the worker has had no checkpoint of that table. Then no
+   * query reads it here yet, so nothing that was derived is lost.
+   */
+  public void mergeCopied(ChangeLog log, Runnable pause) {
+    TableLayers table = set.table(log.storage());
+    TableCheckpoint copied = new TableCheckpoint(log, 0);
+    MergePolicy policy = MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.ALL_SHAPES);
+    merge(table, () -> table.checkpoint == null ? copied : null, policy, pause);
+  }
+
+  /** Asks for the order before each merge, and stops if that is null. */
+  private void merge(TableLayers table, Supplier<TableCheckpoint> order, MergePolicy policy, Runnable pause) {
     try {
       // Each merge leaves fewer layers or rows. The limit is for a feed that keeps adding some.
       int left = table.synced.size() + 2;
-      while (left > 0 && mergeOnce(table, policy, pause)) {
+      while (left > 0 && mergeOnce(table, order.get(), policy, pause)) {
         left--;
       }
     } catch (SqlException e) {
@@ -297,8 +312,7 @@ public final class LayerCompactor {
     }
   }
 
-  private boolean mergeOnce(TableLayers table, MergePolicy policy, Runnable pause) {
-    TableCheckpoint checkpoint = table.checkpoint;
+  private boolean mergeOnce(TableLayers table, TableCheckpoint checkpoint, MergePolicy policy, Runnable pause) {
     MergePlan plan;
     synchronized (merging) {
       plan = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);
@@ -378,7 +392,9 @@ public final class LayerCompactor {
 
   /** Adds a layer that was copied from a peer. */
   public void installCopy(ChangeLog log, Layer layer) {
-    set.table(log.storage()).copiedAt = set.now();
+    TableLayers table = set.table(log.storage());
+    table.copiedAt = set.now();
+    table.consolidationDelay = MergePolicy.consolidationDelay(table.copiedAt);
     store.install(log, List.of(layer));
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.storage.layer;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,28 +18,37 @@ import org.geoquilt.geometry.KeyRanges;
  * <p>Layers merge when the largest segment among them is not much larger than the others together.
  * A table so keeps a logarithmic number of segments, and a row is rewritten a logarithmic number of
  * times. A table that is left alone merges further. But a large segment is never rewritten for a
- * few rows, since that throws away the join indexes that queries have built on it.
+ * few rows, or for rows at other keys, since that throws away the join indexes that queries have built on it.
  *
  * @param leastSegments fewer than this wait for more
  * @param ratio the largest segment may have so many times the rows of the others
  * @param smallRows or so many rows, which cost less to rewrite than to keep apart
- * @param joinsShapes whether segments of shapes for different keys merge whatever their sizes. A
- *     join probes each segment, and cannot pre-aggregate by shapes that may be in two
  */
 record MergePolicy(
-    int leastSegments,
-    int ratio,
-    long smallRows,
-    long mostRows,
-    long mostBytes,
-    boolean joinsShapes) {
+    int leastSegments, int ratio, long smallRows, long mostRows, long mostBytes, Joining joining) {
+  /**
+   * Which segments for different keys, such as a move leaves, are joined. That gains little for
+   * points. But a join probes each segment of shapes, and cannot pre-aggregate by shapes that may
+   * be in two. See journal/warm-starts.md.
+   */
+  enum Joining {
+    /** Small segments, by their sizes. */
+    BY_SIZE,
+
+    /** Also small segments of shapes, whatever their sizes. */
+    SMALL_SHAPES,
+
+    /** Also large segments of shapes, and with them goes all that was derived from them. */
+    ALL_SHAPES
+  }
+
   /** A change with more rows than this on a worker keeps its files until they merge on disk. */
   static final long MOST_ROWS_IN_MEMORY = 1 << 15;
 
   static final long MOST_BYTES_IN_MEMORY = 2 << 20;
 
   static final MergePolicy IN_MEMORY =
-      new MergePolicy(3, 2, 64, MOST_ROWS_IN_MEMORY, MOST_BYTES_IN_MEMORY, false);
+      new MergePolicy(3, 2, 64, MOST_ROWS_IN_MEMORY, MOST_BYTES_IN_MEMORY, Joining.BY_SIZE);
 
   /** Until a table has been left alone for this long, more loads are expected. */
   static final Duration QUIET = Duration.ofSeconds(2);
@@ -61,30 +71,56 @@ record MergePolicy(
   /** Or when it has any such row, and is no larger than this. */
   private static final long SMALL_BYTES = 256 << 10;
 
-  /** For a table whose last change and last copy were so long ago. */
-  static MergePolicy onDisk(Duration unchanged, Duration sinceCopy) {
-    boolean joinsShapes = sinceCopy.compareTo(COPYING) >= 0;
+  /** Too much has been derived from a larger segment to rewrite it for rows at other keys. */
+  private static final long LARGE_BYTES = 4 << 20;
+
+  /** So many large segments may lie beside the largest, before they merge like any others. */
+  private static final int MOST_APART = 6;
+
+  /** For a table whose last change was so long ago. */
+  static MergePolicy onDisk(Duration unchanged, Joining joining) {
     if (unchanged.compareTo(QUIET) < 0) {
-      return new MergePolicy(3, 2, 256, MOST_ROWS, Long.MAX_VALUE, joinsShapes);
+      return new MergePolicy(3, 2, 256, MOST_ROWS, Long.MAX_VALUE, joining);
     }
     return unchanged.compareTo(SETTLED) < 0
-        ? new MergePolicy(2, 8, 1 << 12, MOST_ROWS, Long.MAX_VALUE, joinsShapes)
-        : new MergePolicy(2, 8, 1 << 16, MOST_ROWS, Long.MAX_VALUE, joinsShapes);
+        ? new MergePolicy(2, 8, 1 << 12, MOST_ROWS, Long.MAX_VALUE, joining)
+        : new MergePolicy(2, 8, 1 << 16, MOST_ROWS, Long.MAX_VALUE, joining);
+  }
+
+  /** Decides by the age of a table's last copy, and by the {@link #consolidationDelay} for it. */
+  static Joining joining(Duration sinceCopy, Duration consolidationDelay) {
+    if (sinceCopy.compareTo(COPYING) < 0) {
+      return Joining.BY_SIZE;
+    }
+    return sinceCopy.compareTo(consolidationDelay) < 0 ? Joining.SMALL_SHAPES : Joining.ALL_SHAPES;
+  }
+
+  /**
+   * Returns how long large segments of shapes stay apart after a copy at this time. Mirrors copy
+   * together, and the spread keeps them from losing their derived data together.
+   */
+  static Duration consolidationDelay(long now) {
+    return SETTLED.plusMillis(Math.floorMod(HashCommon.mix(now), 4 * SETTLED.toMillis()));
   }
 
   MergePolicy upTo(long bytes) {
-    return new MergePolicy(leastSegments, ratio, smallRows, mostRows, bytes, joinsShapes);
+    return new MergePolicy(leastSegments, ratio, smallRows, mostRows, bytes, joining);
   }
 
-  /** The segments of some layers, added up. */
+  /**
+   * The segments of some layers, added up.
+   *
+   * @param apart those of the rows that are no reason for a merge; see {@link #rowsApart}
+   */
   private record Tally(
-      int ofRows, int ofTombstones, long rows, long largest, long bytes, boolean splitsShapes) {
-    static final Tally NONE = new Tally(0, 0, 0, 0, 0, false);
+      int ofRows, int ofTombstones, long rows, long largest, long bytes, long apart, boolean splitsShapes) {
+    static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, false);
 
     static Tally of(List<Layer> band, Function<Piece, LayerFiles.Size> sizes) {
-      Tally tally = NONE;
+      List<Piece> pieces = Layer.joining(band).unarchived();
+      Tally tally = new Tally(0, 0, 0, 0, 0, band.size() > 1 ? rowsApart(pieces, sizes) : 0, false);
       List<KeyRanges> ofShapes = new ArrayList<>();
-      for (Piece piece : Layer.joining(band).unarchived()) {
+      for (Piece piece : pieces) {
         LayerFiles.Size size = sizes.apply(piece);
         boolean tombstones = piece.part().tombstones();
         boolean splits = false;
@@ -101,10 +137,24 @@ record MergePolicy(
                     tombstones ? size.segments() : 0,
                     size.rows(),
                     size.rows() / Math.max(1, size.segments()),
-                    size.bytes(),
-                    splits));
+                    size.bytes(), 0,
+ splits));
       }
       return tally;
+    }
+
+    /** Counts the rows at other keys than those of the largest piece, if that is large. */
+    private static long rowsApart(List<Piece> pieces, Function<Piece, LayerFiles.Size> sizes) {
+      Piece largest =
+          pieces.stream().max(Comparator.comparingLong(piece -> sizes.apply(piece).bytes())).orElse(null);
+      if (largest == null || sizes.apply(largest).bytes() <= LARGE_BYTES) {
+        return 0;
+      }
+      List<LayerFiles.Size> others =
+          pieces.stream().filter(piece -> !piece.keys().intersects(largest.keys())).map(sizes).toList();
+      return others.stream().filter(size -> size.bytes() > LARGE_BYTES).count() > MOST_APART
+          ? 0
+          : others.stream().mapToLong(LayerFiles.Size::rows).sum();
     }
 
     Tally plus(Tally other) {
@@ -113,7 +163,7 @@ record MergePolicy(
           ofTombstones + other.ofTombstones,
           rows + other.rows,
           Math.max(largest, other.largest),
-          bytes + other.bytes,
+          bytes + other.bytes, apart + other.apart,
           splitsShapes || other.splitsShapes);
     }
   }
@@ -124,7 +174,7 @@ record MergePolicy(
       List<Tally> tallies = bands.stream().map(band -> Tally.of(band, sizes)).toList();
       Optional<Layer> chosen = longest(bands, tallies, (tally, _) -> isWorthMerging(tally));
       for (int at = 0; at < bands.size() && chosen.isEmpty(); at++) {
-        if (joinsShapes && tallies.get(at).splitsShapes && tallies.get(at).rows <= mostRows) {
+        if (isWorthJoining(tallies.get(at))) {
           chosen = Optional.of(Layer.joining(bands.get(at)));
         }
       }
@@ -135,11 +185,17 @@ record MergePolicy(
     return Optional.empty();
   }
 
+  private boolean isWorthJoining(Tally band) {
+    return band.splitsShapes
+        && band.rows <= mostRows
+        && (joining == Joining.ALL_SHAPES || (joining == Joining.SMALL_SHAPES && band.apart == 0));
+  }
+
   private boolean isWorthMerging(Tally tally) {
     return Math.max(tally.ofRows, tally.ofTombstones) >= leastSegments
         && tally.rows <= mostRows
         && tally.bytes <= mostBytes
-        && tally.largest <= Math.max(smallRows, ratio * (tally.rows - tally.largest));
+        && tally.largest <= Math.max(smallRows, ratio * (tally.rows - tally.apart - tally.largest));
   }
 
   /** Slices that have at most one segment among them, and so can be joined without a rewrite. */

@@ -1,5 +1,6 @@
 package org.geoquilt.storage.layer;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -32,6 +33,7 @@ final class TableLayers {
   // On the store's clock.
   volatile long changedAt;
   volatile long copiedAt;
+  volatile Duration consolidationDelay = MergePolicy.SETTLED;
 
   /** Whether no merge on disk will be due until something changes. */
   volatile boolean settled;

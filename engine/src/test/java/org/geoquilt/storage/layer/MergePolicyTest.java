@@ -1,5 +1,8 @@
 package org.geoquilt.storage.layer;
 
+import java.util.stream.LongStream;
+import java.util.function.Function;
+import org.geoquilt.storage.layer.MergePolicy.Joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,9 +15,9 @@ import org.junit.jupiter.api.Test;
 
 /** A part's id is its number of rows here. */
 class MergePolicyTest {
-  private static final MergePolicy BUSY = MergePolicy.onDisk(Duration.ZERO, Duration.ZERO);
+  private static final MergePolicy BUSY = MergePolicy.onDisk(Duration.ZERO, Joining.BY_SIZE);
   private static final MergePolicy SETTLED =
-      MergePolicy.onDisk(Duration.ofDays(1), Duration.ofDays(1));
+      MergePolicy.onDisk(Duration.ofDays(1), Joining.ALL_SHAPES);
 
   private static LayerFiles.Size size(Piece piece) {
     return new LayerFiles.Size(1, piece.part().id(), 0, piece.part().id(), true, false);
@@ -53,6 +56,39 @@ class MergePolicyTest {
     assertThat(SETTLED.choose(layers, MergePolicyTest::size).orElseThrow().header())
         .isEqualTo(new LayerHeader(1, 3, 0));
     assertThat(SETTLED.choose(layers.subList(0, 2), MergePolicyTest::size)).isEmpty();
+  }
+
+  /** Returns layers of the same versions that lie side by side, as copied shards do. */
+  private static List<Layer> shards(long... rows) {
+    List<Layer> layers = new ArrayList<>();
+    for (int shard = 0; shard < rows.length; shard++) {
+      KeyRanges keys = KeyRanges.of(shard, shard + 1L);
+      PartRef part = new PartRef(rows[shard] + shard, false, keys);
+      layers.add(new Layer(keys, new LayerHeader(0, 1, 0), List.of(Piece.whole(part, 1))));
+    }
+    return layers;
+  }
+
+  @Test
+  void testLargeSegmentOfPointsIsNotRewrittenForAGainedShard() {
+    long[] many = LongStream.generate(() -> 5_000_000).limit(8).toArray();
+
+    assertThat(SETTLED.choose(shards(30_000_000, 10_000_000), MergePolicyTest::size)).isEmpty();
+    assertThat(SETTLED.choose(shards(30_000, 10_000), MergePolicyTest::size)).isPresent();
+    assertThat(SETTLED.choose(shards(many), MergePolicyTest::size)).isPresent();
+  }
+
+  @Test
+  void testLargeSegmentsOfShapesAreJoinedOnlyMinutesAfterAMove() {
+    Function<Piece, LayerFiles.Size> ofShapes =
+        piece -> new LayerFiles.Size(1, piece.part().id(), 0, piece.part().id(), false, false);
+    Duration delay = MergePolicy.consolidationDelay(1);
+    MergePolicy soon = MergePolicy.onDisk(delay, MergePolicy.joining(Duration.ofMinutes(1), delay));
+    MergePolicy later = MergePolicy.onDisk(delay, MergePolicy.joining(delay, delay));
+
+    assertThat(soon.choose(shards(300_000, 100), ofShapes)).isPresent();
+    assertThat(soon.choose(shards(30_000_000, 10_000_000), ofShapes)).isEmpty();
+    assertThat(later.choose(shards(30_000_000, 10_000_000), ofShapes)).isPresent();
   }
 
   @Test

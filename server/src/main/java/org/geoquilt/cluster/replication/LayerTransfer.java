@@ -31,13 +31,13 @@ final class LayerTransfer {
   static void send(
       SegmentStore store,
       SegmentProtocol.LayerShare share,
-      Consumer<SegmentProtocol.LayerChunk> call) {
+      Consumer<SegmentProtocol.LayerChunk> call, Runnable pause) {
     try (SegmentRefs refs = store.newRefs()) {
       for (int attempt = 1; attempt <= MOST_OPENINGS; attempt++) {
         Rewrite rewrite = store.layers().filling(share.log(), share.gap()).orElse(null);
         Optional<LayerMerger> merger = rewrite == null ? Optional.empty() : refs.merger(rewrite);
         if (merger.isPresent()) {
-          send(rewrite, merger.get(), share, call);
+          send(rewrite, merger.get(), share, call, pause);
           return;
         }
       }
@@ -50,7 +50,7 @@ final class LayerTransfer {
       Rewrite rewrite,
       LayerMerger merger,
       SegmentProtocol.LayerShare share,
-      Consumer<SegmentProtocol.LayerChunk> call)
+      Consumer<SegmentProtocol.LayerChunk> call, Runnable pause)
       throws IOException {
     List<Rewrite.Output> outputs = merger.outputs();
     Layer layer =
@@ -68,7 +68,7 @@ final class LayerTransfer {
               call.accept(new SegmentProtocol.LayerChunk(Optional.empty(), chunk.bytes()));
             }
           };
-      merger.write(output, part, SegmentProtocol.sending(part, send), () -> {});
+      merger.write(output, part, SegmentProtocol.sending(part, send), pause);
       call.accept(new SegmentProtocol.LayerChunk(Optional.empty(), new byte[0]));
     }
   }
@@ -80,7 +80,7 @@ final class LayerTransfer {
         gap,
         Maps.toMap(
             List.of(Rewrite.Output.values()),
-            output -> store.newMergedPart(log.storage(), output.hasTombstones())));
+            output -> store.newMergedPart(log.storage(), output.hasTombstones())), false);
   }
 
   /** The taker's end: installs the layer that the chunks bring, and returns its keys. */

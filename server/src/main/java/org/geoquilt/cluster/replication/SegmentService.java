@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.error.SqlState;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -257,9 +258,13 @@ public final class SegmentService implements AutoCloseable {
     Runnable checkpoint =
         () -> {
           if (fetching.isAbandoned()) {
-            throw new CancellationException("the move has been given up");
+            throw new SqlException(SqlState.QUERY_CANCELED, "the move has been given up");
           }
         };
+    copies.stream()
+        .map(Replicas.Copy::log)
+        .filter(log -> log.pending().isEmpty())
+        .forEach(log -> store.compactor().mergeCopied(log, checkpoint));
     warmUp.copied(copies, checkpoint);
     return new EmptyMessage();
   }
@@ -267,7 +272,8 @@ public final class SegmentService implements AutoCloseable {
   private EmptyMessage exportLayer(
       SegmentProtocol.LayerShare share,
       IncomingCall<SegmentProtocol.LayerShare, SegmentProtocol.LayerChunk> call) {
-    LayerTransfer.send(store, share, call::send);
+    Runnable pause = share.throttled() ? new BackgroundThrottle(coresAreBusy) : () -> {};
+    LayerTransfer.send(store, share, call::send, pause);
     return new EmptyMessage();
   }
 
