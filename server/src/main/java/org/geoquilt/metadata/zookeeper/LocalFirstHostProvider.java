@@ -22,10 +22,13 @@ final class LocalFirstHostProvider implements HostProvider {
   /** A server that the {@link ServerWatchdog} found silent is passed over for so long. */
   private static final Duration AVOIDANCE = Duration.ofSeconds(5);
 
+  private static final int KNOCK_MILLIS = 200;
+
   private final List<InetSocketAddress> servers;
   private final boolean firstIsOwn;
   private int current;
   private boolean searching;
+  private boolean wasConnected;
   private long searchBegan;
   private Set<InetSocketAddress> silent = Set.of();
   private long foundSilentAt;
@@ -41,8 +44,19 @@ final class LocalFirstHostProvider implements HostProvider {
     return servers.size();
   }
 
+  /** An attempt to connect to a paused server takes seconds, and cannot be cut short. */
   @Override
-  public synchronized InetSocketAddress next(long spinDelay) {
+  public InetSocketAddress next(long spinDelay) {
+    InetSocketAddress server = advance();
+    return isWorthAKnock() && ServerWatchdog.isSilent(server, KNOCK_MILLIS) ? advance() : server;
+  }
+
+  /** A lost connection suggests an election, and that a silent leader. */
+  private synchronized boolean isWorthAKnock() {
+    return wasConnected && servers.size() > 1 && !(firstIsOwn && current == 0);
+  }
+
+  private synchronized InetSocketAddress advance() {
     if (!searching) {
       searching = true;
       searchBegan = System.nanoTime();
@@ -73,6 +87,7 @@ final class LocalFirstHostProvider implements HostProvider {
   @Override
   public synchronized void onConnected() {
     searching = false;
+    wasConnected = true;
   }
 
   @Override

@@ -86,7 +86,7 @@ final class ServerWatchdog {
       for (InetSocketAddress server : choice.servers()) {
         threads.execute(
             () -> {
-              if (isSilent(server)) {
+              if (isSilent(server, KNOCK_MILLIS)) {
                 silent.add(server);
               }
             });
@@ -97,10 +97,11 @@ final class ServerWatchdog {
     }
   }
 
-  private static boolean isSilent(InetSocketAddress server) {
+  /** Knocks at a server, and says whether it gave no sign of life in time. */
+  static boolean isSilent(InetSocketAddress server, int millis) {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(server.getHostString(), server.getPort()), KNOCK_MILLIS);
-      socket.setSoTimeout(KNOCK_MILLIS);
+      socket.connect(new InetSocketAddress(server.getHostString(), server.getPort()), millis);
+      socket.setSoTimeout(millis);
       socket.shutdownOutput();
       var _ = socket.getInputStream().read();
       return false;
