@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.warmup;
 
+import org.geoquilt.plan.Exchange;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -53,11 +54,12 @@ final class TaskReplay {
     }
   }
 
-  /** Leaves out the tasks that have any effect, and those whose tables have been redefined. */
+  /** Leaves out the tasks that have any effect, and those whose tables have been redefined. Of a task that may write a shuffle it takes the source. */
   static List<Plan> plansOf(List<RecentTasks.Entry> tasks, Snapshot snapshot) {
     return tasks.stream()
         .filter(task -> task.tables().values().stream().allMatch(old -> isCurrent(old, snapshot)))
         .map(task -> RecordCodec.of(Plan.class).decode(task.plan()))
+        .map(plan -> plan instanceof Exchange.Write write ? write.source() : plan)
         .filter(TaskReplay::onlyReads)
         .toList();
   }

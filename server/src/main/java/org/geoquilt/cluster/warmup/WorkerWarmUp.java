@@ -89,6 +89,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final StoredIndexes indexes;
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
+  private volatile boolean hasReplayed;
   private volatile boolean closed;
   private Thread background;
 
@@ -289,6 +290,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private void replay(
       List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
     COMPILED.set(true);
+    hasReplayed = true;
     new Rehearsal(tasks, store, snapshot, keys)
         .run(
             () -> plans,
@@ -314,7 +316,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
               LockSupport.parkNanos(PAUSE.toNanos());
             }
             requireOpen();
-            require(isNew(), "queries have done that");
+            require(isNew() && !hasReplayed, "real tasks do that better");
           };
       new JitWarmUp(tasks).run(home.path().resolve("rehearsal"), awaitIdleness);
       LOG.info("warmed up");

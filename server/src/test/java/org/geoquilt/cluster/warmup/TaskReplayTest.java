@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.warmup;
 
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -24,6 +26,15 @@ class TaskReplayTest {
   @Test
   void testJoinsAreReplayed() {
     assertThat(TaskReplay.plansOf(sampled(joins), map)).hasSameSizeAs(joins);
+  }
+
+  @Test
+  void testSourceOfShuffleIsReplayedWithoutTheShuffle() {
+    Plan write = new Exchange.Write("1", joins.getFirst(), null, 1, Exchange.Size.NONE);
+
+    assertThat(TaskReplay.plansOf(sampled(List.of(write)), map))
+        .singleElement()
+        .isInstanceOf(PartialAggregate.class);
   }
 
   @Test
