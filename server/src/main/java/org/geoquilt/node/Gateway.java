@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.cluster.warmup.QueryReplay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -115,6 +116,7 @@ public final class Gateway {
     Optional<Certificates.ServerTls> tls =
         node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     GatewayWarmUp.await();
+    new QueryReplay(catalog, driver).runIfBusy();
     serveClients(node, clients, tls, services);
     console.ifPresent(address -> serveConsole(node, address, tls, services));
   }
