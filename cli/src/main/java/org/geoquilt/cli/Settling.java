@@ -19,7 +19,10 @@ record Settling(BenchServer server) {
       List.of(
           "SELECT name || ' is down' FROM system.coordinators WHERE state <> 'up'",
           "SELECT 'there is no controller' FROM system.coordinators HAVING NOT bool_or(leader)",
-          "SELECT name || ' is down' FROM system.workers WHERE state = 'down' AND tiles > 0",
+          """
+          SELECT name || CASE state WHEN 'down' THEN ' is down' ELSE ' is warming up' END
+          FROM system.workers WHERE (state = 'down' OR warming) AND tiles > 0
+          """,
           """
           SELECT count(*) || ' tiles lack a reachable, up-to-date replica' FROM system.tiles
           WHERE healthy_replicas <= length(replicas) - length(replace(replicas, ',', ''))

@@ -140,12 +140,6 @@ public final class QueryDriver {
     return askAll(dispatcher.directory().liveWorkers(), WorkerStatus.ASK);
   }
 
-  /** The CPU time that each reachable worker has spent on tasks since it started, by name. */
-  public Map<String, Double> workerCpuMillis() {
-    return workerStatuses().entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cpuNanos() / 1e6));
-  }
-
   /** Stops a query at any gateway, be it an idle cursor's, and says whether it was running. */
   public boolean stop(long id, String user, boolean administrator) {
     QueryLog.Stop request = new QueryLog.Stop(id, user, administrator);

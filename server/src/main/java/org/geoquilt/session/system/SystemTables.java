@@ -1,5 +1,8 @@
 package org.geoquilt.session.system;
 
+import com.google.common.collect.Maps;
+import org.geoquilt.cluster.health.SlowStart;
+import org.geoquilt.cluster.health.WorkerStatus;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.HashMap;
@@ -52,7 +55,7 @@ public record SystemTables(
             "workers",
             """
             name text, host text, state text, tiles int8, weight float8, bytes int8, cpu_ms float8,
-            sickness text
+            sickness text, warming bool
             """,
             this::workers),
         new SystemView(
@@ -105,7 +108,10 @@ public record SystemTables(
       }
       List<Member> workers = services.catalog().members().workers();
       Map<String, Inventory> disks = services.control().replicaReports().inventories();
-      Map<String, Double> cpu = services.driver().workerCpuMillis();
+      Map<String, WorkerStatus> statuses = services.driver().workerStatuses();
+      Map<String, Double> cpu = Maps.transformValues(statuses, status -> status.cpuNanos() / 1e6);
+      Map<String, Boolean> warming =
+          Maps.transformValues(statuses, status -> SlowStart.isHeld(status.load().coldNanos()));
       return workers.stream()
           .map(
               worker ->
@@ -117,7 +123,7 @@ public record SystemTables(
                       weights.getOrDefault(worker.name(), 0.0),
                       disks.containsKey(worker.name()) ? disks.get(worker.name()).bytes() : null,
                       cpu.get(worker.name()),
-                      worker.sickness().orElse(null)));
+                      worker.sickness().orElse(null), warming.get(worker.name())));
     }
   }
 
