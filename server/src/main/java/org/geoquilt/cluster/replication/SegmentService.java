@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
