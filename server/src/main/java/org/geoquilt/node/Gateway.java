@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.cluster.warmup.QueryReplay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -12,6 +11,7 @@ import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.ChangeLogService;
 import org.geoquilt.cluster.warmup.GatewayWarmUp;
+import org.geoquilt.cluster.warmup.QueryReplay;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
 import org.geoquilt.metadata.AuditLog;

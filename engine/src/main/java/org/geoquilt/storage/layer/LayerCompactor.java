@@ -1,8 +1,6 @@
 package org.geoquilt.storage.layer;
 
-import java.util.function.Supplier;
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import java.time.Duration;
@@ -19,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.slf4j.Logger;
@@ -282,7 +281,11 @@ public final class LayerCompactor {
   public boolean mergeLoaded(long storage, Runnable pause) {
     TableLayers table = set.table(storage);
     if (table.checkpoint != null) {
-      merge(table, () -> table.checkpoint, MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.BY_SIZE), pause);
+      merge(
+          table,
+          () -> table.checkpoint,
+          MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.BY_SIZE),
+          pause);
     }
     return !merging.containsKey(storage);
   }
@@ -299,7 +302,8 @@ public final class LayerCompactor {
   }
 
   /** Asks for the order before each merge, and stops if that is null. */
-  private void merge(TableLayers table, Supplier<TableCheckpoint> order, MergePolicy policy, Runnable pause) {
+  private void merge(
+      TableLayers table, Supplier<TableCheckpoint> order, MergePolicy policy, Runnable pause) {
     try {
       // Each merge leaves fewer layers or rows. The limit is for a feed that keeps adding some.
       int left = table.synced.size() + 2;
@@ -312,7 +316,8 @@ public final class LayerCompactor {
     }
   }
 
-  private boolean mergeOnce(TableLayers table, TableCheckpoint checkpoint, MergePolicy policy, Runnable pause) {
+  private boolean mergeOnce(
+      TableLayers table, TableCheckpoint checkpoint, MergePolicy policy, Runnable pause) {
     MergePlan plan;
     synchronized (merging) {
       plan = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);

@@ -18,7 +18,8 @@ import org.geoquilt.geometry.KeyRanges;
  * <p>Layers merge when the largest segment among them is not much larger than the others together.
  * A table so keeps a logarithmic number of segments, and a row is rewritten a logarithmic number of
  * times. A table that is left alone merges further. But a large segment is never rewritten for a
- * few rows, or for rows at other keys, since that throws away the join indexes that queries have built on it.
+ * few rows, or for rows at other keys, since that throws away the join indexes that queries have
+ * built on it.
  *
  * @param leastSegments fewer than this wait for more
  * @param ratio the largest segment may have so many times the rows of the others
@@ -113,7 +114,13 @@ record MergePolicy(
    * @param apart those of the rows that are no reason for a merge; see {@link #rowsApart}
    */
   private record Tally(
-      int ofRows, int ofTombstones, long rows, long largest, long bytes, long apart, boolean splitsShapes) {
+      int ofRows,
+      int ofTombstones,
+      long rows,
+      long largest,
+      long bytes,
+      long apart,
+      boolean splitsShapes) {
     static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, false);
 
     static Tally of(List<Layer> band, Function<Piece, LayerFiles.Size> sizes) {
@@ -137,8 +144,9 @@ record MergePolicy(
                     tombstones ? size.segments() : 0,
                     size.rows(),
                     size.rows() / Math.max(1, size.segments()),
-                    size.bytes(), 0,
- splits));
+                    size.bytes(),
+                    0,
+                    splits));
       }
       return tally;
     }
@@ -146,12 +154,17 @@ record MergePolicy(
     /** Counts the rows at other keys than those of the largest piece, if that is large. */
     private static long rowsApart(List<Piece> pieces, Function<Piece, LayerFiles.Size> sizes) {
       Piece largest =
-          pieces.stream().max(Comparator.comparingLong(piece -> sizes.apply(piece).bytes())).orElse(null);
+          pieces.stream()
+              .max(Comparator.comparingLong(piece -> sizes.apply(piece).bytes()))
+              .orElse(null);
       if (largest == null || sizes.apply(largest).bytes() <= LARGE_BYTES) {
         return 0;
       }
       List<LayerFiles.Size> others =
-          pieces.stream().filter(piece -> !piece.keys().intersects(largest.keys())).map(sizes).toList();
+          pieces.stream()
+              .filter(piece -> !piece.keys().intersects(largest.keys()))
+              .map(sizes)
+              .toList();
       return others.stream().filter(size -> size.bytes() > LARGE_BYTES).count() > MOST_APART
           ? 0
           : others.stream().mapToLong(LayerFiles.Size::rows).sum();
@@ -163,7 +176,8 @@ record MergePolicy(
           ofTombstones + other.ofTombstones,
           rows + other.rows,
           Math.max(largest, other.largest),
-          bytes + other.bytes, apart + other.apart,
+          bytes + other.bytes,
+          apart + other.apart,
           splitsShapes || other.splitsShapes);
     }
   }

@@ -1,16 +1,16 @@
 package org.geoquilt.storage.layer;
 
-import java.util.stream.LongStream;
-import java.util.function.Function;
-import org.geoquilt.storage.layer.MergePolicy.Joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.MergePolicy.Joining;
 import org.junit.jupiter.api.Test;
 
 /** A part's id is its number of rows here. */

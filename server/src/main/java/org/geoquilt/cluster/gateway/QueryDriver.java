@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;

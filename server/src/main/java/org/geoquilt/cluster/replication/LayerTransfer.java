@@ -31,7 +31,8 @@ final class LayerTransfer {
   static void send(
       SegmentStore store,
       SegmentProtocol.LayerShare share,
-      Consumer<SegmentProtocol.LayerChunk> call, Runnable pause) {
+      Consumer<SegmentProtocol.LayerChunk> call,
+      Runnable pause) {
     try (SegmentRefs refs = store.newRefs()) {
       for (int attempt = 1; attempt <= MOST_OPENINGS; attempt++) {
         Rewrite rewrite = store.layers().filling(share.log(), share.gap()).orElse(null);
@@ -50,7 +51,8 @@ final class LayerTransfer {
       Rewrite rewrite,
       LayerMerger merger,
       SegmentProtocol.LayerShare share,
-      Consumer<SegmentProtocol.LayerChunk> call, Runnable pause)
+      Consumer<SegmentProtocol.LayerChunk> call,
+      Runnable pause)
       throws IOException {
     List<Rewrite.Output> outputs = merger.outputs();
     Layer layer =
@@ -80,7 +82,8 @@ final class LayerTransfer {
         gap,
         Maps.toMap(
             List.of(Rewrite.Output.values()),
-            output -> store.newMergedPart(log.storage(), output.hasTombstones())), false);
+            output -> store.newMergedPart(log.storage(), output.hasTombstones())),
+        false);
   }
 
   /** The taker's end: installs the layer that the chunks bring, and returns its keys. */

@@ -144,7 +144,10 @@ final class SegmentFetch {
   private void fill(String peer, ChangeLog log, LayerMap.Gap gap) {
     KeyRanges given;
     try (var call =
-        peers.open(peer, SegmentProtocol.EXPORT_LAYER, LayerTransfer.request(store, log, gap).throttledIf(throttled))) {
+        peers.open(
+            peer,
+            SegmentProtocol.EXPORT_LAYER,
+            LayerTransfer.request(store, log, gap).throttledIf(throttled))) {
       given =
           LayerTransfer.receive(
               store, log, () -> paced(call.next(), SegmentProtocol.LayerChunk::bytes));

@@ -37,8 +37,12 @@ public final class SegmentProtocol {
 
   record Share(long part, KeyRanges ranges) {}
 
-  /** Asks for a layer that fills a gap, in segments of these parts. If it is throttled, the giver spares its queries. */
-  record LayerShare(ChangeLog log, LayerMap.Gap gap, Map<Rewrite.Output, Long> parts, boolean throttled) {
+  /**
+   * Asks for a layer that fills a gap, in segments of these parts. If it is throttled, the giver
+   * spares its queries.
+   */
+  record LayerShare(
+      ChangeLog log, LayerMap.Gap gap, Map<Rewrite.Output, Long> parts, boolean throttled) {
     LayerShare throttledIf(boolean wanted) {
       return new LayerShare(log, gap, parts, wanted);
     }

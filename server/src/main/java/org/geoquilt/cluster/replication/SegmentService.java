@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,6 +23,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.IncomingCall;
 import org.geoquilt.rpc.PeerRoutes;

@@ -17,10 +17,10 @@ import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.PlannerWarmUp;
+import org.geoquilt.sql.statement.Statement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +43,8 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
   private static final double QUICK_MILLIS = 250;
 
   private static final String NAME = "warm-up";
-  private static final QueryRequest.Client CLIENT = new QueryRequest.Client(new Principal(""), 0, NAME);
+  private static final QueryRequest.Client CLIENT =
+      new QueryRequest.Client(new Principal(""), 0, NAME);
   private static final Logger LOG = LoggerFactory.getLogger(QueryReplay.class);
 
   /** Returns at once unless the other gateways are busy, and otherwise within a limit. */
@@ -65,8 +66,14 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
     long since = System.currentTimeMillis() - RECENT.toMillis();
     List<String> texts =
         driver.queries().reversed().stream()
-            .filter(query -> query.state() == QueryStatus.State.FINISHED && query.startedEpochMillis() > since)
-            .filter(query -> Math.max(query.gatewayCpuMillis(), query.busiestWorkerCpuMillis()) < QUICK_MILLIS)
+            .filter(
+                query ->
+                    query.state() == QueryStatus.State.FINISHED
+                        && query.startedEpochMillis() > since)
+            .filter(
+                query ->
+                    Math.max(query.gatewayCpuMillis(), query.busiestWorkerCpuMillis())
+                        < QUICK_MILLIS)
             .map(QueryStatus::sql)
             .toList();
     if (texts.size() >= BUSY_QUERIES) {
@@ -100,10 +107,13 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
       }
       try (Query query = driver.start(new QueryRequest(plan, pin.snapshot(), CLIENT, NAME))) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        var _ = done.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS).exceptionally(_ -> {
-          query.cancel(timeIsUp());
-          return null;
-        });
+        var _ =
+            done.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(
+                    _ -> {
+                      query.cancel(timeIsUp());
+                      return null;
+                    });
         while (query.next() != null) {
           Checkpoint.poll();
         }

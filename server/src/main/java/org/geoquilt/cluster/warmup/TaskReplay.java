@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.warmup;
 
-import org.geoquilt.plan.Exchange;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.plan.DistributedPlan;
+import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
@@ -54,7 +54,10 @@ final class TaskReplay {
     }
   }
 
-  /** Leaves out the tasks that have any effect, and those whose tables have been redefined. Of a task that may write a shuffle it takes the source. */
+  /**
+   * Leaves out the tasks that have any effect, and those whose tables have been redefined. Of a
+   * task that may write a shuffle it takes the source.
+   */
   static List<Plan> plansOf(List<RecentTasks.Entry> tasks, Snapshot snapshot) {
     return tasks.stream()
         .filter(task -> task.tables().values().stream().allMatch(old -> isCurrent(old, snapshot)))

@@ -45,10 +45,14 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private static final Duration START_POLL = Duration.ofMillis(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
 
-  /** A leader waits 4 s for a follower. That includes its sync, so less would punish a busy disk. */
+  /**
+   * A leader waits 4 s for a follower. That includes its sync, so less would punish a busy disk.
+   */
   private static final int TICKS_FOR_A_FOLLOWER = 8;
 
-  /** A follower waits 1.5 s for its leader, which pings four times a second whatever its disk does. */
+  /**
+   * A follower waits 1.5 s for its leader, which pings four times a second whatever its disk does.
+   */
   private static final int TICKS_FOR_THE_LEADER = 3;
 
   /** What ZooKeeper only takes from system properties. */

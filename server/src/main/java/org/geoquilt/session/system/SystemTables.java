@@ -1,10 +1,8 @@
 package org.geoquilt.session.system;
 
-import com.google.common.collect.Maps;
-import org.geoquilt.cluster.health.SlowStart;
-import org.geoquilt.cluster.health.WorkerStatus;
 import static org.geoquilt.session.system.SystemView.row;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +17,8 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryStatus;
+import org.geoquilt.cluster.health.SlowStart;
+import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.geometry.Box;
@@ -123,7 +123,8 @@ public record SystemTables(
                       weights.getOrDefault(worker.name(), 0.0),
                       disks.containsKey(worker.name()) ? disks.get(worker.name()).bytes() : null,
                       cpu.get(worker.name()),
-                      worker.sickness().orElse(null), warming.get(worker.name())));
+                      worker.sickness().orElse(null),
+                      warming.get(worker.name())));
     }
   }
 

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.warmup;
 
-import org.geoquilt.plan.PartialAggregate;
-import org.geoquilt.plan.Exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,7 +11,9 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.worker.RecentTasks;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.SharedPlan;
 import org.junit.jupiter.api.Test;

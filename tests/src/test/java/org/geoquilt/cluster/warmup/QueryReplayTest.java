@@ -29,7 +29,8 @@ class QueryReplayTest {
               gateway.name(),
               gateway.client(),
               CachedClusterDirectory.forGateway(gateway.catalog()),
-              MemoryBudget.ofNode(64 << 20, spill));
+              MemoryBudget.ofNode(64 << 20, spill),
+              gateway.catalog()::pin);
       QueryReplay replay = new QueryReplay(gateway.catalog(), driver);
       Predicate<String> runs = text -> replay.replay(text, Duration.ofMinutes(10), () -> {});
 
