@@ -1,5 +1,7 @@
 package org.geoquilt.expression;
 
+import org.geoquilt.expression.function.spatial.VectorTileFunctions;
+import org.geoquilt.expression.function.spatial.H3Functions;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.function.RaiseError;
@@ -75,7 +77,9 @@ public final class BuiltinFunctions {
 
     DumpFunctions.defineIn(registry);
     GridFunctions.defineIn(registry);
-    HullFunctions.defineIn(registry);
+    H3Functions.defineIn(registry);
+VectorTileFunctions.defineIn(registry);
+HullFunctions.defineIn(registry);
     LineworkFunctions.defineIn(registry);
     ClusteringFunctions.defineIn(registry);
     GeometryConstructors.defineIn(registry);

@@ -232,7 +232,14 @@ public final class GeodesicShape {
     return Math.min(limit, Math.toDegrees(arc));
   }
 
-  boolean isArea() {
+  List<ArcTree> trees() { return trees; }
+
+/** Returns whether a place lies inside the shape or on one of its edges. */
+boolean covers(UnitVector place) {
+return contains(place) || searchEdges(place, searchWithin(0)).isSettled();
+}
+
+boolean isArea() {
     return !regions.isEmpty();
   }
 

@@ -63,7 +63,7 @@ public record Authority(String name, Set<String> roles, boolean bypassesRowSecur
       case SELECT -> Role.READER;
       case USAGE -> object instanceof Schema ? Role.READER : Role.LOADER;
       case INSERT, UPDATE, DELETE, TRUNCATE, CREATE -> Role.LOADER;
-      case REFERENCES, TRIGGER -> Role.ADMINISTRATOR;
+      case REFERENCES, TRIGGER, EXECUTE -> Role.ADMINISTRATOR;
     };
   }
 

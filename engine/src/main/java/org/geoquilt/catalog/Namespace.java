@@ -133,7 +133,7 @@ public final class Namespace {
     return relations.values();
   }
 
-  /** Returns the schemas, tables, views and sequences that are not temporary. */
+  /** Returns the schemas, tables, views, sequences and functions that are not temporary. */
   public Stream<CatalogObject> lastingObjects() {
     return Stream.concat(
         schemas().stream().filter(schema -> !schema.isTemporary()),
@@ -175,7 +175,15 @@ public final class Namespace {
     return ofType(Sequence.class, relations());
   }
 
-  /** The relations that have this oid among their {@link Relation#dependencies}. */
+  public List<UserFunction> functions() { return ofType(UserFunction.class, relations()); }
+
+/** Returns the overloads of one name in a schema. Their signatures are neighbours in order. */
+public List<UserFunction> functions(long schema, String name) {
+Collection<Long> oids = names.subMap(new Name(schema, name + "("), new Name(schema, name + ")")).values();
+return ofType(UserFunction.class, oids.stream().map(relations::get).toList());
+}
+
+/** The relations that have this oid among their {@link Relation#dependencies}. */
   public List<Relation> dependents(long oid) {
     return dependencies
         .subSet(new Dependency(oid, Long.MIN_VALUE), new Dependency(oid, Long.MAX_VALUE))
@@ -354,6 +362,7 @@ public final class Namespace {
           table.indexes().forEach(this::register);
         }
         case Sequence sequence -> register(sequence);
+case UserFunction function -> register(function);
         case Index index -> throw changedByItself(index);
       }
       return this;
@@ -374,6 +383,7 @@ public final class Namespace {
           table.indexes().forEach(this::unregister);
         }
         case Sequence sequence -> unregister(sequence);
+case UserFunction function -> unregister(function);
         case Index index -> throw changedByItself(index);
         case null -> {}
       }

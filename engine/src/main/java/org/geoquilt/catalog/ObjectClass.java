@@ -7,13 +7,14 @@ import java.util.List;
 public enum ObjectClass {
   TABLE,
   SEQUENCE,
-  SCHEMA;
+  SCHEMA, FUNCTION;
 
   public static ObjectClass of(CatalogObject object) {
     return switch (object) {
       case Schema _ -> SCHEMA;
       case Sequence _ -> SEQUENCE;
-      case Table _, Index _ -> TABLE;
+      case UserFunction _ -> FUNCTION;
+case Table _, Index _ -> TABLE;
     };
   }
 
@@ -22,7 +23,8 @@ public enum ObjectClass {
     return switch (this) {
       case TABLE -> List.copyOf(EnumSet.range(Privilege.INSERT, Privilege.TRIGGER));
       case SEQUENCE -> List.of(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE);
-      case SCHEMA -> List.of(Privilege.USAGE, Privilege.CREATE);
+      case FUNCTION -> List.of(Privilege.EXECUTE);
+case SCHEMA -> List.of(Privilege.USAGE, Privilege.CREATE);
     };
   }
 }

@@ -10,7 +10,9 @@ public enum RelationKind {
   VIEW("v", "VIEW"),
   MATERIALIZED_VIEW("m", "MATERIALIZED VIEW"),
   SEQUENCE("S", "SEQUENCE"),
-  INDEX("i", "INDEX");
+  INDEX("i", "INDEX"),
+/** It is not listed in {@code pg_class}, so it has no code there. */
+FUNCTION("", "FUNCTION");
 
   private final String code;
   private final String keywords;

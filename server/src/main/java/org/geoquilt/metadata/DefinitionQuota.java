@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Index;
@@ -102,7 +103,8 @@ final class DefinitionQuota {
       case null -> 0;
       case Index _ -> 0;
       case Table table -> sizeOfTable(table) + table.protection().size();
-      case Schema _, Sequence _ ->
+      case UserFunction function -> PER_TABLE + function.name().length() + function.definition().length() + function.protection().size();
+case Schema _, Sequence _ ->
           object.equals(Schema.PUBLIC)
               ? 0
               : PER_TABLE + object.name().length() + object.protection().size();

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.Optional;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.RelationIdentity;
@@ -75,7 +76,11 @@ final class ObjectMessages {
         .build();
   }
 
-  static CatalogObject object(CatalogProto.Definition message) {
+  static CatalogProto.Definition definition(UserFunction function) {
+return CatalogProto.Definition.newBuilder().setHeader(header(function.identity())).setFunction(function.definition()).build();
+}
+
+static CatalogObject object(CatalogProto.Definition message) {
     CatalogProto.ObjectHeader header = message.getHeader();
     return switch (message.getKindCase()) {
       case SCHEMA ->
@@ -87,7 +92,8 @@ final class ObjectMessages {
                   .filter(CatalogProto.Schema::hasGateway)
                   .map(CatalogProto.Schema::getGateway),
               ProtectionMessages.protection(header.getProtection()));
-      case SEQUENCE -> sequence(identity(header), message.getSequence());
+      case FUNCTION -> new UserFunction(identity(header), message.getFunction());
+case SEQUENCE -> sequence(identity(header), message.getSequence());
       case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
     };
   }

@@ -35,7 +35,8 @@ final class ProtectionMessages {
       case TRUNCATE -> CatalogProto.Protection.Privilege.PRIVILEGE_TRUNCATE;
       case REFERENCES -> CatalogProto.Protection.Privilege.PRIVILEGE_REFERENCES;
       case TRIGGER -> CatalogProto.Protection.Privilege.PRIVILEGE_TRIGGER;
-      case USAGE -> CatalogProto.Protection.Privilege.PRIVILEGE_USAGE;
+      case EXECUTE -> CatalogProto.Protection.Privilege.PRIVILEGE_EXECUTE;
+case USAGE -> CatalogProto.Protection.Privilege.PRIVILEGE_USAGE;
       case CREATE -> CatalogProto.Protection.Privilege.PRIVILEGE_CREATE;
     };
   }
@@ -64,7 +65,8 @@ final class ProtectionMessages {
     return switch (objects) {
       case TABLE -> CatalogProto.Protection.Objects.OBJECTS_TABLE;
       case SEQUENCE -> CatalogProto.Protection.Objects.OBJECTS_SEQUENCE;
-      case SCHEMA -> CatalogProto.Protection.Objects.OBJECTS_SCHEMA;
+      case FUNCTION -> CatalogProto.Protection.Objects.OBJECTS_FUNCTION;
+case SCHEMA -> CatalogProto.Protection.Objects.OBJECTS_SCHEMA;
     };
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.catalog.UserFunction;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.MessageLite;
@@ -181,7 +182,8 @@ final class VersionWriter {
           new ChunkedEntry<>(storeChunk(ObjectMessages.definition(schema)), schema, List.of());
       case Sequence sequence ->
           new ChunkedEntry<>(storeChunk(ObjectMessages.definition(sequence)), sequence, List.of());
-      case Index index ->
+      case UserFunction function -> new ChunkedEntry<>(storeChunk(ObjectMessages.definition(function)), function, List.of());
+case Index index ->
           throw new IllegalArgumentException(index.name() + " is stored with its table");
     };
   }

@@ -19,7 +19,7 @@ record DecodedTile(String name, List<Feature> features) {
     List<Feature> features = new ArrayList<>();
     for (ByteString encoded : all(layer, 2)) {
       UnknownFieldSet feature = UnknownFieldSet.parseFrom(encoded);
-      List<Integer> tags = numbers(all(feature, 2).getFirst());
+      List<Integer> tags = numbers(ByteString.copyFrom(all(feature, 2)));
       Map<String, String> properties = new HashMap<>();
       for (int at = 0; at < tags.size(); at += 2) {
         UnknownFieldSet value = UnknownFieldSet.parseFrom(all(layer, 4).get(tags.get(at + 1)));

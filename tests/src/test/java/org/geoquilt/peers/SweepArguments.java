@@ -62,8 +62,8 @@ final class SweepArguments {
 
   List<SweepCall> calls(SpatialSignature signature) {
     List<Type> types = signature.parameters();
-    if (types.contains(Type.RECORD)) {
-      return List.of(); // A row has no literal. The analysts' queries cover ST_AsGeoJSON of one.
+    if (types.contains(Type.RECORD) || types.contains(Type.RECORD_ARRAY)) {
+      return List.of(); // A row has no literal. The analysts' queries cover those.
     }
     boolean paired = types.stream().filter(SweepArguments::holdsShapes).count() > 1;
     List<List<Literal>> samples =
@@ -138,7 +138,8 @@ final class SweepArguments {
   }
 
   private List<String> integers(String function) {
-    if (function.equals("st_transform")) {
+    if (function.equals("st_asmvtgeom")) { return List.of("4096", "64", "256", "16"); }
+if (function.equals("st_transform")) {
       return List.of("3857", "4326");
     }
     return function.matches("st_(setsrid|.*from.*|point[zm]?|makeenvelope)")
@@ -151,7 +152,9 @@ final class SweepArguments {
       case "st_asbinary", "st_asewkb", "st_ashexewkb" -> List.of("XDR", "NDR");
       case "st_buffer" ->
           List.of("endcap=flat join=mitre", "endcap=square quad_segs=4", "quad_segs=x", "round");
-      case "st_relate" -> List.of("T********", "FF*FF****");
+      case "st_askml" -> List.of("", "kml");
+case "st_makevalid" -> List.of("method=structure", "method=structure keepcollapsed=true", "method=x");
+case "st_relate" -> List.of("T********", "FF*FF****");
       case "st_relatematch" -> List.of("101202FFF", "TTTTTTFFF", "1*1", "FF*FF****");
       case "st_lengthspheroid", "st_distancespheroid" ->
           List.of("SPHEROID[\"WGS 84\",6378137,298.257223563]");

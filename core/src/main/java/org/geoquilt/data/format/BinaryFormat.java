@@ -64,7 +64,7 @@ public final class BinaryFormat {
       case SMALLINT -> (long) in.getShort();
       case INTEGER -> (long) in.getInt();
       case OID -> Integer.toUnsignedLong(in.getInt());
-      case BIGINT -> in.getLong();
+      case BIGINT, H3INDEX -> in.getLong();
       case TIME -> readTime(in);
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
       case RECORD, REGCLASS, REGTYPE, REGNAMESPACE ->
@@ -96,7 +96,7 @@ public final class BinaryFormat {
       case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
       case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
       case RECORD -> throw SqlException.unsupported("a record in the binary format");
-      case BIGINT, TIME -> bigEndian((Long) value, Long.BYTES);
+      case BIGINT, TIME, H3INDEX -> bigEndian((Long) value, Long.BYTES);
       case REAL -> bigEndian(Float.floatToIntBits(((Double) value).floatValue()), Float.BYTES);
       case DOUBLE -> bigEndian(Double.doubleToLongBits((Double) value), Double.BYTES);
       case NUMERIC -> writeNumeric((BigDecimal) value);

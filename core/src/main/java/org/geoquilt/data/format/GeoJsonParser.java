@@ -1,5 +1,7 @@
 package org.geoquilt.data.format;
 
+import org.locationtech.jts.geom.Coordinate;
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -91,7 +93,7 @@ public final class GeoJsonParser {
               factory,
               elements(content)
                   .map(ring -> vertices(elements(ring)))
-                  .filter(ring -> ring.size() > 0)
+                  .filter(ring -> ring.size() > 0).map(GeoJsonParser::closed)
                   .toList());
       case MULTIPOINT, MULTILINESTRING, MULTIPOLYGON, GEOMETRYCOLLECTION -> {
         List<Geometry> parts =
@@ -128,4 +130,12 @@ public final class GeoJsonParser {
     return new SqlException(
         SqlState.INVALID_TEXT_REPRESENTATION, "invalid GeoJSON representation", hint, null);
   }
+
+/** PostGIS keeps an open ring until ST_MakeValid closes it. No shape here can hold one. */
+private static CoordinateSequence closed(CoordinateSequence ring) {
+if (ring.size() < 3 || ring.getCoordinate(0).equals2D(ring.getCoordinate(ring.size() - 1))) { return ring; }
+List<Coordinate> path = new ArrayList<>(Geometries.verticesAsGiven(ring));
+path.add(path.getFirst());
+return Geometries.vertices(path, Dimensions.of(ring.hasZ(), ring.hasM()));
+}
 }

@@ -45,7 +45,7 @@ public final class TextFormat {
   /** Parses UTF-8 from {@code from} up to, and without, {@code to}. */
   public static Object parse(Type type, byte[] text, int from, int to) {
     return switch (type) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, H3INDEX, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           (Object) parseLong(type, text, from, to);
       case REAL, DOUBLE -> (Object) parseDouble(type, text, from, to);
       case NUMERIC -> NumberText.parseNumeric(text, from, to);
@@ -80,7 +80,8 @@ public final class TextFormat {
     return switch (type) {
       case BOOLEAN -> parseBoolean(text, from, to);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, text, from, to);
-      case TIME -> TimeText.parseTime(text, from, to);
+      case H3INDEX -> parseCell(text, from, to);
+case TIME -> TimeText.parseTime(text, from, to);
       default -> NumberText.parseInteger(type, text, from, to);
     };
   }
@@ -110,7 +111,8 @@ public final class TextFormat {
           value.toString();
       case REGCLASS, REGTYPE, REGNAMESPACE -> NamedOid.name(value);
       case INT2VECTOR -> Joiner.on(' ').join((List<?>) value);
-      case TIME -> TimeText.printTime((Long) value);
+      case H3INDEX -> Long.toHexString((Long) value);
+case TIME -> TimeText.printTime((Long) value);
       case RECORD -> RecordText.print(RowValue.of(value));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);
       case REAL, DOUBLE -> NumberText.printFloating(type, (Double) value);
@@ -124,7 +126,12 @@ public final class TextFormat {
     };
   }
 
-  /** Strict UTF-8, without the NUL that PostgreSQL's strings cannot hold. */
+  private static long parseCell(byte[] text, int from, int to) {
+try { return Long.parseUnsignedLong(decode(text, from, to).strip(), 16); }
+catch (NumberFormatException _) { throw InputErrors.invalid(Type.H3INDEX, text, from, to); }
+}
+
+/** Strict UTF-8, without the NUL that PostgreSQL's strings cannot hold. */
   private static String decode(byte[] text, int from, int to) {
     String decoded = new String(text, from, to - from, UTF_8);
     boolean replaced = decoded.indexOf('\uFFFD') >= 0;

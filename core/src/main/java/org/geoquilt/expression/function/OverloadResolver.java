@@ -55,7 +55,7 @@ public final class OverloadResolver {
 
   private OverloadResolver() {}
 
-  static List<Type> choose(String name, List<Type> given, Collection<List<Type>> overloads) {
+  public static List<Type> choose(String name, List<Type> given, Collection<List<Type>> overloads) {
     if (overloads.contains(given)) {
       return given;
     }

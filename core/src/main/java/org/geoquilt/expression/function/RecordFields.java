@@ -24,7 +24,8 @@ public enum RecordFields {
   DUMP("st_dump st_dumppoints st_dumprings st_dumpsegments", "path", "geom"),
   CELL("st_squaregrid st_hexagongrid", "geom", "i", "j"),
   BOUNDING_CIRCLE("st_minimumboundingradius", "center", "radius"),
-  VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
+  INSCRIBED_CIRCLE("st_maximuminscribedcircle", "center", "nearest", "radius"),
+VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
   PAIR("json_each_text jsonb_each_text", "key", "value"),
   OPTION("pg_options_to_table", "option_name", "option_value"),
   NUMBERED("information_schema._pg_expandarray", "x", "n");
@@ -82,7 +83,7 @@ public enum RecordFields {
 
   private static Type typeOf(String field) {
     return switch (field) {
-      case "geom", "center", "location" -> GEOMETRY;
+      case "geom", "center", "nearest", "location" -> GEOMETRY;
       case "path" -> INTEGER_ARRAY;
       case "i", "j", "n" -> INTEGER;
       case "x" -> Type.SMALLINT;

@@ -1,5 +1,6 @@
 package org.geoquilt.operator.window;
 
+import org.geoquilt.expression.function.spatial.algorithm.KMeans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.geoquilt.plan.WindowCall;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * ST_ClusterDBSCAN, and the two steps into which the optimiser divides it. Each needs its arguments
+ * ST_ClusterKMeans, and ST_ClusterDBSCAN with the two steps into which the optimiser divides it. Each needs its arguments
  * for a whole partition in memory.
  */
 final class ClusterFunction implements WindowFunction {
@@ -68,7 +69,8 @@ final class ClusterFunction implements WindowFunction {
     return switch (call.function()) {
       case WindowCall.CLUSTER_IN_CELL -> labels(members);
       case WindowCall.CLUSTER_NUMBER -> numbers(rows.take(call.arguments(), members));
-      default -> clusters(members);
+      case "st_clusterkmeans" -> means(members);
+default -> clusters(members);
     };
   }
 
@@ -81,10 +83,18 @@ final class ClusterFunction implements WindowFunction {
     Batch first = rows.take(call.arguments(), Arrays.copyOf(members, 1));
     if (!(first.column(1).get(0) instanceof Double distance
         && first.column(2).get(0) instanceof Long least)) {
-      long[] none = new long[members.length];
-      Arrays.fill(none, -1);
-      return none;
-    }
+      return allNull(members); }
+return Arrays.stream(Dbscan.of(shapes(members), ranks(members), distance, least)).asLongStream().toArray();
+}
+
+private long[] means(int[] members) {
+Batch first = rows.take(call.arguments(), Arrays.copyOf(members, 1));
+return first.column(1).get(0) instanceof Long count && count > 0 ? Arrays.stream(KMeans.of(shapes(members), count)).asLongStream().toArray() : allNull(members);
+}
+
+private static long[] allNull(int[] members) { long[] none = new long[members.length]; Arrays.fill(none, -1); return none; }
+
+private List<Geometry> shapes(int[] members) {
     List<Geometry> shapes = new ArrayList<>();
     for (int from = 0; from < members.length; from += Batch.TARGET_ROWS) {
       int[] some =
@@ -93,9 +103,7 @@ final class ClusterFunction implements WindowFunction {
       hold(bytes + HeapSize.of(read));
       IntStream.range(0, some.length).forEach(i -> shapes.add((Geometry) read.column(0).get(i)));
     }
-    return Arrays.stream(Dbscan.of(shapes, ranks(members), distance, least))
-        .asLongStream()
-        .toArray();
+    return shapes;
   }
 
   private long[] labels(int[] members) {

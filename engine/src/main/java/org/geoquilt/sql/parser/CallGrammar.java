@@ -1,5 +1,6 @@
 package org.geoquilt.sql.parser;
 
+import org.geoquilt.sql.tree.CallSite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,8 +24,8 @@ import org.geoquilt.sql.tree.TableName;
  * The grammar of calls of functions and aggregates, with the keywords that some take between
  * arguments.
  */
-final class CallGrammar {
-  private static final List<String> SCHEMAS = List.of("pg_catalog", TableName.PUBLIC);
+public final class CallGrammar {
+  
 
   /** These aggregates are functions of the array that {@code array_agg} collects. */
   private static final Set<String> OF_ALL_VALUES =
@@ -33,13 +34,13 @@ final class CallGrammar {
           "jsonb_agg",
           "json_object_agg",
           "jsonb_object_agg",
-          "st_polygonize",
+          "st_asmvt", "st_polygonize",
           "st_clusterwithin",
           "st_clusterintersecting");
 
   /** Taken for functions, these would be reported as a missing GROUP BY. */
   private static final String OTHER_AGGREGATES =
-      "bit_(and|or|xor)|regr_.*|range_agg|xmlagg|st_(mem(union|collect)|3dextent|asmvt|asgeobuf|asflatgeobuf)";
+      "bit_(and|or|xor)|regr_.*|range_agg|xmlagg|st_(mem(union|collect)|3dextent|asgeobuf|asflatgeobuf)";
 
   private final Tokens tokens;
   private final NodeFactory nodes;
@@ -60,11 +61,25 @@ final class CallGrammar {
         && (tokens.atName() || (name.kind() == Kind.WORD && Keywords.mayNameFunction(name.text())));
   }
 
-  SqlNode call() {
-    String name = tokens.label();
-    if (tokens.accept(".")) {
-      name = (SCHEMAS.contains(name) ? "" : name + ".") + tokens.label();
-    }
+  /** Returns whether a call of this name and number of arguments is that of an aggregate. */
+public static boolean isAggregate(String name, int argumentCount) {
+return OF_ALL_VALUES.contains(name) || AggregateSignature.isAggregate(name, argumentCount);
+}
+
+/** PostGIS's functions are built in here, so their schema public is dropped like pg_catalog. */
+SqlNode call(boolean inFrom) {
+int start = tokens.position();
+String first = tokens.label();
+boolean isQualified = tokens.accept(".");
+String last = isQualified ? tokens.label() : first;
+boolean isBare = !isQualified || first.equals("pg_catalog") || (first.equals(TableName.PUBLIC) && CallSite.isBuiltIn(last));
+String name = isBare ? last : first + "." + last;
+SqlNode call = callOf(name);
+nodes.calls().put(start, new CallSite(name, start, tokens.position(), inFrom));
+return isBare || CallSite.isBuiltIn(name) ? call : nodes.headed(last, call);
+}
+
+private SqlNode callOf(String name) {
     if (name.matches("_st_(intersects|contains|within|covers|touches|crosses|overlaps)")) {
       // PostGIS's variants that skip the index are the same predicates.
       return nodes.headed(name, ordinary(name.substring(1)));

@@ -48,7 +48,7 @@ final class DdlGrammar {
     if (tokens.accept("extension")) {
       tokens.accept("if", "not", "exists");
       String name = tokens.name();
-      if (!name.equals("postgis")) {
+      if (!List.of("postgis", "h3", "h3_postgis").contains(name)) {
         throw SqlException.unsupported("the extension \"" + name + "\"");
       }
       return withoutEffect("CREATE EXTENSION", List.of(), tokens);
@@ -227,7 +227,7 @@ final class DdlGrammar {
         relationKind("COMMENT ON", tokens), TableName.parse(tokens), "", commentText(tokens));
   }
 
-  private static String commentText(Tokens tokens) {
+  static String commentText(Tokens tokens) {
     tokens.expect("is");
     return tokens.accept("null") ? "" : tokens.expect(Token.Kind.STRING);
   }

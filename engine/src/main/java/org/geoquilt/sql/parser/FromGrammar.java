@@ -221,7 +221,7 @@ final class FromGrammar {
 
   /** {@code f(x) AS t} is {@code LATERAL (SELECT f(x) AS t) AS t}, or the fields of that. */
   private SqlNode function() {
-    SqlNode call = queries.calls().call();
+    SqlNode call = queries.calls().call(true);
     String function = nodes.headingOf(call);
     boolean numbered = tokens.accept("with", "ordinality");
     String alias = atAlias() ? alias() : function;

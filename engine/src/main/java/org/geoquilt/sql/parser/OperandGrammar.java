@@ -114,7 +114,7 @@ final class OperandGrammar {
       return typedLiteral();
     }
     if (queries.calls().atCall()) {
-      return queries.calls().call();
+      return queries.calls().call(false);
     }
     List<String> parts = new ArrayList<>(List.of(tokens.name()));
     while (tokens.accept(".")) {

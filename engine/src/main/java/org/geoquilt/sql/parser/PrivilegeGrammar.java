@@ -100,7 +100,7 @@ final class PrivilegeGrammar {
     if (tokens.accept("all")) {
       tokens.accept("privileges");
       return null;
-    } else if (tokens.atAny("connect", "temp", "temporary", "execute", "set", "alter")) {
+    } else if (tokens.atAny("connect", "temp", "temporary", "set", "alter")) {
       throw SqlException.unsupported("the privilege " + Ascii.toUpperCase(tokens.label()));
     }
     String word = tokens.label();
@@ -126,7 +126,8 @@ final class PrivilegeGrammar {
     if (hasKind && tokens.accept("schema")) {
       return new RightsChange.Schemas(tokens.list(tokens::name));
     }
-    ObjectClass objects =
+    if (hasKind && tokens.accept("function")) { return new RightsChange.Relations(ObjectClass.FUNCTION, tokens.list(() -> FunctionGrammar.signature(tokens))); }
+ObjectClass objects =
         hasKind && tokens.at("sequence") ? ObjectClass.SEQUENCE : ObjectClass.TABLE;
     if (hasKind
         && !tokens.acceptAny("table", "sequence")
@@ -148,7 +149,7 @@ final class PrivilegeGrammar {
   private static SqlException onOtherObjects(Tokens tokens) {
     return SqlException.unsupported(
         "a privilege ON " + Ascii.toUpperCase(tokens.label()),
-        "Privileges are granted on schemas, tables, views, sequences and columns.");
+        "Privileges are granted on schemas, tables, views, sequences, functions and columns.");
   }
 
   static List<String> roles(Tokens tokens) {

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,7 +118,7 @@ public final class RowSecurity {
         user.forPolicyOf(
             table,
             rows instanceof Scan,
-            sourcesOf(query, user.environment().present().snapshot().namespace()));
+            sourcesOf(query, table, user.environment().present().snapshot().namespace()));
     inner.bind(CANDIDATES, table.columns(), rows);
     bindOthers.accept(inner);
     // A reader must not move a policy's dates and times by choosing another time zone.
@@ -126,8 +127,9 @@ public final class RowSecurity {
   }
 
   /** Binds the names here, so that neither the reader's search path nor its schemas matter. */
-  private static List<ViewSource> sourcesOf(List<Token> query, Namespace namespace) {
-    List<ViewSource> sources = new ArrayList<>();
+  private static List<ViewSource> sourcesOf(List<Token> query, Table guarded, Namespace namespace) { List<ViewSource> sources = new ArrayList<>();
+guarded.protection().policies().stream().flatMap(policy -> policy.sources().stream())
+.filter(source -> namespace.relation(source.oid()).orElse(null) instanceof UserFunction).forEach(sources::add);
     for (TableName name : TableReferences.namesIn(query)) {
       namespace
           .schema(name.isQualified() ? name.schema() : Schema.PUBLIC.name())

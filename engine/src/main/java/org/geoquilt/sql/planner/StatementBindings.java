@@ -76,6 +76,7 @@ final class StatementBindings implements Bindings {
 
   private StatementClock clock = new StatementClock();
   private TableAccess access;
+private final FunctionCalls functions = new FunctionCalls(this);
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
@@ -109,7 +110,11 @@ final class StatementBindings implements Bindings {
     return access;
   }
 
-  /** Whether there is such a table. If so, the other methods know it from now on. */
+  FunctionCalls functions() { return functions; }
+
+NameResolver names() { return ignoresSearchPath ? new NameResolver(environment, SearchPath.PUBLIC) : environment.names(); }
+
+/** Whether there is such a table. If so, the other methods know it from now on. */
   boolean find(TableName table) {
     if (relations.containsKey(table)) {
       return true;
@@ -124,8 +129,7 @@ final class StatementBindings implements Bindings {
               : stored(table, BoundTable.of(source.get(), (Table) used)));
       return true;
     }
-    NameResolver names =
-        ignoresSearchPath ? new NameResolver(environment, SearchPath.PUBLIC) : environment.names();
+    NameResolver names = names();
     Optional<String> schema = names.schemaHaving(table);
     schema.ifPresent(
         found -> {
@@ -184,18 +188,20 @@ final class StatementBindings implements Bindings {
     relations.put(name, new Relation(withRowId(columns, ColumnNames.ROW_ID), () -> rows));
   }
 
-  /** Plans with these bindings; or, if that is refused, with new ones whose clock stands still. */
+  /** Plans with these bindings; or, if that is refused, with new ones that inline its functions or whose clock stands still. */
   PlannedQuery plan(Function<StatementBindings, PlannedQuery> planning) {
     try {
       return planning.apply(this);
     } catch (SqlException refused) {
-      if (refused.state() != SqlState.FEATURE_NOT_SUPPORTED || !clock.stop()) {
+      boolean inlines = functions.mayExplain(refused);
+if (!inlines && (refused.state() != SqlState.FEATURE_NOT_SUPPORTED || !clock.stop())) {
         throw refused;
       }
       StatementBindings again = new StatementBindings(environment, parameters, withRows, rowId);
       again.clock = clock;
       again.ignoresSearchPath = ignoresSearchPath;
-      return planning.apply(again);
+      again.functions.follow(functions, inlines);
+return inlines ? again.plan(planning) : planning.apply(again);
     }
   }
 
@@ -263,7 +269,16 @@ final class StatementBindings implements Bindings {
     return nested(read, access.forPolicyOf(table, ofStoredRows));
   }
 
-  private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
+  /** Returns the bindings for the body of a function, which is read as its caller's text is. */
+StatementBindings forFunction() {
+StatementBindings inner = new StatementBindings(environment, new Parameters(List.of()), withRows, ColumnNames.ROW_ID);
+inner.boundQueries = boundQueries;
+inner.clock = clock;
+inner.ignoresSearchPath = ignoresSearchPath;
+return inner;
+}
+
+private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
     StatementBindings inner =
         new StatementBindings(reader.environment(), parameters, withRows, ColumnNames.ROW_ID);
     inner.access = reader;
@@ -271,6 +286,7 @@ final class StatementBindings implements Bindings {
     inner.clock = clock;
     inner.ignoresSearchPath = true;
     inner.sources = read;
+inner.functions.allowOnly(read);
     inner.viewDepth = viewDepth + 1;
     inner.viewLevels = viewLevels;
     return inner;
@@ -398,7 +414,7 @@ final class StatementBindings implements Bindings {
 
   @Override
   public Expr parameter(int number, int rank) {
-    return parameters.get(number, rank);
+    return functions.argument(number).orElseGet(() -> parameters.get(number, rank));
   }
 
   @Override
@@ -408,7 +424,17 @@ final class StatementBindings implements Bindings {
   }
 
   @Override
-  public Optional<Expr> call(String function, List<Expr> arguments) {
+  public Optional<Expr> call(String written, List<Expr> arguments) {
+return sessionCall(withoutPublic(written), arguments).or(() -> functions.inlineExpression(written, arguments));
+}
+
+/** Some of the session's functions are PostGIS's, and so may be written with its schema. */
+static String withoutPublic(String function) {
+String prefix = TableName.PUBLIC + ".";
+return function.startsWith(prefix) ? function.substring(prefix.length()) : function;
+}
+
+private Optional<Expr> sessionCall(String function, List<Expr> arguments) {
     if (viewDepth > 0) {
       environment.requireNoEffect(function);
     }

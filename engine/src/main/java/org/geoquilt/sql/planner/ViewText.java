@@ -1,5 +1,7 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.CallSite;
+import org.geoquilt.catalog.UserFunction;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -54,7 +56,14 @@ public final class ViewText {
           .filter(Sequence.class::isInstance)
           .ifPresent(used -> sources.add(source(name, used)));
     }
-    return sources;
+    for (CallSite call : FunctionBody.parse(query.tokens()).calls().values()) {
+List<UserFunction> overloads = names.functions(call.name());
+if (!overloads.equals(new NameResolver(environment, SearchPath.PUBLIC).functions(call.name()))) {
+throw SqlException.unsupported("a view that finds a function by the search path", "Write the schema of " + call.name() + ".");
+}
+overloads.stream().map(used -> new ViewSource(null, used.name(), used.oid(), List.of(), List.of())).filter(source -> !sources.contains(source)).forEach(sources::add);
+}
+return sources;
   }
 
   private static ViewSource source(TableName name, Relation used) {

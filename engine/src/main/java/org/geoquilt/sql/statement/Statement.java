@@ -157,7 +157,15 @@ public sealed interface Statement {
   record CreateSequence(TableName name, boolean ifNotExists, SequenceClauses clauses)
       implements Definition {}
 
-  record AlterSequence(TableName name, boolean ifExists, SequenceClauses clauses)
+  /**
+ * CREATE FUNCTION.
+ *
+ * @param name has the function's signature as its name
+ * @param restored whether it comes from a backup, in which a body may name what comes later
+ */
+record CreateFunction(TableName name, boolean orReplace, String definition, boolean restored) implements Definition {}
+
+record AlterSequence(TableName name, boolean ifExists, SequenceClauses clauses)
       implements Definition {}
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.tree;
 
+import java.util.NavigableMap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,7 +38,8 @@ public final class NodeFactory {
   private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Map<Integer, TableReference> references = new TreeMap<>();
-  private final Set<TableName> qualifiers = new HashSet<>();
+  private final NavigableMap<Integer, CallSite> calls = new TreeMap<>();
+private final Set<TableName> qualifiers = new HashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
   private final Set<SqlNode> unaliased = Sets.newIdentityHashSet();
   private final Set<SqlNode> scalars = Sets.newIdentityHashSet();
@@ -186,7 +188,10 @@ public final class NodeFactory {
     return references.values();
   }
 
-  /** The tables that are written with their schemas before the names of columns. */
+  /** Returns the calls by name, under the positions of their first tokens. */
+public NavigableMap<Integer, CallSite> calls() { return calls; }
+
+/** The tables that are written with their schemas before the names of columns. */
   public Set<TableName> qualifiers() {
     return qualifiers;
   }

@@ -60,7 +60,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("json", Type.JSON),
           entry("jsonb", Type.JSONB),
           entry("uuid", Type.UUID),
-          entry("xml", Type.XML),
+          entry("xml", Type.XML), entry("h3index", Type.H3INDEX),
           entry("time", Type.TIME),
           entry("bpchar", Type.BPCHAR),
           entry("oid", Type.OID),

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -204,7 +205,12 @@ public final class Load implements AutoCloseable {
     writes.put(schema);
   }
 
-  public void drop(Sequence sequence) {
+  /** Creates it, or replaces the one with its oid. */
+public void put(UserFunction function) { writes.put(function); }
+
+public void drop(UserFunction function) { writes.drop(function); }
+
+public void drop(Sequence sequence) {
     writes.drop(sequence);
   }
 

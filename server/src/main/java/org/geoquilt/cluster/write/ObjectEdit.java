@@ -1,22 +1,23 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.Objects;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 
 /**
- * What a load does to a schema or a sequence.
+ * What a load does to a schema, a sequence or a function.
  *
  * @param before as the load found it; null if the load creates it
  * @param after null if the load drops it
  */
 record ObjectEdit(long oid, CatalogObject before, CatalogObject after) {
-  /** The schema or sequence with this oid, or null. */
+  /** The schema, sequence or function with this oid, or null. */
   static CatalogObject find(long oid, Namespace namespace) {
     return namespace
         .schema(oid)
         .map(CatalogObject.class::cast)
-        .or(() -> namespace.sequence(oid))
+        .or(() -> namespace.sequence(oid)).or(() -> namespace.relation(oid).filter(UserFunction.class::isInstance))
         .orElse(null);
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,7 +86,9 @@ record DropStatements(StatementContext context, RelationNames names) {
         && context.names().hasKnownSchema(name)) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "index \"" + name.name() + "\" does not exist");
-    } else if (found.isEmpty()) {
+    } else if (found.isEmpty() && drop.kind() == RelationKind.FUNCTION && !drop.ifExists()) {
+throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
+} else if (found.isEmpty()) {
       names.skipOrRefuse(drop.kind().noun(), name, drop.ifExists());
     }
     return found;
@@ -105,6 +108,7 @@ record DropStatements(StatementContext context, RelationNames names) {
         case Table table -> context.transaction().drop(command, table.id());
         case Index index -> new IndexStatements(context, names).drop(load, index);
         case Sequence sequence -> load.drop(sequence);
+case UserFunction function -> load.drop(function);
       }
     }
   }

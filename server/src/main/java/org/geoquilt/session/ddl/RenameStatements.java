@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Index;
@@ -50,7 +51,8 @@ record RenameStatements(StatementContext context, RelationNames names) {
     switch (relation) {
       case Table table -> redefine(load, PolicyText.following(table, table.named(name)));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
-      case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
+      case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
+case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
     }
   }
 
@@ -73,7 +75,8 @@ record RenameStatements(StatementContext context, RelationNames names) {
               "cannot change schema of index \"" + index.name() + "\"",
               "Change the schema of the table instead.",
               null);
-      case Sequence sequence when sequence.ownedBy().isPresent() ->
+      case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
+case Sequence sequence when sequence.ownedBy().isPresent() ->
           throw SqlException.unsupported("moving an owned sequence into another schema");
       case Sequence sequence ->
           load.put(sequence.withIdentity(sequence.identity().inSchema(target)));

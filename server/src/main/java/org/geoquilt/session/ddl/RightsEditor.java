@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.List;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
@@ -103,6 +104,7 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
     switch (object.withRights(owner, protection)) {
       case Schema schema -> load.put(schema);
       case Sequence sequence -> load.put(sequence);
+case UserFunction function -> load.put(function);
       case Table table -> load.redefine(table);
       case Index index ->
           throw new SqlException(

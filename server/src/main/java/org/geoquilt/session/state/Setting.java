@@ -135,7 +135,7 @@ public record Setting(
               free("server_version_num", "150000", "150000"),
               free("max_identifier_length", "63", "63"),
               free("max_index_keys", "32", "32"),
-              free("lc_collate", "C", "c"))
+              free("check_function_bodies", "on", "on|off|true|false|yes|no|0|1"), free("lc_collate", "C", "c"))
           .stream()
           .collect(Collectors.toUnmodifiableMap(each -> key(each.name), each -> each));
 
@@ -143,7 +143,7 @@ public record Setting(
   private static final Pattern IGNORED =
       Pattern.compile(
           "(enable|jit|max_parallel|min_parallel|parallel|log|lc)_\\w+|\\w+_(mem|cost|timeout)|jit"
-              + "|synchronous_commit|synchronize_seqscans|row_security|check_function_bodies|xmloption"
+              + "|synchronous_commit|synchronize_seqscans|row_security|xmloption"
               + "|escape_string_warning|default_(tablespace|table_access_method)|.+\\..+");
 
   private static Setting free(String name, String initial, String values) {

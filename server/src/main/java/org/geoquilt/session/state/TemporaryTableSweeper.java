@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import org.geoquilt.catalog.UserFunction;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -102,6 +103,7 @@ public final class TemporaryTableSweeper {
           switch (relation) {
             case Table table -> load.drop(table.id());
             case Sequence sequence -> load.drop(sequence);
+case UserFunction function -> load.drop(function);
             case Index _ -> {}
           }
         }

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.catalog.UserFunction;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -53,7 +54,13 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
     return statements;
   }
 
-  public List<String> of(Relation relation) {
+  private List<String> ofFunction(UserFunction function) {
+String name = "FUNCTION " + function.sqlSignature(namespace);
+return Stream.concat(Stream.of(owner(name, function), "REVOKE EXECUTE ON " + name + " FROM PUBLIC"), grants(name, function).stream()).toList();
+}
+
+public List<String> of(Relation relation) {
+if (relation instanceof UserFunction function) { return ofFunction(function); }
     String name = new TableName(namespace.schemaOf(relation).name(), relation.name()).sql();
     List<String> statements = new ArrayList<>();
     if (!(relation instanceof Sequence sequence && sequence.ownedBy().isPresent())) {

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.catalog.UserFunction;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
@@ -75,7 +76,10 @@ public record SchemaDump(
                 null));
       }
     }
-    SequenceDump sequences = new SequenceDump(namespace, counters);
+    for (UserFunction function : namespace.functions()) {
+rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), function.createStatement(namespace), null));
+}
+SequenceDump sequences = new SequenceDump(namespace, counters);
     BiConsumer<Sequence, String> ofSequence =
         (sequence, sql) ->
             rows.add(

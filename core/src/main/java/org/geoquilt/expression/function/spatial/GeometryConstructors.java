@@ -101,7 +101,7 @@ public final class GeometryConstructors {
                     row.integer(4, 0)));
     registry
         .define("st_tileenvelope", INTEGER, INTEGER, INTEGER)
-        .returns(GEOMETRY, row -> mapTile(row.integer(0), row.integer(1), row.integer(2)));
+        .optional(GEOMETRY, DOUBLE).returns(GEOMETRY, GeometryConstructors::mapTile);
   }
 
   private static void defineFromShapes(FunctionRegistry registry) {
@@ -202,21 +202,30 @@ public final class GeometryConstructors {
         .createPoint(dimensions.vertices(ordinates));
   }
 
-  private static Polygon mapTile(long zoom, long column, long row) {
+  private static Polygon mapTile(Arguments call) {
+long zoom = call.integer(0);
+long column = call.integer(1);
+long row = call.integer(2);
     if (zoom < 0 || zoom >= Integer.SIZE || (column | row) >>> zoom != 0) {
       throw Arguments.invalid(
           "ST_TileEnvelope: there is no tile " + zoom + "/" + column + "/" + row);
     }
-    double size = 2 * MERCATOR_EDGE / (double) (1L << zoom);
-    // Each edge is found from its own number, so that neighbours share it to the bit.
-    return Geometries.rectangle(
-        new Box(
-            size * (double) column - MERCATOR_EDGE,
-            MERCATOR_EDGE - size * (double) (row + 1),
-            size * (double) (column + 1) - MERCATOR_EDGE,
-            MERCATOR_EDGE - size * (double) row),
-        WEB_MERCATOR);
-  }
+    Box world = call.size() > 3 ? Box.of(call.shape(3)) : new Box(-MERCATOR_EDGE, -MERCATOR_EDGE, MERCATOR_EDGE, MERCATOR_EDGE);
+double margin = call.real(4, 0);
+if (world.isEmpty() || !(world.area() > 0 && margin >= -0.5)) {
+throw Arguments.invalid("ST_TileEnvelope needs bounds with an area, and a margin of at least -0.5");
+}
+double tiles = (double) (1L << zoom);
+double width = (world.maxX() - world.minX()) / tiles;
+double height = (world.maxY() - world.minY()) / tiles;
+boolean spansWorld = 1 + 2 * margin > tiles;
+// Each edge is found from its own number, so that neighbours share it to the bit.
+return Geometries.rectangle(new Box(
+spansWorld ? world.minX() : world.minX() + width * ((double) column - margin),
+Math.max(world.minY(), world.maxY() - height * ((double) row + 1 + margin)),
+spansWorld ? world.maxX() : world.minX() + width * ((double) column + 1 + margin),
+Math.min(world.maxY(), world.maxY() - height * ((double) row - margin))),
+call.size() > 3 ? call.shape(3).getSRID() : WEB_MERCATOR); }
 
   private static Box expand(Box box, Arguments row) {
     double byX = row.real(1);

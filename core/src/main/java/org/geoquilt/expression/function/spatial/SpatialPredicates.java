@@ -136,10 +136,10 @@ public final class SpatialPredicates {
         .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.isWithinMetres(0, true)));
     registry
         .define("st_covers", GEOGRAPHY, GEOGRAPHY)
-        .remembers(BOOLEAN, PreparedPair.bodies((pair, row) -> coversPoint(pair, row.shape(1))));
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.coversOnGlobe(false)));
     registry
         .define("st_coveredby", GEOGRAPHY, GEOGRAPHY)
-        .remembers(BOOLEAN, PreparedPair.bodies((pair, row) -> coversPoint(pair, row.shape(0))));
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.coversOnGlobe(true)));
   }
 
   private static void topological(
@@ -206,10 +206,5 @@ public final class SpatialPredicates {
     return pair.isWithin(limit);
   }
 
-  private static boolean coversPoint(PreparedPair pair, Geometry covered) {
-    if (!(covered instanceof Point)) {
-      throw SqlException.unsupported("covering a geography other than a point");
-    }
-    return pair.isWithinMetres(0, true);
-  }
+  
 }

@@ -1,5 +1,8 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import com.google.common.base.Splitter;
+import java.util.Locale;
+import org.geoquilt.expression.function.Arguments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,7 +47,20 @@ public final class MakeValid {
     return shape instanceof MultiPolygon ? ShapeBuilders.multi(repaired) : repaired;
   }
 
-  /** A path that is then too short repeats its first vertex, and collapses in the repair. */
+  /** Repairs as options such as {@code method=structure keepcollapsed=false} say. */
+public static Geometry of(Geometry shape, String options) {
+boolean byStructure = false;
+GeometryFixer fixer = new GeometryFixer(shape);
+for (String option : Splitter.on(' ').omitEmptyStrings().split(options.toLowerCase(Locale.ROOT))) {
+switch (option) {
+case "method=linework", "method=structure" -> byStructure = option.endsWith("structure");
+case "keepcollapsed=true", "keepcollapsed=false" -> fixer.setKeepCollapsed(option.endsWith("true"));
+default -> throw Arguments.invalid("ST_MakeValid has no option " + option);
+}}
+return byStructure && !shape.isEmpty() ? fixer.getResult() : of(shape);
+}
+
+/** A path that is then too short repeats its first vertex, and collapses in the repair. */
   private static Geometry withFiniteVertices(Geometry shape) {
     GeometryFactory factory = shape.getFactory();
     return switch (shape) {

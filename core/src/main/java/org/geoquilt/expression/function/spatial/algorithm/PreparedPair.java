@@ -1,5 +1,6 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import org.geoquilt.geometry.GeodesicCover;
 import java.util.IdentityHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -312,7 +313,14 @@ public final class PreparedPair {
     return Double.isInfinite(metres) ? null : metres;
   }
 
-  public boolean isWithinMetres(double metres, boolean onSpheroid) {
+  /** Returns whether the first covers the second on the globe, or if reversed, is covered by it. */
+public boolean coversOnGlobe(boolean reversed) {
+Side inner = reversed ? first : second;
+return inner.shape instanceof Point ? isWithinMetres(0, true)
+: new GeodesicCover((reversed ? second : first).geodesic(true), inner.geodesic(true)).holds();
+}
+
+public boolean isWithinMetres(double metres, boolean onSpheroid) {
     GeodesicShape larger = larger().geodesic(onSpheroid);
     Side smaller = opposite(larger());
     return (smaller.shape instanceof Point point && !point.isEmpty())

@@ -1,0 +1,151 @@
+package org.geoquilt.expression.function.spatial.algorithm;
+
+import java.util.stream.Stream;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.geom.PrecisionModel;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.geoquilt.geometry.Box;
+import java.util.List;
+import java.util.ArrayList;
+import org.geoquilt.data.type.GeometryType;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.Dimension;
+import org.geoquilt.data.type.Dimensions;
+import java.util.Objects;
+import org.geoquilt.data.type.Geometries;
+import org.locationtech.jts.algorithm.Area;
+import org.locationtech.jts.algorithm.PointLocation;
+import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.operation.overlayng.RingClipper;
+import org.locationtech.jts.operation.polygonize.Polygonizer;
+
+/**
+ * Prepares a shape for a vector tile: snaps it to whole units, drops what collapses, clips it, and
+ * makes polygons valid and oriented as the format demands. Its input is in the tile's units.
+ */
+public final class TileGeometry {
+  private static final PrecisionModel WHOLE_UNITS = new PrecisionModel(1);
+
+  /** Rings are first cut this far outside the frame, where the seams of that cut do not show. */
+  private static final int ROUGH_MARGIN = 8;
+
+  private TileGeometry() {}
+
+  /**
+   * Returns null if nothing is left. Of a collection only the parts of the highest dimension stay.
+   *
+   * @param frame the box to clip to, or null for none
+   */
+  public static Geometry fit(Geometry shape, Box frame) {
+    List<Geometry> parts = Geodesy.simpleParts(shape);
+    int dimension = parts.stream().mapToInt(Geometry::getDimension).max().orElse(Dimension.P);
+    Stream<Geometry> snapped =
+        parts.stream()
+            .filter(part -> part.getDimension() == dimension)
+            .filter(part -> frame == null || frame.widen(1, 1).intersects(Box.of(part)))
+            .flatMap(TileGeometry::snap);
+    List<Geometry> kept =
+        switch (dimension) {
+          case Dimension.P -> snapped.filter(point -> isInside(point, frame)).sorted().distinct().toList();
+          case Dimension.L -> clipLines(snapped.toList(), frame);
+          default -> clipPolygons(snapped.toList(), frame, shape.getFactory());
+        };
+    return kept.isEmpty() ? null : shape.getFactory().buildGeometry(kept);
+  }
+
+  private static boolean isInside(Geometry shape, Box frame) {
+    return frame == null || frame.contains(Box.of(shape));
+  }
+
+  private static Stream<Geometry> snap(Geometry part) {
+    Geometry snapped =
+        Geometries.move(
+            part,
+            part.getSRID(),
+            vertex -> {
+              // Adding zero turns -0 into 0.
+              vertex[0] = Math.rint(vertex[0]) + 0.0;
+              vertex[1] = Math.rint(vertex[1]) + 0.0;
+            });
+    return Stream.ofNullable(Thinning.thin(snapped, false, (path, _) -> corners(path)))
+        .filter(thinned -> thinned instanceof Point || thinned.getLength() > 0);
+  }
+
+  /** Returns the path without the vertices that lie on the way between their neighbours. */
+  private static List<Coordinate> corners(List<Coordinate> path) {
+    List<Coordinate> kept = new ArrayList<>(List.of(path.getFirst()));
+    for (int at = 1; at < path.size(); at++) {
+      if (at == path.size() - 1 || !PointLocation.isOnSegment(path.get(at), kept.getLast(), path.get(at + 1))) {
+        kept.add(path.get(at));
+      }
+    }
+    return kept;
+  }
+
+  /** As in PostGIS, lines lose their Z and M if any is clipped. */
+private static List<Geometry> clipLines(List<Geometry> lines, Box frame) {
+return lines.stream().allMatch(line -> isInside(line, frame)) ? lines : lines.stream().flatMap(line -> LineClip.inside((LineString) Dimensions.XY.force(line), frame).stream()).flatMap(TileGeometry::snap).toList();
+}
+
+  private static List<Geometry> clipPolygons(List<Geometry> polygons, Box frame, GeometryFactory factory) {
+    Geometry area =
+        GeometryType.MULTIPOLYGON.collect(
+            factory,
+            polygons.stream()
+                .map(Dimensions.XY::force)
+                .map(polygon -> isInside(polygon, frame) ? polygon : clipRoughly(polygon, frame))
+                .filter(Objects::nonNull)
+                .toList());
+    boolean isValid = area.isValid();
+    if (!isValid || !isInside(area, frame)) {
+      Geometry window = Geometries.rectangle(frame == null ? Box.of(area).widen(1, 1) : frame, area.getSRID());
+      area = OverlayNG.overlay(isValid ? area : evenOddInterior(area), window, OverlayNG.INTERSECTION, WHOLE_UNITS);
+    }
+    return Geodesy.simpleParts(area).stream()
+        .filter(Polygon.class::isInstance)
+        .map(polygon -> oriented((Polygon) polygon))
+        .toList();
+  }
+
+  /** Cuts each ring by itself, so that the costly steps see only the part of a giant that shows. */
+  private static Geometry clipRoughly(Geometry polygon, Box frame) {
+    Box wider = frame.widen(ROUGH_MARGIN, ROUGH_MARGIN);
+    RingClipper clipper = new RingClipper(new Envelope(wider.minX(), wider.maxX(), wider.minY(), wider.maxY()));
+    return Thinning.thin(polygon, false, (ring, _) -> List.of(clipper.clip(ring.toArray(Coordinate[]::new))));
+  }
+
+  /**
+   * Returns the faces that an odd number of rings surround. ST_MakeValid's rule would not do: it
+   * counts a doubled edge once, and so would fill a bay that snapping or cutting has closed.
+   */
+  private static Geometry evenOddInterior(Geometry area) {
+    Polygonizer faces = new Polygonizer();
+    faces.add(OverlayNGRobust.overlay(area.getBoundary(), area.getFactory().createLineString(), OverlayNG.UNION));
+    IndexedPointInAreaLocator crossings = new IndexedPointInAreaLocator(area);
+    return Overlays.union(
+        Geodesy.simpleParts(faces.getGeometry()).stream()
+            .filter(face -> crossings.locate(face.getInteriorPoint().getCoordinate()) == Location.INTERIOR)
+            .toList(),
+        area.getFactory());
+  }
+
+  /** The format tells a shell from a hole by its direction. Y runs downwards. */
+  private static Geometry oriented(Polygon polygon) {
+    List<CoordinateSequence> rings = new ArrayList<>();
+    for (CoordinateSequence ring : Geometries.rings(polygon)) {
+      List<Coordinate> path = Geometries.verticesAsGiven(ring);
+      boolean isRight = (Area.ofRingSigned(ring) < 0) == rings.isEmpty();
+      rings.add(Geometries.vertices(isRight ? path : path.reversed(), Dimensions.XY));
+    }
+    return Geometries.polygon(polygon.getFactory(), rings);
+  }
+}

@@ -1,0 +1,52 @@
+package org.geoquilt.catalog;
+
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.format.Quoting;
+/**
+ * A function that is written in SQL. It is kept among the relations, under its signature, such as
+ * {@code near(geometry,double precision)}. So it has an oid, an owner, grants and dependents as
+ * they do, and its overloads do not collide with each other or with a table of the bare name.
+ *
+ * @param definition the text of CREATE FUNCTION after the function's name
+ */
+public record UserFunction(RelationIdentity identity, String definition) implements Relation {
+  /** Follows a bare name in place of the parameters, if a statement leaves those out. */
+  public static final String ANY_PARAMETERS = "(...)";
+
+  public static String signature(String name, List<Type> parameters) {
+    return parameters.stream().map(Type::sqlName).collect(Collectors.joining(",", name + "(", ")"));
+  }
+
+  /** Returns the name by which it is called. */
+  public String bareName() {
+    return name().substring(0, name().lastIndexOf('('));
+  }
+
+  /** Returns its schema and signature, as GRANT or DROP takes them. */
+  public String sqlSignature(Namespace namespace) {
+    return qualifiedName(namespace) + name().substring(bareName().length());
+  }
+
+  /** Returns the statement that creates it. */
+  public String createStatement(Namespace namespace) {
+    return "CREATE FUNCTION " + qualifiedName(namespace) + definition;
+  }
+
+  private String qualifiedName(Namespace namespace) {
+    return Quoting.name(namespace.schemaOf(this).name()) + "." + Quoting.name(bareName());
+  }
+
+  @Override
+  public RelationKind kind() {
+    return RelationKind.FUNCTION;
+  }
+
+  /** As in PostgreSQL, the names in a body are looked up at each call, so it depends on nothing. */
+  @Override
+  public Set<Long> dependencies() {
+    return Set.of();
+  }
+}

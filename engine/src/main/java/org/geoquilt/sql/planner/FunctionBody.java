@@ -1,0 +1,222 @@
+package org.geoquilt.sql.planner;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import org.geoquilt.sql.lexer.Lexer;
+import java.util.Deque;
+import org.geoquilt.sql.parser.CallGrammar;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Table;
+import java.util.Collection;
+import java.util.ArrayList;
+import org.geoquilt.sql.tree.CallSite;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.error.SqlException;
+import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.tree.TableName;
+import java.util.List;
+import org.geoquilt.sql.parser.QueryGrammar;
+import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.tree.TableReference;
+import java.util.Set;
+import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.FunctionRegistry;
+/** The parsed body of a function in SQL, which tells how the function can be inlined. */
+final class FunctionBody {
+  private static final Set<String> QUERY_WORDS = Set.of("select", "values", "table");
+
+  final UserFunction function;
+  final FunctionDefinition definition;
+  private final NodeFactory nodes;
+  private final NameResolver names;
+
+  FunctionBody(UserFunction function, NameResolver names) {
+    this.function = function;
+    this.names = names;
+    definition = FunctionDefinition.of(function);
+    nodes = parse(definition.body());
+  }
+
+  static NodeFactory parse(List<Token> query) {
+    NodeFactory nodes = new NodeFactory();
+    new QueryGrammar(new Tokens(query), nodes).query();
+    return nodes;
+  }
+
+  /** Returns the bodies of all functions in SQL to which these calls may lead. */
+  static Collection<FunctionBody> reachedBy(Collection<CallSite> calls, NameResolver names) {
+    Map<Long, FunctionBody> reached = new LinkedHashMap<>();
+    for (Deque<CallSite> open = new ArrayDeque<>(calls); !open.isEmpty(); ) {
+      for (UserFunction function : names.functions(open.remove().name())) {
+        if (!reached.containsKey(function.oid())) {
+          reached.put(function.oid(), new FunctionBody(function, names));
+          open.addAll(reached.get(function.oid()).calls());
+        }
+      }
+    }
+    return reached.values();
+  }
+
+  Collection<CallSite> calls() {
+    return nodes.calls().values();
+  }
+
+  /** Returns whether it, and every function that it calls, is one expression without a subquery. */
+  boolean isExpression() {
+    return selectsOneValue() && reachedBy(calls(), names).stream().allMatch(FunctionBody::selectsOneValue);
+  }
+
+  private boolean selectsOneValue() {
+    Tokens tokens = new Tokens(definition.body());
+    if (definition.returnsSet()
+        || !tokens.accept("select")
+        || tokens.atEnd()
+        || tokens.atAny("distinct", "all", "*", "from")
+        || tokens.rest().stream().anyMatch(token -> QUERY_WORDS.stream().anyMatch(token::is))
+        || calls().stream().anyMatch(call -> spansRows(call, definition.body()))) {
+      return false;
+    }
+    QueryGrammar.skipExpression(tokens);
+    return tokens.atEnd() || (tokens.at("as") && tokens.rest().size() == 2);
+  }
+
+  /** Returns whether a call is of an aggregate, a window function or a set-returning function. */
+  static boolean spansRows(CallSite call, List<Token> query) {
+    return CallGrammar.isAggregate(call.name(), arguments(call, query).size())
+        || query.subList(call.start(), call.end()).stream().anyMatch(token -> token.is("over"))
+        || Expressions.exists(FunctionRegistry.allOf(call.name()))
+        || List.of("unnest", "generate_subscripts").contains(call.name());
+  }
+
+  /** Returns the tokens of each argument of a call, by the position of its first. */
+  static Map<Integer, List<Token>> arguments(CallSite call, List<Token> query) {
+    Tokens tokens = new Tokens(query.subList(call.start(), call.end()));
+    while (!tokens.accept("(")) {
+      tokens.next();
+    }
+    Map<Integer, List<Token>> arguments = new LinkedHashMap<>();
+    while (!tokens.at(")")) {
+      int start = call.start() + tokens.position();
+      for (int depth = 0; depth > 0 || !tokens.atAny(",", ")"); tokens.skip()) {
+        depth += tokens.at("[") ? 1 : tokens.at("]") ? -1 : 0;
+      }
+      arguments.put(start, query.subList(start, call.start() + tokens.position()));
+      tokens.accept(",");
+    }
+    return arguments;
+  }
+
+  /**
+   * Returns the body with these values in place of its parameters. Its tables are written so that
+   * no WITH query of the caller can stand for them.
+   */
+  List<Token> with(List<List<Token>> values) {
+    List<Token> body = definition.body();
+    Map<Integer, TableReference> tables = Maps.uniqueIndex(nodes.references(), TableReference::start);
+    List<Token> result = new ArrayList<>();
+    for (int at = 0; at < body.size(); at++) {
+      int parameter = parameterAt(at);
+      if (tables.get(at) instanceof TableReference table) {
+        result.addAll(Lexer.tokens(table.name().asRelation().sql()));
+        at = table.end() - 1;
+      } else if (parameter < 0) {
+        result.add(body.get(at));
+      } else {
+        if (body.get(at - 1).is(".")) {
+          result.subList(result.size() - 2, result.size()).clear();
+        }
+        result.addAll(values.get(parameter));
+      }
+    }
+    return result;
+  }
+
+  List<Token> withNumberedParameters() {
+return with(IntStream.rangeClosed(1, definition.parameters().size()).mapToObj(number -> Lexer.tokens("$" + number)).toList());
+}
+
+List<Column> results() {
+return definition.rowsOf() == null ? definition.results() : names.requireTable(definition.rowsOf()).namedColumns();
+}
+
+/** Returns the index of the parameter that a token means, or -1. */
+  private int parameterAt(int at) {
+    List<Token> body = definition.body();
+    String text = body.get(at).text();
+    if (body.get(at).kind() == Token.Kind.PARAMETER) {
+      int number = Integer.parseInt(text);
+      if (number < 1 || number > definition.parameters().size()) {
+        throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + text);
+      }
+      return number - 1;
+    }
+    int index = Iterables.indexOf(definition.parameters(), each -> body.get(at).names(each.name()));
+    if (index < 0 || !nodes.columnPositions().contains(at)) {
+      return -1;
+    } else if (body.get(at - 1).is(".")) {
+      text = function.bareName();
+      index = body.get(at - 2).names(text) ? index : -1;
+    }
+    if (index >= 0 && hasOtherMeaning(text)) {
+      throw SqlException.unsupported(
+          "\"%s\" with two meanings in function %s".formatted(text, function.name()),
+          "Write the parameter as $%d, or put its table's name before the column.".formatted(index + 1));
+    }
+    return index;
+  }
+
+  /** PostgreSQL prefers a column wherever one is in scope. Scopes are not known here. */
+  private boolean hasOtherMeaning(String name) {
+    Tokens tokens = new Tokens(definition.body());
+    for (Token before = tokens.next(); !tokens.atEnd(); before = tokens.next()) {
+      if (tokens.peek().names(name)
+          && !nodes.columnPositions().contains(tokens.position())
+          && !nodes.calls().containsKey(tokens.position())
+          && Stream.of("::", ".").noneMatch(before::is)
+          && Stream.of(".", "=>", ":").noneMatch(tokens.peek(1)::is)
+          && !(before.is("(") && tokens.peek(1).is("from"))) {
+        return true;
+      }
+    }
+    return nodes.tables().stream().flatMap(this::columnsOf).anyMatch(column -> column.name().equals(name))
+        || calls().stream().filter(CallSite::inFrom).anyMatch(call -> mayGiveColumn(call, name));
+  }
+
+  private boolean mayGiveColumn(CallSite call, String name) {
+    return RecordFields.fieldsOf(call.name()).contains(name)
+        || (name.equals("value") && call.name().startsWith("json"))
+        || names.functions(call.name()).stream()
+            .map(FunctionDefinition::of)
+            .flatMap(called -> called.rowsOf() == null ? called.results().stream() : columnsOf(called.rowsOf()))
+            .anyMatch(column -> column.name().equals(name));
+  }
+
+  private Stream<Column> columnsOf(TableName table) {
+    return names.find(table).orElse(null) instanceof Table stored
+        ? stored.columns().stream()
+        : names.schemaHaving(table).flatMap(schema -> names.environment().virtualTable(schema, table.name()))
+            .stream().flatMap(computed -> computed.columns().stream());
+  }
+
+  /** Fails unless the statement's role may run it, and it leaves the caller's session alone. */
+  void checkCanRun(StatementRights rights) {
+    rights.require(Privilege.EXECUTE, function);
+    for (CallSite call : calls()) {
+      String name = StatementBindings.withoutPublic(call.name());
+      names.environment().requireNoEffect(name);
+      if (List.of("nextval", "setval").contains(name)) {
+        throw SqlException.unsupported(name + "() in a function");
+      }
+    }
+  }
+}

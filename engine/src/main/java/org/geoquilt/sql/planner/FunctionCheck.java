@@ -1,0 +1,37 @@
+package org.geoquilt.sql.planner;
+
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.sql.statement.Statement;
+import java.util.List;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.Casts;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.data.type.Type;
+import com.google.common.collect.Streams;
+/** Checks the body of a new function, as PostgreSQL does under {@code check_function_bodies}. */
+public final class FunctionCheck {
+  private FunctionCheck() {}
+
+  /** Fails if the body cannot be planned, or with 42P13 if it does not give the declared types. */
+  public static void requireValid(UserFunction function, NameEnvironment environment) {
+    FunctionBody body = new FunctionBody(function, environment.names());
+    FunctionDefinition definition = body.definition;
+    body.checkCanRun(StatementRights.unrestricted());
+    List<Column> given =
+        Planner.describe(new Statement.Query(body.withNumberedParameters()), new DescribingEnvironment(environment), definition.parameterTypes()).columns();
+    List<Column> declared = body.results();
+    if (given.size() != declared.size() || !Streams.zip(given.stream(), declared.stream(), FunctionCheck::fits).allMatch(fit -> fit)) {
+      throw new SqlException(
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          "return type mismatch: the body of %s gives %s"
+              .formatted(function.name(), given.stream().map(column -> column.type().sqlName()).toList()));
+    }
+  }
+
+  /** A literal is described as text, and may stand for a value of any type. */
+  private static boolean fits(Column given, Column declared) {
+    return given.type() == Type.TEXT || Casts.allows(given.type(), declared.type(), Casts.Context.ASSIGNMENT);
+  }
+}

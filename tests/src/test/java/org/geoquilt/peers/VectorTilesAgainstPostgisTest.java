@@ -1,0 +1,87 @@
+package org.geoquilt.peers;
+
+import java.util.stream.Stream;
+import java.sql.SQLException;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.geoquilt.data.format.TextFormat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.geoquilt.data.type.Type;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import org.geoquilt.node.TestCluster;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import java.util.List;
+import org.locationtech.jts.geom.Geometry;
+import org.junit.jupiter.api.Tag;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.Connection;
+
+/** Compares whole tiles with PostGIS's byte for byte, and clipped polygons by their area. */
+@Tag("peers")
+class VectorTilesAgainstPostgisTest {
+  private static final String ROWS =
+      """
+       FROM (VALUES
+        (1, 'owl', 1.5::real, 2.5::float8, true, 1.10, date '2026-01-02', '{"a": 1, "b": "x", "c": 0.5, "d": [1], "e": false}'::jsonb, 'POINT(3.7 -4.7)'::geometry),
+        (-2, 'owl', NULL, 1.5, false, NULL, NULL, '{"a": -2.0, "n": null}', 'MULTILINESTRING((0 0,5 5),(9 9,1 2,3 4))'),
+        (NULL, 'rosé', 1.5, NULL, NULL, 7, NULL, '7', 'POLYGON((0 0,9 0,0 9,0 0),(1 1,1 3,3 1,1 1))'),
+        (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, 'MULTIPOINT(1 1,2 5)'),
+        (4, 'lost', 0, 0, true, 0, NULL, NULL, NULL)) t (id, name, r, d, b, n, day, tags, geom)""";
+
+  private static Postgis postgis;
+  private static Connection theirs;
+  private static TestCluster cluster;
+  private static Connection ours;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    postgis = new Postgis();
+    theirs = postgis.connect();
+    cluster = new TestCluster(1);
+    ours = cluster.connect();
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    ours.close();
+    theirs.close();
+    postgis.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+        "ST_AsMVT(t)" + ROWS,
+        "ST_AsMVT(t.*, 'nests', 512, 'geom', 'id')" + ROWS,
+        "ST_AsMVT(t, NULL, NULL ORDER BY id, name) FILTER (WHERE b IS NOT FALSE)" + ROWS,
+        "ST_AsMVT(t)" + ROWS + " WHERE false",
+        "name, ST_AsMVT(t, 'a')" + ROWS + " GROUP BY name ORDER BY name",
+        "round(ST_XMin(ST_TileEnvelope(3, 2, 1, margin => 64.0 / 4096)))",
+        "ST_AsText(ST_AsMVTGeom('LINESTRING(-9 1,5 5)', ST_MakeEnvelope(0, 0, 8, 8), buffer => 64))"})
+  void testAnswerIsTheSame(String selection) {
+    Answer expected = Answer.of(theirs, "SELECT " + selection);
+    assertThat(expected.state()).as(expected.text()).isNull();
+    assertThat(Answer.of(ours, "SELECT " + selection)).isEqualTo(expected);
+  }
+
+  /** The rings cross themselves and the frame. Rounding moves an edge by less than a unit. */
+  @Test
+  void testClippedPolygonsAreValidAndCoverTheSameArea() {
+    Random random = new Random(1);
+    for (int turn = 0; turn < 300; turn++) {
+      List<String> ring =
+          Stream.generate(() -> random.nextDouble(-500, 1500) + " " + random.nextDouble(-500, 1500)).limit(3 + turn % 12).toList();
+      String sql =
+          "SELECT coalesce(ST_AsMVTGeom('POLYGON((%s,%s))', ST_MakeEnvelope(0, 0, 1000, 1000)), 'POLYGON EMPTY')"
+              .formatted(String.join(",", ring), ring.getFirst());
+      Geometry expected = (Geometry) TextFormat.parse(Type.GEOMETRY, Answer.of(theirs, sql).text().strip());
+      Geometry found = (Geometry) TextFormat.parse(Type.GEOMETRY, Answer.of(ours, sql).text().strip());
+      assertThat(found.isValid()).as(sql).isTrue();
+      assertThat(OverlayNGRobust.overlay(found, expected, OverlayNG.SYMDIFFERENCE).getArea())
+          .as(sql).isLessThanOrEqualTo(Math.max(found.getLength(), expected.getLength()));
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.geoquilt.session;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.BeforeAll;
+import java.sql.ResultSet;
+import org.junit.jupiter.api.AfterAll;
+import java.sql.PreparedStatement;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Checks how functions in SQL are inlined, and which uses of them are refused. */
+class SqlFunctionsTest {
+  private static TestCluster cluster;
+  private static SqlClient sql;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(1);
+    sql = new SqlClient(cluster.connect());
+    sql.run(
+        """
+        CREATE TABLE nests AS SELECT i AS id, ST_Point(i, i) AS geom FROM generate_series(1, 9) i;
+        CREATE FUNCTION near(a geometry, b geometry) RETURNS boolean STRICT RETURN ST_DWithin(a, b, 2);
+        CREATE FUNCTION square(x float8) RETURNS float8 RETURN x * x;
+        CREATE FUNCTION above(low float8) RETURNS bigint RETURN (SELECT count(*) FROM nests WHERE id > low);
+        CREATE FUNCTION any_nest() RETURNS int LANGUAGE sql AS 'SELECT id FROM nests ORDER BY random()'
+        """);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    sql.close();
+    cluster.close();
+  }
+
+  @Test
+  void testJoinThroughAFunctionHasThePlanOfItsBody() throws SQLException {
+    String join = "EXPLAIN SELECT count(*) FROM nests a JOIN nests b ON ";
+    assertThat(sql.run(join + "near(a.geom, b.geom)")).isEqualTo(sql.run(join + "ST_DWithin(a.geom, b.geom, 2)"));
+  }
+
+  @Test
+  void testParametersOfAStatementAreArguments() throws SQLException {
+    try (PreparedStatement query = sql.connection().prepareStatement("SELECT square(?) + above(?)")) {
+      assertThat(query.getParameterMetaData().getParameterTypeName(2)).isEqualTo("float8");
+      query.setInt(1, 10);
+      query.setInt(2, 7);
+      ResultSet rows = query.executeQuery();
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getInt(1)).isEqualTo(102);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+        "SELECT square(random())",
+        "SELECT above(random()) FROM nests",
+        "SELECT any_nest() FROM nests",
+        "SELECT above(count(*)) FROM nests",
+        "SELECT above(row_number() OVER ()) FROM nests",
+        "CREATE FUNCTION f(id int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM nests WHERE id = id'",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1'",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'DELETE FROM nests RETURNING id'",
+        
+        "CREATE FUNCTION st_area(int) RETURNS int RETURN 1",
+        "CREATE VIEW v AS SELECT above(1)",
+        
+        "CREATE TABLE t (n float8 CHECK (square(n) > 1))",
+        "CREATE TABLE t (n float8 DEFAULT square(2))"})
+  void testUseThatCannotBeInlinedFaithfullyIsRefused(String statement) {
+    assertThat(sql.failure(statement)).isEqualTo("0A000");
+  }
+
+  @Test
+void testBodyCannotChangeItsCallersSession() {
+assertThat(sql.failure("CREATE FUNCTION f() RETURNS text RETURN set_config('role', 'none', false)")).isEqualTo("42501");
+}
+
+@Test
+  void testRecursionIsRefused() {
+    assertThat(sql.failure("CREATE FUNCTION f(n int) RETURNS int RETURN f(n - 1)")).isEqualTo("54001");
+    assertThat(sql.failure("CREATE FUNCTION f() RETURNS int RETURN (SELECT f())")).isEqualTo("54001");
+  }
+}
