@@ -1,5 +1,6 @@
 package org.geoquilt.client;
 
+import com.google.common.io.Resources;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,7 +101,14 @@ class ArchivesAndLaterFilesTest extends FileCases {
     assertThat(scratch).isEmptyDirectory();
   }
 
-  @Test
+  /** The file was written by pyarrow. Its point's X is compressed with LZ4, and its Y with Brotli. */
+@Test
+void testNativeGeoParquetWithRarerCodecs() throws Exception {
+Path file = Path.of(Resources.getResource(getClass(), "native.parquet").toURI());
+assertThat(loaded(null, NO_HINTS, "ST_AsText(geom), ST_AsText(q)", file)).containsExactly("MULTIPOLYGON(((0 0,1 0,1 1,0 0)))|POINT(1 2)", "|POINT EMPTY");
+}
+
+@Test
   void testGivenEncoding() throws Exception {
     Path file = workspace.directory().resolve("a.csv");
     for (Charset encoding :
