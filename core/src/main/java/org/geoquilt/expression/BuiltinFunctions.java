@@ -1,7 +1,5 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.expression.function.spatial.VectorTileFunctions;
-import org.geoquilt.expression.function.spatial.H3Functions;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.function.RaiseError;
@@ -25,6 +23,7 @@ import org.geoquilt.expression.function.spatial.GeometryFormats;
 import org.geoquilt.expression.function.spatial.GeometryMeasures;
 import org.geoquilt.expression.function.spatial.GeometryProcessing;
 import org.geoquilt.expression.function.spatial.GridFunctions;
+import org.geoquilt.expression.function.spatial.H3Functions;
 import org.geoquilt.expression.function.spatial.HullFunctions;
 import org.geoquilt.expression.function.spatial.LinearReferencingFunctions;
 import org.geoquilt.expression.function.spatial.LineworkFunctions;
@@ -32,6 +31,7 @@ import org.geoquilt.expression.function.spatial.PartitioningFunctions;
 import org.geoquilt.expression.function.spatial.SimplificationFunctions;
 import org.geoquilt.expression.function.spatial.SpatialPredicates;
 import org.geoquilt.expression.function.spatial.TransformFunctions;
+import org.geoquilt.expression.function.spatial.VectorTileFunctions;
 import org.geoquilt.expression.function.text.ByteFunctions;
 import org.geoquilt.expression.function.text.CatalogValueFunctions;
 import org.geoquilt.expression.function.text.FormatFunctions;
@@ -78,8 +78,8 @@ public final class BuiltinFunctions {
     DumpFunctions.defineIn(registry);
     GridFunctions.defineIn(registry);
     H3Functions.defineIn(registry);
-VectorTileFunctions.defineIn(registry);
-HullFunctions.defineIn(registry);
+    VectorTileFunctions.defineIn(registry);
+    HullFunctions.defineIn(registry);
     LineworkFunctions.defineIn(registry);
     ClusteringFunctions.defineIn(registry);
     GeometryConstructors.defineIn(registry);

@@ -1,9 +1,9 @@
 package org.geoquilt.geometry;
 
-import java.util.stream.IntStream;
-import java.util.function.IntConsumer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.CoordinateSequence;
 
 /**
@@ -214,18 +214,24 @@ final class ArcTree {
     search(root, other, other.root, nearest);
   }
 
-/** Visits all the arcs that may meet the given one, and some more. */
-void forEachNear(UnitVector from, UnitVector to, IntConsumer action) {
-UnitVector middle = from.plus(1, to).unit();
-forEachNear(root, middle, Math.pow(Math.sqrt(middle.separation(from)) + 100 * SLACK, 2), action);
-}
+  /** Visits all the arcs that may meet the given one, and some more. */
+  void forEachNear(UnitVector from, UnitVector to, IntConsumer action) {
+    UnitVector middle = from.plus(1, to).unit();
+    forEachNear(
+        root, middle, Math.pow(Math.sqrt(middle.separation(from)) + 100 * SLACK, 2), action);
+  }
 
-private void forEachNear(Node node, UnitVector place, double separation, IntConsumer action) {
-if (gap(node.index, place) > separation) { return; }
-if (node.isLeaf()) { IntStream.range(node.from, node.to).forEach(action); } else {
-forEachNear(node.lower(), place, separation, action);
-forEachNear(node.upper(), place, separation, action);
-}}
+  private void forEachNear(Node node, UnitVector place, double separation, IntConsumer action) {
+    if (gap(node.index, place) > separation) {
+      return;
+    }
+    if (node.isLeaf()) {
+      IntStream.range(node.from, node.to).forEach(action);
+    } else {
+      forEachNear(node.lower(), place, separation, action);
+      forEachNear(node.upper(), place, separation, action);
+    }
+  }
 
   private void search(Node node, ArcTree other, Node theirs, Nearest nearest) {
     if (nearest.isSettled() || gap(node, other, theirs) >= nearest.separation) {

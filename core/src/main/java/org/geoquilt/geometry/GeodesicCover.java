@@ -1,11 +1,12 @@
 package org.geoquilt.geometry;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.function.BiPredicate;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
 /**
  * Decides whether one geography covers another, to within some micrometres.
  *
@@ -19,7 +20,8 @@ public record GeodesicCover(GeodesicShape outer, GeodesicShape inner) {
   /** Returns false if either shape is empty. */
   public boolean holds() {
     return !inner.trees().isEmpty()
-        && allPieces(inner, (middle, normal) -> outer.covers(middle) && coversBeside(middle, normal))
+        && allPieces(
+            inner, (middle, normal) -> outer.covers(middle) && coversBeside(middle, normal))
         && (!inner.isArea() || allPieces(outer, this::coversBeside));
   }
 
@@ -46,7 +48,9 @@ public record GeodesicCover(GeodesicShape outer, GeodesicShape inner) {
     return true;
   }
 
-  /** Returns in order where other arcs may meet this one, and its end. A needless cut is harmless. */
+  /**
+   * Returns in order where other arcs may meet this one, and its end. A needless cut is harmless.
+   */
   private List<UnitVector> cuts(UnitVector from, UnitVector to, UnitVector normal) {
     List<UnitVector> cuts = new ArrayList<>(List.of(to));
     for (ArcTree others : Iterables.concat(outer.trees(), inner.trees())) {
@@ -59,7 +63,8 @@ public record GeodesicCover(GeodesicShape outer, GeodesicShape inner) {
             double startSide = normal.dot(start);
             double endSide = normal.dot(end);
             if (startSide * endSide < 0) {
-              UnitVector crossing = start.plus(startSide / (startSide - endSide), end.plus(-1, start));
+              UnitVector crossing =
+                  start.plus(startSide / (startSide - endSide), end.plus(-1, start));
               cuts.add(crossing.unit().nearestOnArc(from, to));
             }
             Stream.of(start, end)

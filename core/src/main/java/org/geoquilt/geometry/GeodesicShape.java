@@ -232,14 +232,16 @@ public final class GeodesicShape {
     return Math.min(limit, Math.toDegrees(arc));
   }
 
-  List<ArcTree> trees() { return trees; }
+  List<ArcTree> trees() {
+    return trees;
+  }
 
-/** Returns whether a place lies inside the shape or on one of its edges. */
-boolean covers(UnitVector place) {
-return contains(place) || searchEdges(place, searchWithin(0)).isSettled();
-}
+  /** Returns whether a place lies inside the shape or on one of its edges. */
+  boolean covers(UnitVector place) {
+    return contains(place) || searchEdges(place, searchWithin(0)).isSettled();
+  }
 
-boolean isArea() {
+  boolean isArea() {
     return !regions.isEmpty();
   }
 

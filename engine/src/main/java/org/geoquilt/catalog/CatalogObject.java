@@ -27,8 +27,9 @@ public sealed interface CatalogObject permits Schema, Relation {
       case Schema schema -> new Schema(oid(), name(), owner, schema.gateway(), protection);
       case Table table -> table.withIdentity(changed.apply(table.identity()));
       case Sequence sequence -> sequence.withIdentity(changed.apply(sequence.identity()));
-      case UserFunction function -> new UserFunction(changed.apply(function.identity()), function.definition());
-case Index index -> new Index(changed.apply(index.identity()), index.table(), index.rule());
+      case UserFunction function ->
+          new UserFunction(changed.apply(function.identity()), function.definition());
+      case Index index -> new Index(changed.apply(index.identity()), index.table(), index.rule());
     };
   }
 }

@@ -175,15 +175,18 @@ public final class Namespace {
     return ofType(Sequence.class, relations());
   }
 
-  public List<UserFunction> functions() { return ofType(UserFunction.class, relations()); }
+  public List<UserFunction> functions() {
+    return ofType(UserFunction.class, relations());
+  }
 
-/** Returns the overloads of one name in a schema. Their signatures are neighbours in order. */
-public List<UserFunction> functions(long schema, String name) {
-Collection<Long> oids = names.subMap(new Name(schema, name + "("), new Name(schema, name + ")")).values();
-return ofType(UserFunction.class, oids.stream().map(relations::get).toList());
-}
+  /** Returns the overloads of one name in a schema. Their signatures are neighbours in order. */
+  public List<UserFunction> functions(long schema, String name) {
+    Collection<Long> oids =
+        names.subMap(new Name(schema, name + "("), new Name(schema, name + ")")).values();
+    return ofType(UserFunction.class, oids.stream().map(relations::get).toList());
+  }
 
-/** The relations that have this oid among their {@link Relation#dependencies}. */
+  /** The relations that have this oid among their {@link Relation#dependencies}. */
   public List<Relation> dependents(long oid) {
     return dependencies
         .subSet(new Dependency(oid, Long.MIN_VALUE), new Dependency(oid, Long.MAX_VALUE))
@@ -362,7 +365,7 @@ return ofType(UserFunction.class, oids.stream().map(relations::get).toList());
           table.indexes().forEach(this::register);
         }
         case Sequence sequence -> register(sequence);
-case UserFunction function -> register(function);
+        case UserFunction function -> register(function);
         case Index index -> throw changedByItself(index);
       }
       return this;
@@ -383,7 +386,7 @@ case UserFunction function -> register(function);
           table.indexes().forEach(this::unregister);
         }
         case Sequence sequence -> unregister(sequence);
-case UserFunction function -> unregister(function);
+        case UserFunction function -> unregister(function);
         case Index index -> throw changedByItself(index);
         case null -> {}
       }

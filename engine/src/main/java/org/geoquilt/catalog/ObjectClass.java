@@ -7,14 +7,15 @@ import java.util.List;
 public enum ObjectClass {
   TABLE,
   SEQUENCE,
-  SCHEMA, FUNCTION;
+  SCHEMA,
+  FUNCTION;
 
   public static ObjectClass of(CatalogObject object) {
     return switch (object) {
       case Schema _ -> SCHEMA;
       case Sequence _ -> SEQUENCE;
       case UserFunction _ -> FUNCTION;
-case Table _, Index _ -> TABLE;
+      case Table _, Index _ -> TABLE;
     };
   }
 
@@ -24,7 +25,7 @@ case Table _, Index _ -> TABLE;
       case TABLE -> List.copyOf(EnumSet.range(Privilege.INSERT, Privilege.TRIGGER));
       case SEQUENCE -> List.of(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE);
       case FUNCTION -> List.of(Privilege.EXECUTE);
-case SCHEMA -> List.of(Privilege.USAGE, Privilege.CREATE);
+      case SCHEMA -> List.of(Privilege.USAGE, Privilege.CREATE);
     };
   }
 }

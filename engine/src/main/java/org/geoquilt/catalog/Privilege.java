@@ -13,7 +13,8 @@ public enum Privilege {
   TRUNCATE('D'),
   REFERENCES('x'),
   TRIGGER('t'),
-  EXECUTE('X'), USAGE('U'),
+  EXECUTE('X'),
+  USAGE('U'),
   CREATE('C');
 
   public static final List<Privilege> OF_COLUMNS = List.of(INSERT, SELECT, UPDATE, REFERENCES);

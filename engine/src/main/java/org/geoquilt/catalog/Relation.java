@@ -4,8 +4,12 @@ import java.util.Set;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** A table, view, sequence, index or function. All the relations of one schema share one set of names. */
-public sealed interface Relation extends CatalogObject permits Table, Sequence, Index, UserFunction {
+/**
+ * A table, view, sequence, index or function. All the relations of one schema share one set of
+ * names.
+ */
+public sealed interface Relation extends CatalogObject
+    permits Table, Sequence, Index, UserFunction {
   RelationIdentity identity();
 
   RelationKind kind();

@@ -11,8 +11,8 @@ public enum RelationKind {
   MATERIALIZED_VIEW("m", "MATERIALIZED VIEW"),
   SEQUENCE("S", "SEQUENCE"),
   INDEX("i", "INDEX"),
-/** It is not listed in {@code pg_class}, so it has no code there. */
-FUNCTION("", "FUNCTION");
+  /** It is not listed in {@code pg_class}, so it has no code there. */
+  FUNCTION("", "FUNCTION");
 
   private final String code;
   private final String keywords;

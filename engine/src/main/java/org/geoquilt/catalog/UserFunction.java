@@ -1,10 +1,11 @@
 package org.geoquilt.catalog;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.List;
-import org.geoquilt.data.type.Type;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Type;
+
 /**
  * A function that is written in SQL. It is kept among the relations, under its signature, such as
  * {@code near(geometry,double precision)}. So it has an oid, an owner, grants and dependents as

@@ -83,7 +83,11 @@ public record RangeDivision(List<SortKey> keys, int reach, List<SortKey> tieBrea
       case "lag", "lead" -> arguments.size() == 1 ? 1 : count(input, arguments.get(1));
       case "first_value", "last_value" -> ofFrame(call) + 1;
       case "nth_value" -> ofFrame(call) + count(input, arguments.get(1));
-      case "st_clusterdbscan", "st_clusterkmeans", WindowCall.CLUSTER_IN_CELL, WindowCall.CLUSTER_NUMBER -> TOO_FAR;
+      case "st_clusterdbscan",
+          "st_clusterkmeans",
+          WindowCall.CLUSTER_IN_CELL,
+          WindowCall.CLUSTER_NUMBER ->
+          TOO_FAR;
       default ->
           !call.isUnbounded() || AggregateSignature.isOrderInsensitive(function)
               ? ofFrame(call)

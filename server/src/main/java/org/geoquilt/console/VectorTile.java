@@ -1,15 +1,14 @@
 package org.geoquilt.console;
 
-import org.geoquilt.geometry.Irregularities;
-import org.geoquilt.expression.function.spatial.algorithm.TileGeometry;
-import org.geoquilt.data.format.MvtLayer;
-import org.locationtech.jts.geom.Dimension;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.geometry.Geodesy;
-import org.geoquilt.geometry.Box;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.format.MvtLayer;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.spatial.algorithm.TileGeometry;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Irregularities;
+import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -36,10 +35,12 @@ final class VectorTile {
    * shape smaller than a unit becomes a point.
    */
   void add(Geometry shape, Map<String, String> properties) {
-    List<Geometry> parts = Geodesy.simpleParts(shape).stream().filter(Irregularities::isFinite).toList();
+    List<Geometry> parts =
+        Geodesy.simpleParts(shape).stream().filter(Irregularities::isFinite).toList();
     boolean shown = false;
     for (int dimension : List.of(Dimension.P, Dimension.L, Dimension.A)) {
-      List<Geometry> alike = parts.stream().filter(part -> part.getDimension() == dimension).toList();
+      List<Geometry> alike =
+          parts.stream().filter(part -> part.getDimension() == dimension).toList();
       shown |= !alike.isEmpty() && addFeature(shape.getFactory().buildGeometry(alike), properties);
     }
     if (!shown && !parts.isEmpty() && FRAME.contains(Box.of(shape))) {

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Index;
@@ -10,6 +9,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -103,8 +103,12 @@ final class DefinitionQuota {
       case null -> 0;
       case Index _ -> 0;
       case Table table -> sizeOfTable(table) + table.protection().size();
-      case UserFunction function -> PER_TABLE + function.name().length() + function.definition().length() + function.protection().size();
-case Schema _, Sequence _ ->
+      case UserFunction function ->
+          PER_TABLE
+              + function.name().length()
+              + function.definition().length()
+              + function.protection().size();
+      case Schema _, Sequence _ ->
           object.equals(Schema.PUBLIC)
               ? 0
               : PER_TABLE + object.name().length() + object.protection().size();

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.Optional;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.RelationIdentity;
@@ -8,6 +7,7 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.SequencePosition;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.metadata.proto.CatalogProto;
 
@@ -77,10 +77,13 @@ final class ObjectMessages {
   }
 
   static CatalogProto.Definition definition(UserFunction function) {
-return CatalogProto.Definition.newBuilder().setHeader(header(function.identity())).setFunction(function.definition()).build();
-}
+    return CatalogProto.Definition.newBuilder()
+        .setHeader(header(function.identity()))
+        .setFunction(function.definition())
+        .build();
+  }
 
-static CatalogObject object(CatalogProto.Definition message) {
+  static CatalogObject object(CatalogProto.Definition message) {
     CatalogProto.ObjectHeader header = message.getHeader();
     return switch (message.getKindCase()) {
       case SCHEMA ->
@@ -93,7 +96,7 @@ static CatalogObject object(CatalogProto.Definition message) {
                   .map(CatalogProto.Schema::getGateway),
               ProtectionMessages.protection(header.getProtection()));
       case FUNCTION -> new UserFunction(identity(header), message.getFunction());
-case SEQUENCE -> sequence(identity(header), message.getSequence());
+      case SEQUENCE -> sequence(identity(header), message.getSequence());
       case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
     };
   }

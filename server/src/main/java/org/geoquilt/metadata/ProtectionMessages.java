@@ -36,7 +36,7 @@ final class ProtectionMessages {
       case REFERENCES -> CatalogProto.Protection.Privilege.PRIVILEGE_REFERENCES;
       case TRIGGER -> CatalogProto.Protection.Privilege.PRIVILEGE_TRIGGER;
       case EXECUTE -> CatalogProto.Protection.Privilege.PRIVILEGE_EXECUTE;
-case USAGE -> CatalogProto.Protection.Privilege.PRIVILEGE_USAGE;
+      case USAGE -> CatalogProto.Protection.Privilege.PRIVILEGE_USAGE;
       case CREATE -> CatalogProto.Protection.Privilege.PRIVILEGE_CREATE;
     };
   }
@@ -66,7 +66,7 @@ case USAGE -> CatalogProto.Protection.Privilege.PRIVILEGE_USAGE;
       case TABLE -> CatalogProto.Protection.Objects.OBJECTS_TABLE;
       case SEQUENCE -> CatalogProto.Protection.Objects.OBJECTS_SEQUENCE;
       case FUNCTION -> CatalogProto.Protection.Objects.OBJECTS_FUNCTION;
-case SCHEMA -> CatalogProto.Protection.Objects.OBJECTS_SCHEMA;
+      case SCHEMA -> CatalogProto.Protection.Objects.OBJECTS_SCHEMA;
     };
   }
 

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.catalog.UserFunction;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.MessageLite;
@@ -28,6 +27,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -182,8 +182,9 @@ final class VersionWriter {
           new ChunkedEntry<>(storeChunk(ObjectMessages.definition(schema)), schema, List.of());
       case Sequence sequence ->
           new ChunkedEntry<>(storeChunk(ObjectMessages.definition(sequence)), sequence, List.of());
-      case UserFunction function -> new ChunkedEntry<>(storeChunk(ObjectMessages.definition(function)), function, List.of());
-case Index index ->
+      case UserFunction function ->
+          new ChunkedEntry<>(storeChunk(ObjectMessages.definition(function)), function, List.of());
+      case Index index ->
           throw new IllegalArgumentException(index.name() + " is stored with its table");
     };
   }

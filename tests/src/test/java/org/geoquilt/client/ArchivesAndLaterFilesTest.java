@@ -1,11 +1,11 @@
 package org.geoquilt.client;
 
-import com.google.common.io.Resources;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -101,14 +101,17 @@ class ArchivesAndLaterFilesTest extends FileCases {
     assertThat(scratch).isEmptyDirectory();
   }
 
-  /** The file was written by pyarrow. Its point's X is compressed with LZ4, and its Y with Brotli. */
-@Test
-void testNativeGeoParquetWithRarerCodecs() throws Exception {
-Path file = Path.of(Resources.getResource(getClass(), "native.parquet").toURI());
-assertThat(loaded(null, NO_HINTS, "ST_AsText(geom), ST_AsText(q)", file)).containsExactly("MULTIPOLYGON(((0 0,1 0,1 1,0 0)))|POINT(1 2)", "|POINT EMPTY");
-}
+  /**
+   * The file was written by pyarrow. Its point's X is compressed with LZ4, and its Y with Brotli.
+   */
+  @Test
+  void testNativeGeoParquetWithRarerCodecs() throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), "native.parquet").toURI());
+    assertThat(loaded(null, NO_HINTS, "ST_AsText(geom), ST_AsText(q)", file))
+        .containsExactly("MULTIPOLYGON(((0 0,1 0,1 1,0 0)))|POINT(1 2)", "|POINT EMPTY");
+  }
 
-@Test
+  @Test
   void testGivenEncoding() throws Exception {
     Path file = workspace.directory().resolve("a.csv");
     for (Charset encoding :

@@ -70,22 +70,24 @@ class NamespaceBackupTest extends RestoreFixture {
   }
 
   @Test
-void testFunctionsComeBackWithTheirViewsAndRights() throws Exception {
-sql.run("""
+  void testFunctionsComeBackWithTheirViewsAndRights() throws Exception {
+    sql.run(
+        """
         CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 2 AS n, '8928308280fffff'::h3index AS cell;
         CREATE FUNCTION s."Half"(x double precision) RETURNS float8 RETURN x / 2;
         CREATE FUNCTION s.total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(n) FROM s.t -- it''s all';
         CREATE VIEW s.v AS SELECT s."Half"(n), cell FROM s.t;
         REVOKE EXECUTE ON FUNCTION s.total FROM PUBLIC
         """);
-String definitions = "SELECT sql FROM system.definitions WHERE sql LIKE '%FUNCTION%' ORDER BY 1";
-List<String> before = sql.run(definitions);
-trip.run(backup);
-assertThat(sql.run("SELECT *, s.total() FROM s.v")).containsExactly("1|8928308280fffff|2");
-assertThat(sql.run(definitions)).hasSize(7).isEqualTo(before);
-}
+    String definitions =
+        "SELECT sql FROM system.definitions WHERE sql LIKE '%FUNCTION%' ORDER BY 1";
+    List<String> before = sql.run(definitions);
+    trip.run(backup);
+    assertThat(sql.run("SELECT *, s.total() FROM s.v")).containsExactly("1|8928308280fffff|2");
+    assertThat(sql.run(definitions)).hasSize(7).isEqualTo(before);
+  }
 
-@Test
+  @Test
   void testSearchPathOfNeitherTheAuthorNorTheRestorerMatters() throws Exception {
     sql.run("CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 's'; CREATE TABLE t AS SELECT 'public'");
     sql.run("CREATE VIEW of_public AS TABLE t");

@@ -83,8 +83,11 @@ final class KnownDifferences {
             "force_2d geomfromewk[bt] wkttosql makepointm (linestring|multi[a-z]+)from(text|wkb)",
             r -> "42883".equals(r.postgis().state()),
             "An old synonym, or a signature with an SRID, that PostGIS does not have."),
-        entry("maximuminscribedcircle", fails("GEOSLargestEmptyCircle").and(given(ShapeTraits::isCollection)), "GEOS 3.11 finds no empty circle in some collections."),
-entry("<> !=", fails("operator is not unique"), "PostGIS 3.3 has no such operator."),
+        entry(
+            "maximuminscribedcircle",
+            fails("GEOSLargestEmptyCircle").and(given(ShapeTraits::isCollection)),
+            "GEOS 3.11 finds no empty circle in some collections."),
+        entry("<> !=", fails("operator is not unique"), "PostGIS 3.3 has no such operator."),
         entry(
             PREDICATES + " " + OVERLAYS + " clusterintersecting",
             fails(
@@ -121,17 +124,40 @@ entry("<> !=", fails("operator is not unique"), "PostGIS 3.3 has no such operato
                 + " intersection difference symdifference union clipbybox2d subdivide linefrommultipoint segmentize asmvtgeom",
             given(ShapeTraits::hasEmptyPart).and(KnownDifferences::ignoresEmptyParts),
             "PostGIS counts an empty part as a place or for the dimension, or stops at it."),
-        entry("generatepoints", given(shape -> shape.getNumGeometries() > 1).and(r -> SweepResult.shapes(r.ours()).stream().anyMatch(points -> points.getNumPoints() == r.call().number(1))),
-"PostGIS rounds each part's share, and so may give more points than were asked for."),
-entry("makevalid", r -> r.call().sql().contains("keepcollapsed=true") && r.call().sql().contains("EMPTY") && r.ours().state() == null,
-"GEOS and JTS take different empty polygons for collapsed ones, and make empty lines of them."),
-entry("asmvtgeom", given(shape -> shape instanceof LineString line && line.isClosed() && !line.isSimple()).and(r -> r.postgis().text().equals("NULL")),
-"PostGIS drops a line that runs out and straight back."),
-entry("asmvtgeom", given(shape -> shape instanceof Puntal && Dimensions.of(shape).hasM()).and(KnownDifferences::agreesInPlane),
-"PostGIS drops the M of a multipoint only if it clips one of its points."),
-entry("covers coveredby", r -> r.call().isOnGeography() && r.ours().text().equals("t") && (hasVertexOn(r.call().shapes()) || r.call().shapes().getFirst().equalsExact(r.call().shapes().getLast())),
-"On geography, PostGIS denies that a shape covers itself, or what runs along its edge."),
-entry(
+        entry(
+            "generatepoints",
+            given(shape -> shape.getNumGeometries() > 1)
+                .and(
+                    r ->
+                        SweepResult.shapes(r.ours()).stream()
+                            .anyMatch(points -> points.getNumPoints() == r.call().number(1))),
+            "PostGIS rounds each part's share, and so may give more points than were asked for."),
+        entry(
+            "makevalid",
+            r ->
+                r.call().sql().contains("keepcollapsed=true")
+                    && r.call().sql().contains("EMPTY")
+                    && r.ours().state() == null,
+            "GEOS and JTS take different empty polygons for collapsed ones, and make empty lines of them."),
+        entry(
+            "asmvtgeom",
+            given(shape -> shape instanceof LineString line && line.isClosed() && !line.isSimple())
+                .and(r -> r.postgis().text().equals("NULL")),
+            "PostGIS drops a line that runs out and straight back."),
+        entry(
+            "asmvtgeom",
+            given(shape -> shape instanceof Puntal && Dimensions.of(shape).hasM())
+                .and(KnownDifferences::agreesInPlane),
+            "PostGIS drops the M of a multipoint only if it clips one of its points."),
+        entry(
+            "covers coveredby",
+            r ->
+                r.call().isOnGeography()
+                    && r.ours().text().equals("t")
+                    && (hasVertexOn(r.call().shapes())
+                        || r.call().shapes().getFirst().equalsExact(r.call().shapes().getLast())),
+            "On geography, PostGIS denies that a shape covers itself, or what runs along its edge."),
+        entry(
             "asgeojson",
             r -> r.postgis().text().contains("[,"),
             "PostGIS writes nothing for an empty point, which is not JSON."),
@@ -302,7 +328,6 @@ entry(
             "removerepeatedpoints",
             refuses("of a multipoint"),
             "Not implemented: a tolerance for the points of a multipoint."),
-        
         entry(
             "makeline addpoint",
             refuses("more points|mixed SRID").and(r -> r.toString().contains("PostGIS: malformed")),

@@ -1,35 +1,40 @@
 package org.geoquilt.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
 import com.google.common.io.Resources;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Tag;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import org.geoquilt.node.TestCluster;
-import java.util.List;
 import org.geoquilt.session.SqlClient;
-import java.sql.SQLException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.sql.Connection;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Runs the lines of {@code sql_functions.sql} on both systems, and compares rows or SQLSTATEs. */
 @Tag("peers")
 class SqlFunctionsAgainstPostgisTest {
   @Test
   void testEveryStatementHasTheSameOutcome() throws Exception {
-    List<String> script = Resources.readLines(Resources.getResource(getClass(), "sql_functions.sql"), UTF_8);
+    List<String> script =
+        Resources.readLines(Resources.getResource(getClass(), "sql_functions.sql"), UTF_8);
     try (Postgis postgis = new Postgis();
         Connection theirs = postgis.connect();
         TestCluster cluster = new TestCluster(1);
         Connection ours = cluster.connect()) {
-      assertSoftly(softly -> {
-        for (String sql : script) {
-          Answer found = run(ours, sql);
-          Answer expected = run(theirs, sql);
-          softly.assertThat(Objects.toString(found.state(), found.text())).as("%s: %s", sql, found.text())
-              .isEqualTo(Objects.toString(expected.state(), expected.text()));
-        }
-      });
+      assertSoftly(
+          softly -> {
+            for (String sql : script) {
+              Answer found = run(ours, sql);
+              Answer expected = run(theirs, sql);
+              softly
+                  .assertThat(Objects.toString(found.state(), found.text()))
+                  .as("%s: %s", sql, found.text())
+                  .isEqualTo(Objects.toString(expected.state(), expected.text()));
+            }
+          });
     }
   }
 

@@ -138,8 +138,10 @@ final class SweepArguments {
   }
 
   private List<String> integers(String function) {
-    if (function.equals("st_asmvtgeom")) { return List.of("4096", "64", "256", "16"); }
-if (function.equals("st_transform")) {
+    if (function.equals("st_asmvtgeom")) {
+      return List.of("4096", "64", "256", "16");
+    }
+    if (function.equals("st_transform")) {
       return List.of("3857", "4326");
     }
     return function.matches("st_(setsrid|.*from.*|point[zm]?|makeenvelope)")
@@ -153,8 +155,9 @@ if (function.equals("st_transform")) {
       case "st_buffer" ->
           List.of("endcap=flat join=mitre", "endcap=square quad_segs=4", "quad_segs=x", "round");
       case "st_askml" -> List.of("", "kml");
-case "st_makevalid" -> List.of("method=structure", "method=structure keepcollapsed=true", "method=x");
-case "st_relate" -> List.of("T********", "FF*FF****");
+      case "st_makevalid" ->
+          List.of("method=structure", "method=structure keepcollapsed=true", "method=x");
+      case "st_relate" -> List.of("T********", "FF*FF****");
       case "st_relatematch" -> List.of("101202FFF", "TTTTTTFFF", "1*1", "FF*FF****");
       case "st_lengthspheroid", "st_distancespheroid" ->
           List.of("SPHEROID[\"WGS 84\",6378137,298.257223563]");

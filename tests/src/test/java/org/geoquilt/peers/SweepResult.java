@@ -62,9 +62,14 @@ record SweepResult(SweepCall call, Answer ours, Answer postgis) {
               0.001);
       case "st_simplifypreservetopology" -> isWithin(call.number(1));
       case "st_asmvtgeom" -> bothHaveShapes() && isWithin(Math.sqrt(2));
-case "st_generatepoints" -> sameWhole(shape -> (double) shape.getNumPoints(), 0) && Geometries.parts(shapes(ours).getFirst()).stream().allMatch(point -> point.distance(call.shapes().getFirst()) == 0);
-case "st_maximuminscribedcircle" -> Math.abs(radius(ours) - radius(postgis)) <= call.shapes().getFirst().getEnvelopeInternal().maxExtent() / 1000;
-case "st_voronoipolygons" ->
+      case "st_generatepoints" ->
+          sameWhole(shape -> (double) shape.getNumPoints(), 0)
+              && Geometries.parts(shapes(ours).getFirst()).stream()
+                  .allMatch(point -> point.distance(call.shapes().getFirst()) == 0);
+      case "st_maximuminscribedcircle" ->
+          Math.abs(radius(ours) - radius(postgis))
+              <= call.shapes().getFirst().getEnvelopeInternal().maxExtent() / 1000;
+      case "st_voronoipolygons" ->
           agreesAfter(cells -> DouglasPeuckerSimplifier.simplify(cells, 1e-9));
       case "st_subdivide" ->
           sameWhole(shape -> shape.getDimension() == 2 ? shape.getArea() : shape.getLength(), 1e-9);
@@ -75,11 +80,15 @@ case "st_voronoipolygons" ->
     };
   }
 
-  private boolean bothHaveShapes() { return !shapes(ours).isEmpty() && !shapes(postgis).isEmpty(); }
+  private boolean bothHaveShapes() {
+    return !shapes(ours).isEmpty() && !shapes(postgis).isEmpty();
+  }
 
-private static double radius(Answer circle) { return Double.parseDouble(circle.text().replaceAll(".*,|\\)", "")); }
+  private static double radius(Answer circle) {
+    return Double.parseDouble(circle.text().replaceAll(".*,|\\)", ""));
+  }
 
-/** Whether two answers that are shapes would agree once each was changed so. */
+  /** Whether two answers that are shapes would agree once each was changed so. */
   boolean agreesAfter(UnaryOperator<Geometry> change) {
     return ours.state() == null
         && postgis.state() == null

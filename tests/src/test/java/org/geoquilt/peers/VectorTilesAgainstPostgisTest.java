@@ -1,23 +1,24 @@
 package org.geoquilt.peers;
 
-import java.util.stream.Stream;
-import java.sql.SQLException;
-import org.locationtech.jts.operation.overlayng.OverlayNG;
-import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.geoquilt.data.format.TextFormat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import org.geoquilt.data.type.Type;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.geoquilt.node.TestCluster;
-import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
-import java.util.List;
-import org.locationtech.jts.geom.Geometry;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /** Compares whole tiles with PostGIS's byte for byte, and clipped polygons by their area. */
 @Tag("peers")
@@ -53,14 +54,16 @@ class VectorTilesAgainstPostgisTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
+  @ValueSource(
+      strings = {
         "ST_AsMVT(t)" + ROWS,
         "ST_AsMVT(t.*, 'nests', 512, 'geom', 'id')" + ROWS,
         "ST_AsMVT(t, NULL, NULL ORDER BY id, name) FILTER (WHERE b IS NOT FALSE)" + ROWS,
         "ST_AsMVT(t)" + ROWS + " WHERE false",
         "name, ST_AsMVT(t, 'a')" + ROWS + " GROUP BY name ORDER BY name",
         "round(ST_XMin(ST_TileEnvelope(3, 2, 1, margin => 64.0 / 4096)))",
-        "ST_AsText(ST_AsMVTGeom('LINESTRING(-9 1,5 5)', ST_MakeEnvelope(0, 0, 8, 8), buffer => 64))"})
+        "ST_AsText(ST_AsMVTGeom('LINESTRING(-9 1,5 5)', ST_MakeEnvelope(0, 0, 8, 8), buffer => 64))"
+      })
   void testAnswerIsTheSame(String selection) {
     Answer expected = Answer.of(theirs, "SELECT " + selection);
     assertThat(expected.state()).as(expected.text()).isNull();
@@ -73,15 +76,20 @@ class VectorTilesAgainstPostgisTest {
     Random random = new Random(1);
     for (int turn = 0; turn < 300; turn++) {
       List<String> ring =
-          Stream.generate(() -> random.nextDouble(-500, 1500) + " " + random.nextDouble(-500, 1500)).limit(3 + turn % 12).toList();
+          Stream.generate(() -> random.nextDouble(-500, 1500) + " " + random.nextDouble(-500, 1500))
+              .limit(3 + turn % 12)
+              .toList();
       String sql =
           "SELECT coalesce(ST_AsMVTGeom('POLYGON((%s,%s))', ST_MakeEnvelope(0, 0, 1000, 1000)), 'POLYGON EMPTY')"
               .formatted(String.join(",", ring), ring.getFirst());
-      Geometry expected = (Geometry) TextFormat.parse(Type.GEOMETRY, Answer.of(theirs, sql).text().strip());
-      Geometry found = (Geometry) TextFormat.parse(Type.GEOMETRY, Answer.of(ours, sql).text().strip());
+      Geometry expected =
+          (Geometry) TextFormat.parse(Type.GEOMETRY, Answer.of(theirs, sql).text().strip());
+      Geometry found =
+          (Geometry) TextFormat.parse(Type.GEOMETRY, Answer.of(ours, sql).text().strip());
       assertThat(found.isValid()).as(sql).isTrue();
       assertThat(OverlayNGRobust.overlay(found, expected, OverlayNG.SYMDIFFERENCE).getArea())
-          .as(sql).isLessThanOrEqualTo(Math.max(found.getLength(), expected.getLength()));
+          .as(sql)
+          .isLessThanOrEqualTo(Math.max(found.getLength(), expected.getLength()));
     }
   }
 }

@@ -1,13 +1,15 @@
 package org.geoquilt.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.sql.SQLException;
-import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Checks the H3 functions and their type. The cells and their measures are those of h3-py. */
 class H3CellsTest {
   private static TestCluster cluster;
@@ -28,7 +30,10 @@ class H3CellsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock =
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
           """
           h3_lat_lng_to_cell(ST_Point(-122.41795, 37.77594, 4326), 9)         ; 8928308280fffff
           c::bigint, c::bigint::h3index = '8928308280fffff', to_json(c)       ; 617700169958293503|t|"8928308280fffff"
@@ -46,7 +51,8 @@ class H3CellsTest {
 
   @Test
   void testOutlinesCoverTheMapOnceAcrossTheAntimeridianAndThePoles() throws SQLException {
-    assertThat(sql.run(
+    assertThat(
+            sql.run(
                 """
                 SELECT count(*), round(sum(ST_Area(g))), bool_and(ST_IsValid(g)), ST_Extent(g)
                 FROM (SELECT DISTINCT h3_latlng_to_cell(ST_Point(x, y), 0) AS c
@@ -56,7 +62,10 @@ class H3CellsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock =
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
           """
           h3_cell_to_children('8029fffffffffff', 15)              ; 54000
           h3_polygon_to_cells(ST_MakeEnvelope(0, 0, 9, 9), 15)    ; 54000

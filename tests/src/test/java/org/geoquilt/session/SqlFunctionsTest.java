@@ -1,15 +1,17 @@
 package org.geoquilt.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.sql.SQLException;
-import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.ResultSet;
-import org.junit.jupiter.api.AfterAll;
-import java.sql.PreparedStatement;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Checks how functions in SQL are inlined, and which uses of them are refused. */
 class SqlFunctionsTest {
   private static TestCluster cluster;
@@ -38,12 +40,14 @@ class SqlFunctionsTest {
   @Test
   void testJoinThroughAFunctionHasThePlanOfItsBody() throws SQLException {
     String join = "EXPLAIN SELECT count(*) FROM nests a JOIN nests b ON ";
-    assertThat(sql.run(join + "near(a.geom, b.geom)")).isEqualTo(sql.run(join + "ST_DWithin(a.geom, b.geom, 2)"));
+    assertThat(sql.run(join + "near(a.geom, b.geom)"))
+        .isEqualTo(sql.run(join + "ST_DWithin(a.geom, b.geom, 2)"));
   }
 
   @Test
   void testParametersOfAStatementAreArguments() throws SQLException {
-    try (PreparedStatement query = sql.connection().prepareStatement("SELECT square(?) + above(?)")) {
+    try (PreparedStatement query =
+        sql.connection().prepareStatement("SELECT square(?) + above(?)")) {
       assertThat(query.getParameterMetaData().getParameterTypeName(2)).isEqualTo("float8");
       query.setInt(1, 10);
       query.setInt(2, 7);
@@ -54,7 +58,8 @@ class SqlFunctionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
+  @ValueSource(
+      strings = {
         "SELECT square(random())",
         "SELECT above(random()) FROM nests",
         "SELECT any_nest() FROM nests",
@@ -64,24 +69,28 @@ class SqlFunctionsTest {
         "CREATE FUNCTION f() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1'",
         "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
         "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'DELETE FROM nests RETURNING id'",
-        
         "CREATE FUNCTION st_area(int) RETURNS int RETURN 1",
         "CREATE VIEW v AS SELECT above(1)",
-        
         "CREATE TABLE t (n float8 CHECK (square(n) > 1))",
-        "CREATE TABLE t (n float8 DEFAULT square(2))"})
+        "CREATE TABLE t (n float8 DEFAULT square(2))"
+      })
   void testUseThatCannotBeInlinedFaithfullyIsRefused(String statement) {
     assertThat(sql.failure(statement)).isEqualTo("0A000");
   }
 
   @Test
-void testBodyCannotChangeItsCallersSession() {
-assertThat(sql.failure("CREATE FUNCTION f() RETURNS text RETURN set_config('role', 'none', false)")).isEqualTo("42501");
-}
+  void testBodyCannotChangeItsCallersSession() {
+    assertThat(
+            sql.failure(
+                "CREATE FUNCTION f() RETURNS text RETURN set_config('role', 'none', false)"))
+        .isEqualTo("42501");
+  }
 
-@Test
+  @Test
   void testRecursionIsRefused() {
-    assertThat(sql.failure("CREATE FUNCTION f(n int) RETURNS int RETURN f(n - 1)")).isEqualTo("54001");
-    assertThat(sql.failure("CREATE FUNCTION f() RETURNS int RETURN (SELECT f())")).isEqualTo("54001");
+    assertThat(sql.failure("CREATE FUNCTION f(n int) RETURNS int RETURN f(n - 1)"))
+        .isEqualTo("54001");
+    assertThat(sql.failure("CREATE FUNCTION f() RETURNS int RETURN (SELECT f())"))
+        .isEqualTo("54001");
   }
 }

@@ -159,7 +159,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     Set<String> made =
         relations.stream()
             .filter(
-                each -> Set.of("table", "view", "broken view", "sequence", "function").contains(each.kind()))
+                each ->
+                    Set.of("table", "view", "broken view", "sequence", "function")
+                        .contains(each.kind()))
             .map(Manifest.Definition::name)
             .collect(Collectors.toCollection(HashSet::new));
     made.retainAll(present("kind IN ('table', 'view', 'broken view', 'sequence', 'function')"));

@@ -1,7 +1,5 @@
 package org.geoquilt.data.format;
 
-import org.locationtech.jts.geom.Coordinate;
-import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +19,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -93,7 +93,8 @@ public final class GeoJsonParser {
               factory,
               elements(content)
                   .map(ring -> vertices(elements(ring)))
-                  .filter(ring -> ring.size() > 0).map(GeoJsonParser::closed)
+                  .filter(ring -> ring.size() > 0)
+                  .map(GeoJsonParser::closed)
                   .toList());
       case MULTIPOINT, MULTILINESTRING, MULTIPOLYGON, GEOMETRYCOLLECTION -> {
         List<Geometry> parts =
@@ -131,11 +132,13 @@ public final class GeoJsonParser {
         SqlState.INVALID_TEXT_REPRESENTATION, "invalid GeoJSON representation", hint, null);
   }
 
-/** PostGIS keeps an open ring until ST_MakeValid closes it. No shape here can hold one. */
-private static CoordinateSequence closed(CoordinateSequence ring) {
-if (ring.size() < 3 || ring.getCoordinate(0).equals2D(ring.getCoordinate(ring.size() - 1))) { return ring; }
-List<Coordinate> path = new ArrayList<>(Geometries.verticesAsGiven(ring));
-path.add(path.getFirst());
-return Geometries.vertices(path, Dimensions.of(ring.hasZ(), ring.hasM()));
-}
+  /** PostGIS keeps an open ring until ST_MakeValid closes it. No shape here can hold one. */
+  private static CoordinateSequence closed(CoordinateSequence ring) {
+    if (ring.size() < 3 || ring.getCoordinate(0).equals2D(ring.getCoordinate(ring.size() - 1))) {
+      return ring;
+    }
+    List<Coordinate> path = new ArrayList<>(Geometries.verticesAsGiven(ring));
+    path.add(path.getFirst());
+    return Geometries.vertices(path, Dimensions.of(ring.hasZ(), ring.hasM()));
+  }
 }

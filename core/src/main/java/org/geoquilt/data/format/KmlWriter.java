@@ -1,25 +1,26 @@
 package org.geoquilt.data.format;
 
 import java.util.Arrays;
-import org.geoquilt.error.SqlException;
 import java.util.stream.Collectors;
-import org.geoquilt.data.type.GeometryType;
-import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.Geometry;
 import org.geoquilt.data.type.Dimensions;
-import java.util.Objects;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.error.SqlException;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygon;
+
 /** Writes a shape in longitude and latitude as a KML geometry, as ST_AsKML does. M is left out. */
 public record KmlWriter(int decimals, String namespacePrefix) {
 
-  
   public String write(Geometry shape) {
-    
+
     return switch (GeometryType.of(shape)) {
       case POINT, LINESTRING -> element(GeometryType.of(shape).title(), coordinates(shape));
       case POLYGON -> element("Polygon", shape.isEmpty() ? "" : boundaries((Polygon) shape));
       case MULTIPOINT, MULTILINESTRING, MULTIPOLYGON ->
-          element("MultiGeometry", Geometries.parts(shape).stream().map(this::write).collect(Collectors.joining()));
+          element(
+              "MultiGeometry",
+              Geometries.parts(shape).stream().map(this::write).collect(Collectors.joining()));
       case GEOMETRYCOLLECTION -> throw SqlException.unsupported("ST_AsKML of a GeometryCollection");
     };
   }

@@ -1,18 +1,18 @@
 package org.geoquilt.data.format;
 
-import org.locationtech.jts.geom.CoordinateSequence;
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Coordinate;
-import org.geoquilt.data.type.Type;
-import java.util.Map;
-import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.Dimension;
-import java.util.LinkedHashMap;
-import org.geoquilt.data.type.Geometries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygon;
 
 /**
  * Writes a tile of one layer, in version 2 of Mapbox's format. Its messages, with field numbers:
@@ -83,8 +83,10 @@ public final class MvtLayer {
     Message message = new Message();
     return switch (typed.value) {
       case Long truth when typed.type == Type.BOOLEAN -> message.number(7, truth);
-      case Long number -> number < 0 ? message.number(6, zigzag(number)) : message.number(5, number);
-      case Double number when typed.type == Type.REAL -> message.fixed(2, Float.floatToIntBits(number.floatValue()), Float.BYTES);
+      case Long number ->
+          number < 0 ? message.number(6, zigzag(number)) : message.number(5, number);
+      case Double number when typed.type == Type.REAL ->
+          message.fixed(2, Float.floatToIntBits(number.floatValue()), Float.BYTES);
       case Double number -> message.fixed(3, Double.doubleToLongBits(number), Double.BYTES);
       default -> message.text(1, (String) typed.value);
     };

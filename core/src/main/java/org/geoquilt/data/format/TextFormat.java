@@ -81,7 +81,7 @@ public final class TextFormat {
       case BOOLEAN -> parseBoolean(text, from, to);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, text, from, to);
       case H3INDEX -> parseCell(text, from, to);
-case TIME -> TimeText.parseTime(text, from, to);
+      case TIME -> TimeText.parseTime(text, from, to);
       default -> NumberText.parseInteger(type, text, from, to);
     };
   }
@@ -112,7 +112,7 @@ case TIME -> TimeText.parseTime(text, from, to);
       case REGCLASS, REGTYPE, REGNAMESPACE -> NamedOid.name(value);
       case INT2VECTOR -> Joiner.on(' ').join((List<?>) value);
       case H3INDEX -> Long.toHexString((Long) value);
-case TIME -> TimeText.printTime((Long) value);
+      case TIME -> TimeText.printTime((Long) value);
       case RECORD -> RecordText.print(RowValue.of(value));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);
       case REAL, DOUBLE -> NumberText.printFloating(type, (Double) value);
@@ -127,11 +127,14 @@ case TIME -> TimeText.printTime((Long) value);
   }
 
   private static long parseCell(byte[] text, int from, int to) {
-try { return Long.parseUnsignedLong(decode(text, from, to).strip(), 16); }
-catch (NumberFormatException _) { throw InputErrors.invalid(Type.H3INDEX, text, from, to); }
-}
+    try {
+      return Long.parseUnsignedLong(decode(text, from, to).strip(), 16);
+    } catch (NumberFormatException _) {
+      throw InputErrors.invalid(Type.H3INDEX, text, from, to);
+    }
+  }
 
-/** Strict UTF-8, without the NUL that PostgreSQL's strings cannot hold. */
+  /** Strict UTF-8, without the NUL that PostgreSQL's strings cannot hold. */
   private static String decode(byte[] text, int from, int to) {
     String decoded = new String(text, from, to - from, UTF_8);
     boolean replaced = decoded.indexOf('\uFFFD') >= 0;

@@ -19,9 +19,11 @@ public record RowValue(List<String> names, List<Type> types, List<?> values) {
   }
 
   /** Returns the values of a boxed row, without the cost of reading its names and types. */
-public static List<?> valuesOf(Object boxed) { return (List<?>) ((List<?>) boxed).get(2); }
+  public static List<?> valuesOf(Object boxed) {
+    return (List<?>) ((List<?>) boxed).get(2);
+  }
 
-/** A function that boxes the values of rows with these fields. */
+  /** A function that boxes the values of rows with these fields. */
   public static Function<List<?>, Object> boxing(List<String> names, List<Type> types) {
     List<String> typeNames = types.stream().map(Type::name).toList();
     return values -> List.of(names, typeNames, values);

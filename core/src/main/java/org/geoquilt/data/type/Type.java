@@ -47,8 +47,8 @@ public enum Type {
   /** A String in lower case, with hyphens. */
   UUID("uuid", Storage.OBJECT),
   /** A cell of the H3 grid, as a Long. Its text is hexadecimal. */
-H3INDEX("h3index", Storage.LONG),
-/** A List, as {@link RowValue} describes. No table stores one. */
+  H3INDEX("h3index", Storage.LONG),
+  /** A List, as {@link RowValue} describes. No table stores one. */
   RECORD("record", Storage.OBJECT),
   /** An unsigned 32-bit number. This and the next two serve PostgreSQL's catalog views. */
   OID("oid", Storage.LONG),
@@ -79,7 +79,7 @@ H3INDEX("h3index", Storage.LONG),
   JSON_ARRAY(JSON),
   JSONB_ARRAY(JSONB),
   UUID_ARRAY(UUID),
-H3INDEX_ARRAY(H3INDEX),
+  H3INDEX_ARRAY(H3INDEX),
   RECORD_ARRAY(RECORD),
   GEOGRAPHY_ARRAY(GEOGRAPHY),
   VARCHAR_ARRAY(VARCHAR),
@@ -204,8 +204,8 @@ H3INDEX_ARRAY(H3INDEX),
       case UUID_ARRAY -> 2951;
       case RECORD_ARRAY -> 2287;
       case GEOGRAPHY_ARRAY -> 16404;
-case H3INDEX -> 16410;
-case H3INDEX_ARRAY -> 16411;
+      case H3INDEX -> 16410;
+      case H3INDEX_ARRAY -> 16411;
       case REGCLASS -> 2205;
       case REGTYPE -> 2206;
       case REGNAMESPACE -> 4089;

@@ -113,7 +113,8 @@ public final class Casts {
             || (from == BYTEA && to == GEOGRAPHY)
             || (from == GEOMETRY && (to == JSON || to == JSONB))
             || (from == JSONB && (NUMBERS.contains(to) || to == BOOLEAN))
-            || EnumSet.of(from, to).equals(EnumSet.of(BIGINT, Type.H3INDEX)) || EnumSet.of(from, to).equals(EnumSet.of(BOOLEAN, INTEGER));
+            || EnumSet.of(from, to).equals(EnumSet.of(BIGINT, Type.H3INDEX))
+            || EnumSet.of(from, to).equals(EnumSet.of(BOOLEAN, INTEGER));
     return explicit ? Context.EXPLICIT : null;
   }
 

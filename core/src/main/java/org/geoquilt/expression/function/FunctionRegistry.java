@@ -66,12 +66,15 @@ public final class FunctionRegistry {
   }
 
   /** Returns whether a call of a built-in function is NULL if any of its arguments is. */
-public boolean isStrict(Expr.Call call) {
-Overload overload = overloads.getOrDefault(call.function(), Map.of()).get(call.arguments().stream().map(Expr::type).toList());
-return overload != null && overload.nature() == Overload.Nature.STRICT;
-}
+  public boolean isStrict(Expr.Call call) {
+    Overload overload =
+        overloads
+            .getOrDefault(call.function(), Map.of())
+            .get(call.arguments().stream().map(Expr::type).toList());
+    return overload != null && overload.nature() == Overload.Nature.STRICT;
+  }
 
-public Overload resolve(String name, List<Type> given) {
+  public Overload resolve(String name, List<Type> given) {
     Overload any = variadic.get(name);
     if (any != null && (!given.isEmpty() || name.contains("_build_"))) {
       List<Type> parameters = given.stream().map(type -> type == UNKNOWN ? TEXT : type).toList();

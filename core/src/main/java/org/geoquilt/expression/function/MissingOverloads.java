@@ -42,7 +42,6 @@ final class MissingOverloads {
           .put("st_lineinterpolatepoints", List.of(GEOMETRY, DOUBLE, BOOLEAN))
           .put("st_linemerge", List.of(GEOMETRY, BOOLEAN))
           .put("st_makeline", List.of(GEOMETRY.array()))
-          
           .put("st_minimumboundingcircle", List.of(GEOMETRY, INTEGER))
           .put("st_offsetcurve", List.of(GEOMETRY, DOUBLE, TEXT))
           .put("st_relate", List.of(GEOMETRY, GEOMETRY, INTEGER))
@@ -52,7 +51,6 @@ final class MissingOverloads {
           .put("st_snaptogrid", andDoubles(4, GEOMETRY, GEOMETRY))
           .put(FunctionRegistry.allOf("st_subdivide"), List.of(GEOMETRY, INTEGER, DOUBLE))
           .put("st_symdifference", List.of(GEOMETRY, GEOMETRY, DOUBLE))
-          
           .put("st_translate", andDoubles(3, GEOMETRY))
           .put("st_unaryunion", List.of(GEOMETRY, DOUBLE))
           .put("st_union", List.of(GEOMETRY, DOUBLE))

@@ -25,7 +25,7 @@ public enum RecordFields {
   CELL("st_squaregrid st_hexagongrid", "geom", "i", "j"),
   BOUNDING_CIRCLE("st_minimumboundingradius", "center", "radius"),
   INSCRIBED_CIRCLE("st_maximuminscribedcircle", "center", "nearest", "radius"),
-VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
+  VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
   PAIR("json_each_text jsonb_each_text", "key", "value"),
   OPTION("pg_options_to_table", "option_name", "option_value"),
   NUMBERED("information_schema._pg_expandarray", "x", "n");

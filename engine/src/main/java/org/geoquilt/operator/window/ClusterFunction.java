@@ -1,6 +1,5 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.expression.function.spatial.algorithm.KMeans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.spatial.algorithm.Dbscan;
 import org.geoquilt.expression.function.spatial.algorithm.DisjointSets;
+import org.geoquilt.expression.function.spatial.algorithm.KMeans;
 import org.geoquilt.expression.function.spatial.algorithm.PointDbscan;
 import org.geoquilt.operator.key.ColumnCoder;
 import org.geoquilt.operator.memory.MemoryReservation;
@@ -22,8 +22,8 @@ import org.geoquilt.plan.WindowCall;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * ST_ClusterKMeans, and ST_ClusterDBSCAN with the two steps into which the optimiser divides it. Each needs its arguments
- * for a whole partition in memory.
+ * ST_ClusterKMeans, and ST_ClusterDBSCAN with the two steps into which the optimiser divides it.
+ * Each needs its arguments for a whole partition in memory.
  */
 final class ClusterFunction implements WindowFunction {
   /** The arguments twice, the results, and the arrays that the algorithms keep. */
@@ -70,7 +70,7 @@ final class ClusterFunction implements WindowFunction {
       case WindowCall.CLUSTER_IN_CELL -> labels(members);
       case WindowCall.CLUSTER_NUMBER -> numbers(rows.take(call.arguments(), members));
       case "st_clusterkmeans" -> means(members);
-default -> clusters(members);
+      default -> clusters(members);
     };
   }
 
@@ -83,18 +83,27 @@ default -> clusters(members);
     Batch first = rows.take(call.arguments(), Arrays.copyOf(members, 1));
     if (!(first.column(1).get(0) instanceof Double distance
         && first.column(2).get(0) instanceof Long least)) {
-      return allNull(members); }
-return Arrays.stream(Dbscan.of(shapes(members), ranks(members), distance, least)).asLongStream().toArray();
-}
+      return allNull(members);
+    }
+    return Arrays.stream(Dbscan.of(shapes(members), ranks(members), distance, least))
+        .asLongStream()
+        .toArray();
+  }
 
-private long[] means(int[] members) {
-Batch first = rows.take(call.arguments(), Arrays.copyOf(members, 1));
-return first.column(1).get(0) instanceof Long count && count > 0 ? Arrays.stream(KMeans.of(shapes(members), count)).asLongStream().toArray() : allNull(members);
-}
+  private long[] means(int[] members) {
+    Batch first = rows.take(call.arguments(), Arrays.copyOf(members, 1));
+    return first.column(1).get(0) instanceof Long count && count > 0
+        ? Arrays.stream(KMeans.of(shapes(members), count)).asLongStream().toArray()
+        : allNull(members);
+  }
 
-private static long[] allNull(int[] members) { long[] none = new long[members.length]; Arrays.fill(none, -1); return none; }
+  private static long[] allNull(int[] members) {
+    long[] none = new long[members.length];
+    Arrays.fill(none, -1);
+    return none;
+  }
 
-private List<Geometry> shapes(int[] members) {
+  private List<Geometry> shapes(int[] members) {
     List<Geometry> shapes = new ArrayList<>();
     for (int from = 0; from < members.length; from += Batch.TARGET_ROWS) {
       int[] some =

@@ -20,7 +20,10 @@ interface WindowFunction {
           new RankingFunction(call.function(), source);
       case "lag", "lead", "first_value", "last_value", "nth_value" ->
           new ValueFunction(call, source);
-      case "st_clusterdbscan", "st_clusterkmeans", WindowCall.CLUSTER_IN_CELL, WindowCall.CLUSTER_NUMBER ->
+      case "st_clusterdbscan",
+          "st_clusterkmeans",
+          WindowCall.CLUSTER_IN_CELL,
+          WindowCall.CLUSTER_NUMBER ->
           new ClusterFunction(call.function(), source, memory);
       default -> new FrameAggregate(index, source, checkpoint);
     };

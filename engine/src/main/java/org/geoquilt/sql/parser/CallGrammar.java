@@ -1,6 +1,5 @@
 package org.geoquilt.sql.parser;
 
-import org.geoquilt.sql.tree.CallSite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +15,7 @@ import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Aggregation;
+import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
@@ -25,7 +25,6 @@ import org.geoquilt.sql.tree.TableName;
  * arguments.
  */
 public final class CallGrammar {
-  
 
   /** These aggregates are functions of the array that {@code array_agg} collects. */
   private static final Set<String> OF_ALL_VALUES =
@@ -34,7 +33,8 @@ public final class CallGrammar {
           "jsonb_agg",
           "json_object_agg",
           "jsonb_object_agg",
-          "st_asmvt", "st_polygonize",
+          "st_asmvt",
+          "st_polygonize",
           "st_clusterwithin",
           "st_clusterintersecting");
 
@@ -62,24 +62,27 @@ public final class CallGrammar {
   }
 
   /** Returns whether a call of this name and number of arguments is that of an aggregate. */
-public static boolean isAggregate(String name, int argumentCount) {
-return OF_ALL_VALUES.contains(name) || AggregateSignature.isAggregate(name, argumentCount);
-}
+  public static boolean isAggregate(String name, int argumentCount) {
+    return OF_ALL_VALUES.contains(name) || AggregateSignature.isAggregate(name, argumentCount);
+  }
 
-/** PostGIS's functions are built in here, so their schema public is dropped like pg_catalog. */
-SqlNode call(boolean inFrom) {
-int start = tokens.position();
-String first = tokens.label();
-boolean isQualified = tokens.accept(".");
-String last = isQualified ? tokens.label() : first;
-boolean isBare = !isQualified || first.equals("pg_catalog") || (first.equals(TableName.PUBLIC) && CallSite.isBuiltIn(last));
-String name = isBare ? last : first + "." + last;
-SqlNode call = callOf(name);
-nodes.calls().put(start, new CallSite(name, start, tokens.position(), inFrom));
-return isBare || CallSite.isBuiltIn(name) ? call : nodes.headed(last, call);
-}
+  /** PostGIS's functions are built in here, so their schema public is dropped like pg_catalog. */
+  SqlNode call(boolean inFrom) {
+    int start = tokens.position();
+    String first = tokens.label();
+    boolean isQualified = tokens.accept(".");
+    String last = isQualified ? tokens.label() : first;
+    boolean isBare =
+        !isQualified
+            || first.equals("pg_catalog")
+            || (first.equals(TableName.PUBLIC) && CallSite.isBuiltIn(last));
+    String name = isBare ? last : first + "." + last;
+    SqlNode call = callOf(name);
+    nodes.calls().put(start, new CallSite(name, start, tokens.position(), inFrom));
+    return isBare || CallSite.isBuiltIn(name) ? call : nodes.headed(last, call);
+  }
 
-private SqlNode callOf(String name) {
+  private SqlNode callOf(String name) {
     if (name.matches("_st_(intersects|contains|within|covers|touches|crosses|overlaps)")) {
       // PostGIS's variants that skip the index are the same predicates.
       return nodes.headed(name, ordinary(name.substring(1)));

@@ -1,21 +1,22 @@
 package org.geoquilt.sql.parser;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterables;
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.tree.TableName;
-import java.util.List;
-import org.geoquilt.sql.tree.TypeName;
-import java.util.stream.Stream;
-import org.geoquilt.error.SqlState;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TypeName;
+
 /**
  * What CREATE FUNCTION says after the function's name.
  *
@@ -24,8 +25,13 @@ import org.geoquilt.sql.lexer.Tokens;
  * @param rowsOf the table that RETURNS SETOF names, or null. There are then no results
  */
 public record FunctionDefinition(
-    List<Column> parameters, boolean returnsSet, List<Column> results, TableName rowsOf,
-    String volatility, boolean strict, List<Token> body) {
+    List<Column> parameters,
+    boolean returnsSet,
+    List<Column> results,
+    TableName rowsOf,
+    String volatility,
+    boolean strict,
+    List<Token> body) {
   private static final int MAX_PARAMETERS = 100;
 
   public static FunctionDefinition of(UserFunction function) {
@@ -42,16 +48,20 @@ public record FunctionDefinition(
     tokens.expect("returns");
     boolean returnsTable = tokens.accept("table");
     boolean returnsSet = returnsTable || tokens.accept("setof");
-    TableName rowsOf = returnsSet && !returnsTable && !atType(tokens) ? TableName.parse(tokens) : null;
+    TableName rowsOf =
+        returnsSet && !returnsTable && !atType(tokens) ? TableName.parse(tokens) : null;
     List<Column> results =
-        returnsTable ? columns(tokens) : rowsOf != null ? List.of() : List.of(new Column("", type(tokens)));
+        returnsTable
+            ? columns(tokens)
+            : rowsOf != null ? List.of() : List.of(new Column("", type(tokens)));
     String volatility = "volatile";
     boolean strict = false;
     List<Token> body = null;
     while (!tokens.atEnd() || body == null) {
       if (tokens.atAny("immutable", "stable", "volatile")) {
         volatility = tokens.label();
-      } else if (tokens.accept("strict") || tokens.accept("returns", "null", "on", "null", "input")) {
+      } else if (tokens.accept("strict")
+          || tokens.accept("returns", "null", "on", "null", "input")) {
         strict = true;
       } else if (body == null && tokens.atAny("as", "return")) {
         body = body(tokens, Lists.transform(parameters, Column::name));
@@ -59,12 +69,15 @@ public record FunctionDefinition(
         skipHint(tokens);
       }
     }
-    return new FunctionDefinition(parameters, returnsSet, results, rowsOf, volatility, strict, body);
+    return new FunctionDefinition(
+        parameters, returnsSet, results, rowsOf, volatility, strict, body);
   }
 
   /** The language may come last, and decides whether the rest is worth reading. */
   private static void requireSql(List<Token> definition) {
-    for (Tokens tokens = new Tokens(definition); !tokens.atEnd() && !tokens.at("return"); tokens.skip()) {
+    for (Tokens tokens = new Tokens(definition);
+        !tokens.atEnd() && !tokens.at("return");
+        tokens.skip()) {
       if (tokens.at("language") && !Ascii.equalsIgnoreCase(tokens.peek(1).text(), "sql")) {
         throw SqlException.unsupported("a function in the language " + tokens.peek(1).text());
       } else if (tokens.at("language")) {
@@ -78,11 +91,15 @@ public record FunctionDefinition(
 
   /** Reads a list of types in brackets, each perhaps after a name. */
   static List<Column> columns(Tokens tokens) {
-    List<Column> columns = tokens.bracketed(() -> tokens.at(")") ? List.of() : tokens.list(() -> column(tokens)));
+    List<Column> columns =
+        tokens.bracketed(() -> tokens.at(")") ? List.of() : tokens.list(() -> column(tokens)));
     if (columns.size() > MAX_PARAMETERS) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a function can have at most " + MAX_PARAMETERS + " parameters or results");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a function can have at most " + MAX_PARAMETERS + " parameters or results");
     }
-    TableBuilder.checkColumns(columns.stream().map(Column::name).filter(name -> !name.isEmpty()).toList());
+    TableBuilder.checkColumns(
+        columns.stream().map(Column::name).filter(name -> !name.isEmpty()).toList());
     return columns;
   }
 
@@ -122,12 +139,13 @@ public record FunctionDefinition(
       throw SqlException.unsupported("a function whose body is not one query");
     }
     for (int at = 1; at < body.size(); at++) {
-// The grammar takes no name for a count of rows, so there a parameter goes by its number.
-int index = Iterables.indexOf(parameters, body.get(at)::names);
-if (index >= 0 && (body.get(at - 1).is("limit") || body.get(at - 1).is("offset"))) {
-body.set(at, new Token(Token.Kind.PARAMETER, Integer.toString(index + 1)));
-}}
-return DmlGrammar.wholeQuery(body).tokens();
+      // The grammar takes no name for a count of rows, so there a parameter goes by its number.
+      int index = Iterables.indexOf(parameters, body.get(at)::names);
+      if (index >= 0 && (body.get(at - 1).is("limit") || body.get(at - 1).is("offset"))) {
+        body.set(at, new Token(Token.Kind.PARAMETER, Integer.toString(index + 1)));
+      }
+    }
+    return DmlGrammar.wholeQuery(body).tokens();
   }
 
   /** Consumes an option that means nothing for a function that is always inlined. */

@@ -1,16 +1,17 @@
 package org.geoquilt.sql.parser;
 
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.tree.TableName;
+import com.google.common.base.CharMatcher;
 import java.util.List;
-import org.geoquilt.sql.statement.RightsChange;
+import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.catalog.RelationKind;
-import com.google.common.base.CharMatcher;
+import org.geoquilt.sql.statement.RightsChange;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
 /** The grammar of CREATE, ALTER, DROP and COMMENT ON FUNCTION. */
 final class FunctionGrammar {
   private FunctionGrammar() {}
@@ -27,7 +28,8 @@ final class FunctionGrammar {
       List<TableName> names = tokens.list(() -> signature(tokens));
       return new Statement.Drop(RelationKind.FUNCTION, names, ifExists, DdlGrammar.cascade(tokens));
     } else if (tokens.accept("comment", "on", "function")) {
-      return new Statement.Comment(RelationKind.FUNCTION, signature(tokens), "", DdlGrammar.commentText(tokens));
+      return new Statement.Comment(
+          RelationKind.FUNCTION, signature(tokens), "", DdlGrammar.commentText(tokens));
     }
     return tokens.accept("alter", "function") ? alter(tokens) : create(tokens);
   }
@@ -38,20 +40,25 @@ final class FunctionGrammar {
     tokens.expect("function");
     TableName name = TableName.parse(tokens);
     String text = Token.written(tokens.rest());
-    String signature = UserFunction.signature(name.name(), FunctionDefinition.parse(tokens).parameterTypes());
+    String signature =
+        UserFunction.signature(name.name(), FunctionDefinition.parse(tokens).parameterTypes());
     if (CharMatcher.anyOf(".(").matchesAnyOf(name.name())) {
       throw SqlException.unsupported("a point or a bracket in a function's name");
     }
-    return new Statement.CreateFunction(new TableName(name.schema(), signature), orReplace, text, false);
+    return new Statement.CreateFunction(
+        new TableName(name.schema(), signature), orReplace, text, false);
   }
 
   private static Statement alter(Tokens tokens) {
     TableName name = signature(tokens);
     if (!tokens.accept("owner", "to")) {
-      throw SqlException.unsupported("ALTER FUNCTION other than OWNER TO", "Use CREATE OR REPLACE FUNCTION.");
+      throw SqlException.unsupported(
+          "ALTER FUNCTION other than OWNER TO", "Use CREATE OR REPLACE FUNCTION.");
     }
     return new Statement.ChangeRights(
-        "ALTER FUNCTION", new RightsChange.RelationOwner(RelationKind.FUNCTION, name, false, PrivilegeGrammar.role(tokens)));
+        "ALTER FUNCTION",
+        new RightsChange.RelationOwner(
+            RelationKind.FUNCTION, name, false, PrivilegeGrammar.role(tokens)));
   }
 
   /** Returns the name under which the namespace keeps the function that is written here. */
@@ -60,7 +67,8 @@ final class FunctionGrammar {
     return new TableName(
         name.schema(),
         tokens.at("(")
-            ? UserFunction.signature(name.name(), FunctionDefinition.columns(tokens).stream().map(Column::type).toList())
+            ? UserFunction.signature(
+                name.name(), FunctionDefinition.columns(tokens).stream().map(Column::type).toList())
             : name.name() + UserFunction.ANY_PARAMETERS);
   }
 }

@@ -17,15 +17,22 @@ final class NamedArguments {
   /** The parameters of the functions that people call by name, with the defaults they may skip. */
   private static final Map<String, String> PARAMETERS =
       ImmutableMap.<String, String>builder()
-.put("make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0")
-.put("st_area", "geog use_spheroid").put("st_length", "geog use_spheroid").put("st_distance", "geog1 geog2 use_spheroid")
-.put("st_dwithin", "geog1 geog2 tolerance use_spheroid").put("st_asgeojson", "geom maxdecimaldigits=9 options")
-.put("st_subdivide", "geom maxvertices").put("st_clusterdbscan", "geom eps minpoints").put("st_point", "xcoordinate ycoordinate srid")
-.put("st_asmvtgeom", "geom bounds extent=4096 buffer=256 clip_geom")
-.put("st_tileenvelope", "zoom x y bounds=world margin").buildOrThrow();
+          .put("make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0")
+          .put("st_area", "geog use_spheroid")
+          .put("st_length", "geog use_spheroid")
+          .put("st_distance", "geog1 geog2 use_spheroid")
+          .put("st_dwithin", "geog1 geog2 tolerance use_spheroid")
+          .put("st_asgeojson", "geom maxdecimaldigits=9 options")
+          .put("st_subdivide", "geom maxvertices")
+          .put("st_clusterdbscan", "geom eps minpoints")
+          .put("st_point", "xcoordinate ycoordinate srid")
+          .put("st_asmvtgeom", "geom bounds extent=4096 buffer=256 clip_geom")
+          .put("st_tileenvelope", "zoom x y bounds=world margin")
+          .buildOrThrow();
 
-/** The default that is written as {@code world} above. All others are numbers. */
-private static final String WEB_MERCATOR_WORLD = "SRID=3857;LINESTRING(-20037508.342789244 -20037508.342789244,20037508.342789244 20037508.342789244)";
+  /** The default that is written as {@code world} above. All others are numbers. */
+  private static final String WEB_MERCATOR_WORLD =
+      "SRID=3857;LINESTRING(-20037508.342789244 -20037508.342789244,20037508.342789244 20037508.342789244)";
 
   private NamedArguments() {}
 
@@ -54,7 +61,12 @@ private static final String WEB_MERCATOR_WORLD = "SRID=3857;LINESTRING(-20037508
       if (!named.containsKey(next[0]) && next.length == 1) {
         throw SqlException.unsupported("calling " + function + " with these named arguments");
       }
-      arguments.add(named.containsKey(next[0]) ? named.remove(next[0]) : next[1].equals("world") ? nodes.untyped(WEB_MERCATOR_WORLD) : nodes.number(next[1]));
+      arguments.add(
+          named.containsKey(next[0])
+              ? named.remove(next[0])
+              : next[1].equals("world")
+                  ? nodes.untyped(WEB_MERCATOR_WORLD)
+                  : nodes.number(next[1]));
     }
     return arguments;
   }

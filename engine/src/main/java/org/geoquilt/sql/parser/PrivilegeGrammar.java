@@ -126,8 +126,11 @@ final class PrivilegeGrammar {
     if (hasKind && tokens.accept("schema")) {
       return new RightsChange.Schemas(tokens.list(tokens::name));
     }
-    if (hasKind && tokens.accept("function")) { return new RightsChange.Relations(ObjectClass.FUNCTION, tokens.list(() -> FunctionGrammar.signature(tokens))); }
-ObjectClass objects =
+    if (hasKind && tokens.accept("function")) {
+      return new RightsChange.Relations(
+          ObjectClass.FUNCTION, tokens.list(() -> FunctionGrammar.signature(tokens)));
+    }
+    ObjectClass objects =
         hasKind && tokens.at("sequence") ? ObjectClass.SEQUENCE : ObjectClass.TABLE;
     if (hasKind
         && !tokens.acceptAny("table", "sequence")

@@ -280,8 +280,10 @@ public final class QueryGrammar {
     return expressions.expression();
   }
 
-/** Consumes one expression. */
-public static void skipExpression(Tokens tokens) { new QueryGrammar(tokens, new NodeFactory()).expression(); }
+  /** Consumes one expression. */
+  public static void skipExpression(Tokens tokens) {
+    new QueryGrammar(tokens, new NodeFactory()).expression();
+  }
 
   SqlNode term() {
     return expressions.term();

@@ -105,8 +105,9 @@ record RestoredDefinition(String kind, String name) {
       case Statement.Comment comment ->
           new Statement.Comment(comment.kind(), table, comment.column(), comment.text());
       case Statement.CreateIndex create -> new Statement.CreateIndex(table, create.index(), false);
-      case Statement.CreateFunction create -> new Statement.CreateFunction(table, false, create.definition(), true);
-default -> statement;
+      case Statement.CreateFunction create ->
+          new Statement.CreateFunction(table, false, create.definition(), true);
+      default -> statement;
     };
   }
 
@@ -127,7 +128,7 @@ default -> statement;
               && create.clauses().ownedBy() == null
               && is("sequence", create.name().listed());
       case Statement.CreateFunction create -> is("function", create.name().listed());
-case Statement.RestorePosition set -> is("sequence", set.sequence().listed());
+      case Statement.RestorePosition set -> is("sequence", set.sequence().listed());
       case Statement.RestoreOwner owner -> is("sequence", owner.sequence().listed());
       case Statement.CreateSchema schema -> schema.owner() == null && is("schema", schema.name());
       case Statement.ChangeRights(_, RightsChange change) -> isAllowed(change);

@@ -73,8 +73,9 @@ public final class StatementParser {
           : DdlGrammar.queryOrInto(tokens);
     } else if (PrivilegeGrammar.isAt(tokens)) {
       return PrivilegeGrammar.parse(tokens);
-    } else if (FunctionGrammar.isAt(tokens)) { return FunctionGrammar.parse(tokens);
-} else if (PolicyGrammar.isAt(tokens)) {
+    } else if (FunctionGrammar.isAt(tokens)) {
+      return FunctionGrammar.parse(tokens);
+    } else if (PolicyGrammar.isAt(tokens)) {
       return PolicyGrammar.parse(tokens);
     } else if (UserGrammar.isAt(tokens)) {
       return UserGrammar.parse(tokens);

@@ -1,24 +1,25 @@
 package org.geoquilt.sql.planner;
 
 import com.google.common.collect.Maps;
-import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.sql.lexer.Token;
-import java.util.Map;
-import org.geoquilt.plan.Project;
-import org.geoquilt.expression.BuiltinFunctions;
-import java.util.List;
-import java.util.HashSet;
-import org.geoquilt.expression.function.OverloadResolver;
-import java.util.Set;
-import java.util.HashMap;
-import org.geoquilt.sql.parser.FunctionDefinition;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.plan.Determinism;
-import org.geoquilt.expression.Expressions;
 import com.google.common.collect.Streams;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.BuiltinFunctions;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Project;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.statement.Statement;
+
 /**
  * Inlines a function whose body is one expression. The call becomes that expression over its typed
  * arguments, so the optimiser sees through it, and a spatial condition in it can drive a join.
@@ -30,7 +31,10 @@ record ExpressionInliner(FunctionBody body, List<Expr> arguments) {
     Map<List<Type>, UserFunction> byTypes =
         Maps.uniqueIndex(overloads, function -> FunctionDefinition.of(function).parameterTypes());
     List<Type> types =
-        OverloadResolver.choose(overloads.getFirst().bareName(), given.stream().map(Expr::type).toList(), byTypes.keySet());
+        OverloadResolver.choose(
+            overloads.getFirst().bareName(),
+            given.stream().map(Expr::type).toList(),
+            byTypes.keySet());
     return new ExpressionInliner(
         new FunctionBody(byTypes.get(types), names),
         Streams.zip(given.stream(), types.stream(), Expressions::coerce).toList());
@@ -39,22 +43,27 @@ record ExpressionInliner(FunctionBody body, List<Expr> arguments) {
   /** Returns what stands for an argument in the body. A constant stands for itself, and folds. */
   Expr standIn(int index) {
     Expr argument = arguments.get(index);
-    return argument instanceof Expr.Constant ? argument : new Expr.Call("argument " + index, List.of(), argument.type());
+    return argument instanceof Expr.Constant
+        ? argument
+        : new Expr.Call("argument " + index, List.of(), argument.type());
   }
 
   /** The bindings must give the stand-ins for $1, $2 and so on. */
   Expr inline(StatementBindings bindings) {
     if (!body.isExpression()) {
-      throw SqlException.unsupported("calling " + body.function.name() + ", whose body is a query, here");
+      throw SqlException.unsupported(
+          "calling " + body.function.name() + ", whose body is a query, here");
     }
     body.checkCanRun(bindings.access().rights());
-    List<Token> query =
-        body.withNumberedParameters();
-    if (!(new QueryPlanner(bindings.environment(), bindings).untyped(new Statement.Query(query)) instanceof Project project)
+    List<Token> query = body.withNumberedParameters();
+    if (!(new QueryPlanner(bindings.environment(), bindings).untyped(new Statement.Query(query))
+            instanceof Project project)
         || !project.expressions().getFirst().inputs().isEmpty()) {
       throw SqlException.unsupported("inlining the body of " + body.function.name());
     }
-    Expr value = Expressions.cast(project.expressions().getFirst(), body.definition.results().getFirst().type());
+    Expr value =
+        Expressions.cast(
+            project.expressions().getFirst(), body.definition.results().getFirst().type());
     Map<Expr, Expr> replacements = new HashMap<>();
     for (int at = 0; at < arguments.size(); at++) {
       if (body.definition.strict() && !isNullWith(standIn(at), value)) {
@@ -79,11 +88,13 @@ record ExpressionInliner(FunctionBody body, List<Expr> arguments) {
     } else if (call.arguments().isEmpty() && replacements.containsKey(call)) {
       if (!used.add(call) && !Determinism.canMove(replacements.get(call))) {
         throw SqlException.unsupported(
-            "an argument like random() that " + body.function.name() + " uses twice", "Compute it in a subquery first.");
+            "an argument like random() that " + body.function.name() + " uses twice",
+            "Compute it in a subquery first.");
       }
       return replacements.get(call);
     }
-    List<Expr> operands = call.arguments().stream().map(each -> substitute(each, replacements, used)).toList();
+    List<Expr> operands =
+        call.arguments().stream().map(each -> substitute(each, replacements, used)).toList();
     return new Expr.Call(call.function(), operands, call.type());
   }
 }

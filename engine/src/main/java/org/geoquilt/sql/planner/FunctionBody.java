@@ -1,36 +1,37 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import java.util.Map;
-import org.geoquilt.sql.lexer.Lexer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
-import org.geoquilt.sql.parser.CallGrammar;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
-import java.util.Collection;
-import java.util.ArrayList;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.CallGrammar;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.sql.parser.FunctionDefinition;
-import org.geoquilt.error.SqlException;
-import java.util.LinkedHashMap;
-import java.util.ArrayDeque;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.expression.Expressions;
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.tree.TableName;
-import java.util.List;
-import org.geoquilt.sql.parser.QueryGrammar;
-import java.util.stream.Stream;
-import com.google.common.collect.Iterables;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.tree.TableReference;
-import java.util.Set;
-import org.geoquilt.expression.function.RecordFields;
-import org.geoquilt.expression.function.FunctionRegistry;
+
 /** The parsed body of a function in SQL, which tells how the function can be inlined. */
 final class FunctionBody {
   private static final Set<String> QUERY_WORDS = Set.of("select", "values", "table");
@@ -73,7 +74,8 @@ final class FunctionBody {
 
   /** Returns whether it, and every function that it calls, is one expression without a subquery. */
   boolean isExpression() {
-    return selectsOneValue() && reachedBy(calls(), names).stream().allMatch(FunctionBody::selectsOneValue);
+    return selectsOneValue()
+        && reachedBy(calls(), names).stream().allMatch(FunctionBody::selectsOneValue);
   }
 
   private boolean selectsOneValue() {
@@ -122,7 +124,8 @@ final class FunctionBody {
    */
   List<Token> with(List<List<Token>> values) {
     List<Token> body = definition.body();
-    Map<Integer, TableReference> tables = Maps.uniqueIndex(nodes.references(), TableReference::start);
+    Map<Integer, TableReference> tables =
+        Maps.uniqueIndex(nodes.references(), TableReference::start);
     List<Token> result = new ArrayList<>();
     for (int at = 0; at < body.size(); at++) {
       int parameter = parameterAt(at);
@@ -142,14 +145,19 @@ final class FunctionBody {
   }
 
   List<Token> withNumberedParameters() {
-return with(IntStream.rangeClosed(1, definition.parameters().size()).mapToObj(number -> Lexer.tokens("$" + number)).toList());
-}
+    return with(
+        IntStream.rangeClosed(1, definition.parameters().size())
+            .mapToObj(number -> Lexer.tokens("$" + number))
+            .toList());
+  }
 
-List<Column> results() {
-return definition.rowsOf() == null ? definition.results() : names.requireTable(definition.rowsOf()).namedColumns();
-}
+  List<Column> results() {
+    return definition.rowsOf() == null
+        ? definition.results()
+        : names.requireTable(definition.rowsOf()).namedColumns();
+  }
 
-/** Returns the index of the parameter that a token means, or -1. */
+  /** Returns the index of the parameter that a token means, or -1. */
   private int parameterAt(int at) {
     List<Token> body = definition.body();
     String text = body.get(at).text();
@@ -170,7 +178,8 @@ return definition.rowsOf() == null ? definition.results() : names.requireTable(d
     if (index >= 0 && hasOtherMeaning(text)) {
       throw SqlException.unsupported(
           "\"%s\" with two meanings in function %s".formatted(text, function.name()),
-          "Write the parameter as $%d, or put its table's name before the column.".formatted(index + 1));
+          "Write the parameter as $%d, or put its table's name before the column."
+              .formatted(index + 1));
     }
     return index;
   }
@@ -188,7 +197,9 @@ return definition.rowsOf() == null ? definition.results() : names.requireTable(d
         return true;
       }
     }
-    return nodes.tables().stream().flatMap(this::columnsOf).anyMatch(column -> column.name().equals(name))
+    return nodes.tables().stream()
+            .flatMap(this::columnsOf)
+            .anyMatch(column -> column.name().equals(name))
         || calls().stream().filter(CallSite::inFrom).anyMatch(call -> mayGiveColumn(call, name));
   }
 
@@ -197,15 +208,22 @@ return definition.rowsOf() == null ? definition.results() : names.requireTable(d
         || (name.equals("value") && call.name().startsWith("json"))
         || names.functions(call.name()).stream()
             .map(FunctionDefinition::of)
-            .flatMap(called -> called.rowsOf() == null ? called.results().stream() : columnsOf(called.rowsOf()))
+            .flatMap(
+                called ->
+                    called.rowsOf() == null
+                        ? called.results().stream()
+                        : columnsOf(called.rowsOf()))
             .anyMatch(column -> column.name().equals(name));
   }
 
   private Stream<Column> columnsOf(TableName table) {
     return names.find(table).orElse(null) instanceof Table stored
         ? stored.columns().stream()
-        : names.schemaHaving(table).flatMap(schema -> names.environment().virtualTable(schema, table.name()))
-            .stream().flatMap(computed -> computed.columns().stream());
+        : names
+            .schemaHaving(table)
+            .flatMap(schema -> names.environment().virtualTable(schema, table.name()))
+            .stream()
+            .flatMap(computed -> computed.columns().stream());
   }
 
   /** Fails unless the statement's role may run it, and it leaves the caller's session alone. */

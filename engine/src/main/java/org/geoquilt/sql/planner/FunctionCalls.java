@@ -1,19 +1,20 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.expression.function.Casts;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.sql.statement.Statement;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
-import org.geoquilt.error.SqlState;
-import java.util.Optional;
 import java.util.ArrayList;
-import org.geoquilt.sql.tree.CallSite;
-import org.geoquilt.error.SqlException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.CallSite;
+
 /**
  * Resolves one query's calls of functions in SQL.
  *
@@ -22,73 +23,100 @@ import org.geoquilt.expression.ir.Expr;
  * are parsed only once, and ask the catalog for nothing on this account.
  */
 final class FunctionCalls {
-private static final int MAX_DEPTH = 16;
-private static final int MAX_NESTED_CALLS = 1000;
+  private static final int MAX_DEPTH = 16;
+  private static final int MAX_NESTED_CALLS = 1000;
 
-private final StatementBindings bindings;
-private final List<Statement.Query> queries = new ArrayList<>();
-private boolean inlinesQueries;
+  private final StatementBindings bindings;
+  private final List<Statement.Query> queries = new ArrayList<>();
+  private boolean inlinesQueries;
 
-/** What a stored text was bound to when it was made; null in a client's own statement. */
-private List<ViewSource> bound;
+  /** What a stored text was bound to when it was made; null in a client's own statement. */
+  private List<ViewSource> bound;
 
-/** The call whose body this query is, or null. */
-private ExpressionInliner enclosing;
+  /** The call whose body this query is, or null. */
+  private ExpressionInliner enclosing;
 
-private int depth;
-private AtomicInteger nestedCalls;
+  private int depth;
+  private AtomicInteger nestedCalls;
 
-FunctionCalls(StatementBindings bindings) { this.bindings = bindings; }
+  FunctionCalls(StatementBindings bindings) {
+    this.bindings = bindings;
+  }
 
-/** Says that the query is a stored text, which may call only the functions among its sources. */
-void allowOnly(List<ViewSource> sources) { bound = sources; }
+  /** Says that the query is a stored text, which may call only the functions among its sources. */
+  void allowOnly(List<ViewSource> sources) {
+    bound = sources;
+  }
 
-/** Returns whether planning may have failed only because its queries were not inlined. */
-boolean mayExplain(SqlException failure) {
-return !inlinesQueries && failure.blamesStatement() && failure.state() != SqlState.SYNTAX_ERROR
-&& queries.stream().map(Statement.Query::tokens).anyMatch(query -> inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
-}
+  /** Returns whether planning may have failed only because its queries were not inlined. */
+  boolean mayExplain(SqlException failure) {
+    return !inlinesQueries
+        && failure.blamesStatement()
+        && failure.state() != SqlState.SYNTAX_ERROR
+        && queries.stream()
+            .map(Statement.Query::tokens)
+            .anyMatch(query -> inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
+  }
 
-/** Makes this the next attempt after an earlier one. */
-void follow(FunctionCalls earlier, boolean startsInlining) { inlinesQueries = earlier.inlinesQueries || startsInlining; }
+  /** Makes this the next attempt after an earlier one. */
+  void follow(FunctionCalls earlier, boolean startsInlining) {
+    inlinesQueries = earlier.inlinesQueries || startsInlining;
+  }
 
-Statement.Query inlineQueries(Statement.Query query) {
-queries.add(query);
-return inlinesQueries ? new Statement.Query(inliner().inlineAll(query.tokens())) : query;
-}
+  Statement.Query inlineQueries(Statement.Query query) {
+    queries.add(query);
+    return inlinesQueries ? new Statement.Query(inliner().inlineAll(query.tokens())) : query;
+  }
 
-private QueryInliner inliner() { return new QueryInliner(bindings.names(), bindings.access().rights()); }
+  private QueryInliner inliner() {
+    return new QueryInliner(bindings.names(), bindings.access().rights());
+  }
 
-/** Returns what $1, $2 and so on mean if this query is a function's body. */
-Optional<Expr> argument(int number) { return Optional.ofNullable(enclosing).map(call -> call.standIn(number - 1)); }
+  /** Returns what $1, $2 and so on mean if this query is a function's body. */
+  Optional<Expr> argument(int number) {
+    return Optional.ofNullable(enclosing).map(call -> call.standIn(number - 1));
+  }
 
-/** Returns nothing if no function in SQL has the name. */
-Optional<Expr> inlineExpression(String name, List<Expr> arguments) {
-if (name.equals(QueryInliner.COERCION) && arguments.size() == 3) {
-Type given = arguments.getFirst().type();
-if (!Casts.allows(given, arguments.get(1).type(), Casts.Context.IMPLICIT)) {
-throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function %s cannot take a %s there".formatted(bindings.valueOf(arguments.getLast(), name), given.sqlName()));
-}
-return Optional.of(Expressions.coerce(arguments.getFirst(), arguments.get(1).type()));
-}
-List<UserFunction> overloads = CallSite.isBuiltIn(name) ? List.of() : bindings.names().functions(name);
-if (overloads.isEmpty()) { return Optional.empty(); }
-ExpressionInliner call = ExpressionInliner.of(overloads, arguments, bindings.names());
-UserFunction function = call.body().function;
-if (bound != null && bound.stream().noneMatch(source -> source.oid() == function.oid())) {
-throw SqlException.unsupported("calling " + function.name() + " in a table's definition, or in a view or policy that is older than it");
-}
-call.arguments().forEach(bindings::note);
-StatementBindings inner = bindings.forFunction();
-inner.functions().enter(call, this);
-return Optional.of(call.inline(inner));
-}
+  /** Returns nothing if no function in SQL has the name. */
+  Optional<Expr> inlineExpression(String name, List<Expr> arguments) {
+    if (name.equals(QueryInliner.COERCION) && arguments.size() == 3) {
+      Type given = arguments.getFirst().type();
+      if (!Casts.allows(given, arguments.get(1).type(), Casts.Context.IMPLICIT)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_FUNCTION,
+            "function %s cannot take a %s there"
+                .formatted(bindings.valueOf(arguments.getLast(), name), given.sqlName()));
+      }
+      return Optional.of(Expressions.coerce(arguments.getFirst(), arguments.get(1).type()));
+    }
+    List<UserFunction> overloads =
+        CallSite.isBuiltIn(name) ? List.of() : bindings.names().functions(name);
+    if (overloads.isEmpty()) {
+      return Optional.empty();
+    }
+    ExpressionInliner call = ExpressionInliner.of(overloads, arguments, bindings.names());
+    UserFunction function = call.body().function;
+    if (bound != null && bound.stream().noneMatch(source -> source.oid() == function.oid())) {
+      throw SqlException.unsupported(
+          "calling "
+              + function.name()
+              + " in a table's definition, or in a view or policy that is older than it");
+    }
+    call.arguments().forEach(bindings::note);
+    StatementBindings inner = bindings.forFunction();
+    inner.functions().enter(call, this);
+    return Optional.of(call.inline(inner));
+  }
 
-private void enter(ExpressionInliner call, FunctionCalls caller) {
-enclosing = call;
-depth = caller.depth + 1;
-nestedCalls = depth == 1 ? new AtomicInteger() : caller.nestedCalls;
-if (depth > MAX_DEPTH || nestedCalls.incrementAndGet() > MAX_NESTED_CALLS) {
-throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "a function calls itself, or leads to calls over %d deep or %d in all".formatted(MAX_DEPTH, MAX_NESTED_CALLS));
-}}
+  private void enter(ExpressionInliner call, FunctionCalls caller) {
+    enclosing = call;
+    depth = caller.depth + 1;
+    nestedCalls = depth == 1 ? new AtomicInteger() : caller.nestedCalls;
+    if (depth > MAX_DEPTH || nestedCalls.incrementAndGet() > MAX_NESTED_CALLS) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a function calls itself, or leads to calls over %d deep or %d in all"
+              .formatted(MAX_DEPTH, MAX_NESTED_CALLS));
+    }
+  }
 }

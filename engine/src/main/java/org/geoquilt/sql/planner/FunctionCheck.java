@@ -1,15 +1,16 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.sql.statement.Statement;
+import com.google.common.collect.Streams;
 import java.util.List;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.function.Casts;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.sql.parser.FunctionDefinition;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.data.type.Type;
-import com.google.common.collect.Streams;
+import org.geoquilt.sql.statement.Statement;
+
 /** Checks the body of a new function, as PostgreSQL does under {@code check_function_bodies}. */
 public final class FunctionCheck {
   private FunctionCheck() {}
@@ -20,18 +21,26 @@ public final class FunctionCheck {
     FunctionDefinition definition = body.definition;
     body.checkCanRun(StatementRights.unrestricted());
     List<Column> given =
-        Planner.describe(new Statement.Query(body.withNumberedParameters()), new DescribingEnvironment(environment), definition.parameterTypes()).columns();
+        Planner.describe(
+                new Statement.Query(body.withNumberedParameters()),
+                new DescribingEnvironment(environment),
+                definition.parameterTypes())
+            .columns();
     List<Column> declared = body.results();
-    if (given.size() != declared.size() || !Streams.zip(given.stream(), declared.stream(), FunctionCheck::fits).allMatch(fit -> fit)) {
+    if (given.size() != declared.size()
+        || !Streams.zip(given.stream(), declared.stream(), FunctionCheck::fits)
+            .allMatch(fit -> fit)) {
       throw new SqlException(
           SqlState.INVALID_FUNCTION_DEFINITION,
           "return type mismatch: the body of %s gives %s"
-              .formatted(function.name(), given.stream().map(column -> column.type().sqlName()).toList()));
+              .formatted(
+                  function.name(), given.stream().map(column -> column.type().sqlName()).toList()));
     }
   }
 
   /** A literal is described as text, and may stand for a value of any type. */
   private static boolean fits(Column given, Column declared) {
-    return given.type() == Type.TEXT || Casts.allows(given.type(), declared.type(), Casts.Context.ASSIGNMENT);
+    return given.type() == Type.TEXT
+        || Casts.allows(given.type(), declared.type(), Casts.Context.ASSIGNMENT);
   }
 }

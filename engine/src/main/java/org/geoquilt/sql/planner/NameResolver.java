@@ -1,10 +1,8 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.CallSite;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import org.geoquilt.catalog.UserFunction;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
@@ -12,10 +10,12 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.TableName;
 
 /**
@@ -55,35 +55,49 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
   }
 
   private Optional<Relation> storedIn(String schema, String name) {
-    return storedSchema(schema).flatMap(found -> namespace().relation(found.oid(), name).or(() -> onlyFunction(found, name))); }
+    return storedSchema(schema)
+        .flatMap(
+            found -> namespace().relation(found.oid(), name).or(() -> onlyFunction(found, name)));
+  }
 
-/** Finds the function that a statement names without its parameters. */
-private Optional<Relation> onlyFunction(Schema schema, String name) {
-if (!name.endsWith(UserFunction.ANY_PARAMETERS)) { return Optional.empty(); }
-String bare = name.substring(0, name.lastIndexOf('('));
-List<UserFunction> overloads = namespace().functions(schema.oid(), bare);
-if (overloads.size() > 1) { throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, "function name \"" + bare + "\" is not unique"); }
-return overloads.stream().findAny().map(Relation.class::cast);
-}
+  /** Finds the function that a statement names without its parameters. */
+  private Optional<Relation> onlyFunction(Schema schema, String name) {
+    if (!name.endsWith(UserFunction.ANY_PARAMETERS)) {
+      return Optional.empty();
+    }
+    String bare = name.substring(0, name.lastIndexOf('('));
+    List<UserFunction> overloads = namespace().functions(schema.oid(), bare);
+    if (overloads.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION, "function name \"" + bare + "\" is not unique");
+    }
+    return overloads.stream().findAny().map(Relation.class::cast);
+  }
 
-/**
- * Returns the functions in SQL that a call may mean. One hides those of the same signature in
- * later schemas.
- *
- * @param called as in a {@link CallSite}
- */
-List<UserFunction> functions(String called) {
-int point = called.lastIndexOf('.');
-if (point == 0 || CallSite.isBuiltIn(called)) { return List.of(); }
-Map<String, UserFunction> found = new LinkedHashMap<>();
-for (String schema : point < 0 ? path.schemas() : List.of(called.substring(0, point))) {
-if (canUse(schema)) {
-storedSchema(schema).stream().flatMap(stored -> namespace().functions(stored.oid(), called.substring(point + 1)).stream())
-.forEach(function -> found.putIfAbsent(function.name(), function));
-} else if (point > 0) { throw Authority.denied(storedSchema(schema).orElseThrow()); }
-}
-return List.copyOf(found.values());
-}
+  /**
+   * Returns the functions in SQL that a call may mean. One hides those of the same signature in
+   * later schemas.
+   *
+   * @param called as in a {@link CallSite}
+   */
+  List<UserFunction> functions(String called) {
+    int point = called.lastIndexOf('.');
+    if (point == 0 || CallSite.isBuiltIn(called)) {
+      return List.of();
+    }
+    Map<String, UserFunction> found = new LinkedHashMap<>();
+    for (String schema : point < 0 ? path.schemas() : List.of(called.substring(0, point))) {
+      if (canUse(schema)) {
+        storedSchema(schema).stream()
+            .flatMap(
+                stored -> namespace().functions(stored.oid(), called.substring(point + 1)).stream())
+            .forEach(function -> found.putIfAbsent(function.name(), function));
+      } else if (point > 0) {
+        throw Authority.denied(storedSchema(schema).orElseThrow());
+      }
+    }
+    return List.copyOf(found.values());
+  }
 
   private Optional<Schema> storedSchema(String name) {
     return Schema.SYSTEM.contains(name) || name.equals(Schema.OWN_TEMPORARY)

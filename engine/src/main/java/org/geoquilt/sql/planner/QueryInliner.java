@@ -1,30 +1,36 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.lexer.Lexer;
 import com.google.common.collect.ImmutableList;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.Stream;
-import org.geoquilt.error.SqlState;
-import org.geoquilt.data.format.Quoting;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.parser.FunctionDefinition;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.tree.CallMeaning;
+
 /**
  * Inlines the functions whose bodies are queries, by rewriting the caller's tokens: each call
- * becomes a subquery. A constant argument is written into the body, where it folds and prunes tiles as a literal would, and so is a column that no name of the body can capture. The others are bound in a row that the body reads laterally.
+ * becomes a subquery. A constant argument is written into the body, where it folds and prunes tiles
+ * as a literal would, and so is a column that no name of the body can capture. The others are bound
+ * in a row that the body reads laterally.
  */
 record QueryInliner(NameResolver names, StatementRights rights) {
-  /** The function that converts a value, implicitly, to the type of the next, for the call that it names last. */
+  /**
+   * The function that converts a value, implicitly, to the type of the next, for the call that it
+   * names last.
+   */
   static final String COERCION = "pg_coerce_argument";
 
   private static final String ARGUMENTS = "pg_arguments";
@@ -41,13 +47,17 @@ record QueryInliner(NameResolver names, StatementRights rights) {
   private List<FunctionBody> overloads(CallSite call, List<Token> query) {
     return names.functions(call.name()).stream()
         .map(function -> new FunctionBody(function, names))
-        .filter(body -> body.definition.parameters().size() == FunctionBody.arguments(call, query).size())
+        .filter(
+            body ->
+                body.definition.parameters().size() == FunctionBody.arguments(call, query).size())
         .toList();
   }
 
   List<Token> inlineAll(List<Token> written) {
     List<Token> query = written;
-    for (int calls = 0; calls <= MAX_CALLS && query.size() <= written.size() + MAX_ADDED_TOKENS; calls++) {
+    for (int calls = 0;
+        calls <= MAX_CALLS && query.size() <= written.size() + MAX_ADDED_TOKENS;
+        calls++) {
       NodeFactory nodes = FunctionBody.parse(query);
       CallSite call = lastCall(query, nodes).orElse(null);
       if (call == null) {
@@ -74,8 +84,15 @@ record QueryInliner(NameResolver names, StatementRights rights) {
         .forEach(
             (start, argument) -> {
               Type type = body.definition.parameterTypes().get(values.size());
-              String value = "%s(%s, NULL::%s, %s)".formatted(COERCION, Token.written(argument), sql(type), Quoting.literal(body.function.name()));
-              if (IntStream.range(start, start + argument.size()).anyMatch(at -> mayBeCaptured(at, query, nodes, body))) {
+              String value =
+                  "%s(%s, NULL::%s, %s)"
+                      .formatted(
+                          COERCION,
+                          Token.written(argument),
+                          sql(type),
+                          Quoting.literal(body.function.name()));
+              if (IntStream.range(start, start + argument.size())
+                  .anyMatch(at -> mayBeCaptured(at, query, nodes, body))) {
                 bound.add(value + " AS a" + values.size());
                 value = row + ".a" + values.size();
               }
@@ -84,34 +101,45 @@ record QueryInliner(NameResolver names, StatementRights rights) {
     Tokens after = new Tokens(query.subList(call.end(), query.size()));
     boolean hasAlias = call.inFrom() && (after.accept("as") || after.atName());
     String label = hasAlias ? after.name() : body.function.bareName();
-    String source = bound.isEmpty() ? "" : "(SELECT %s) AS %s, LATERAL ".formatted(String.join(", ", bound), row);
+    String source =
+        bound.isEmpty()
+            ? ""
+            : "(SELECT %s) AS %s, LATERAL ".formatted(String.join(", ", bound), row);
     String rows = rows(body, label, source, values);
     if (!call.inFrom()) {
       return rows;
     }
-    boolean readsColumns = IntStream.range(call.start(), call.end()).anyMatch(nodes.columnPositions()::contains);
-boolean needsLateral = readsColumns && !query.get(call.start() - 1).is("lateral");
+    boolean readsColumns =
+        IntStream.range(call.start(), call.end()).anyMatch(nodes.columnPositions()::contains);
+    boolean needsLateral = readsColumns && !query.get(call.start() - 1).is("lateral");
     return (needsLateral ? "LATERAL " : "")
         + (body.definition.returnsSet() ? rows : "(SELECT " + rows + ")")
         + (hasAlias ? "" : " AS " + Quoting.name(label));
   }
 
   /** Returns whether a token of an argument might mean something else inside the body. */
-private static boolean mayBeCaptured(int at, List<Token> query, NodeFactory nodes, FunctionBody body) {
-if (!nodes.columnPositions().contains(at)) { return query.get(at).is("select") || query.get(at).is("table") || (query.get(at).is("*") && query.get(at - 1).is(".")); }
-return !query.get(at - 1).is(".") || new Tokens(body.definition.body()).mentions(query.get(at - 2).text());
-}
+  private static boolean mayBeCaptured(
+      int at, List<Token> query, NodeFactory nodes, FunctionBody body) {
+    if (!nodes.columnPositions().contains(at)) {
+      return query.get(at).is("select")
+          || query.get(at).is("table")
+          || (query.get(at).is("*") && query.get(at - 1).is("."));
+    }
+    return !query.get(at - 1).is(".")
+        || new Tokens(body.definition.body()).mentions(query.get(at - 2).text());
+  }
 
-/** Returns the body in brackets, with the declared names and types. */
+  /** Returns the body in brackets, with the declared names and types. */
   private String rows(FunctionBody body, String label, String source, List<String> values) {
     FunctionDefinition definition = body.definition;
-    
+
     List<String> columns = new ArrayList<>();
     List<String> items = new ArrayList<>();
     for (Column result : body.results()) {
       columns.add("c" + columns.size());
       String name = Quoting.name(result.name().isEmpty() ? label : result.name());
-      items.add("CAST(pg_body.%s AS %s) AS %s".formatted(columns.getLast(), sql(result.type()), name));
+      items.add(
+          "CAST(pg_body.%s AS %s) AS %s".formatted(columns.getLast(), sql(result.type()), name));
     }
     return "(SELECT %s FROM %s(%s) AS pg_body (%s)%s%s)"
         .formatted(
@@ -119,7 +147,9 @@ return !query.get(at - 1).is(".") || new Tokens(body.definition.body()).mentions
             source,
             Token.written(body.with(values.stream().map(Lexer::tokens).toList())),
             String.join(", ", columns),
-            definition.strict() && !values.isEmpty() ? " WHERE ROW(%s) IS NOT NULL".formatted(String.join(", ", values)) : "",
+            definition.strict() && !values.isEmpty()
+                ? " WHERE ROW(%s) IS NOT NULL".formatted(String.join(", ", values))
+                : "",
             definition.returnsSet() ? "" : " LIMIT 1");
   }
 
@@ -138,13 +168,18 @@ return !query.get(at - 1).is(".") || new Tokens(body.definition.body()).mentions
       throw SqlException.unsupported("overloading " + name + ", whose body is a query, by types");
     } else if (body.definition.returnsSet() && !call.inFrom()) {
       throw SqlException.unsupported("calling " + name + ", which returns a set, outside FROM");
-    } else if (inArguments.stream().anyMatch(each -> !isInSubquery(each, call, query) && FunctionBody.spansRows(each, query))) {
+    } else if (inArguments.stream()
+        .anyMatch(
+            each -> !isInSubquery(each, call, query) && FunctionBody.spansRows(each, query))) {
       throw SqlException.unsupported(
-          "an aggregate, a window or a set as an argument of " + name, "Compute it in a subquery first.");
+          "an aggregate, a window or a set as an argument of " + name,
+          "Compute it in a subquery first.");
     }
-    Stream<CallSite> inBodies = FunctionBody.reachedBy(inArguments, names).stream().flatMap(each -> each.calls().stream());
+    Stream<CallSite> inBodies =
+        FunctionBody.reachedBy(inArguments, names).stream().flatMap(each -> each.calls().stream());
     if (Stream.concat(inArguments.stream(), inBodies).anyMatch(QueryInliner::isVolatile)) {
-      throw SqlException.unsupported("a function like random() in a call of " + name + ", whose body is a query,");
+      throw SqlException.unsupported(
+          "a function like random() in a call of " + name + ", whose body is a query,");
     }
     body.checkCanRun(rights);
     return body;
@@ -152,7 +187,8 @@ return !query.get(at - 1).is(".") || new Tokens(body.definition.body()).mentions
 
   private static boolean isVolatile(CallSite call) {
     String name = StatementBindings.withoutPublic(call.name());
-    return new CallMeaning.Function(name).isVolatile() || name.matches("(next|set|curr|last)val|clock_timestamp|set_config");
+    return new CallMeaning.Function(name).isVolatile()
+        || name.matches("(next|set|curr|last)val|clock_timestamp|set_config");
   }
 
   private static boolean isInSubquery(CallSite inner, CallSite outer, List<Token> query) {

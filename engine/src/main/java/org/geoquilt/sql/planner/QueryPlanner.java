@@ -69,7 +69,8 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   private RelationalAlgebra algebra(Statement.Query query, boolean updates) {
-    List<Token> tokens = RecursiveQuery.resolve(bindings.functions().inlineQueries(query), this).tokens();
+    List<Token> tokens =
+        RecursiveQuery.resolve(bindings.functions().inlineQueries(query), this).tokens();
     bindings.parameters().beginQuery();
     RelationalAlgebra algebra =
         AlgebraCache.SHARED.algebra(tokens, updates, bindings, this::tablesOf);
@@ -156,7 +157,7 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
     bindings.functions().allowOnly(List.of());
-List<Column> row =
+    List<Column> row =
         PlanBuilder.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
     Plan source = bindings.bind("row", row, List.of());
     Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.SessionZone;
@@ -127,9 +127,12 @@ public final class RowSecurity {
   }
 
   /** Binds the names here, so that neither the reader's search path nor its schemas matter. */
-  private static List<ViewSource> sourcesOf(List<Token> query, Table guarded, Namespace namespace) { List<ViewSource> sources = new ArrayList<>();
-guarded.protection().policies().stream().flatMap(policy -> policy.sources().stream())
-.filter(source -> namespace.relation(source.oid()).orElse(null) instanceof UserFunction).forEach(sources::add);
+  private static List<ViewSource> sourcesOf(List<Token> query, Table guarded, Namespace namespace) {
+    List<ViewSource> sources = new ArrayList<>();
+    guarded.protection().policies().stream()
+        .flatMap(policy -> policy.sources().stream())
+        .filter(source -> namespace.relation(source.oid()).orElse(null) instanceof UserFunction)
+        .forEach(sources::add);
     for (TableName name : TableReferences.namesIn(query)) {
       namespace
           .schema(name.isQualified() ? name.schema() : Schema.PUBLIC.name())

@@ -76,7 +76,7 @@ final class StatementBindings implements Bindings {
 
   private StatementClock clock = new StatementClock();
   private TableAccess access;
-private final FunctionCalls functions = new FunctionCalls(this);
+  private final FunctionCalls functions = new FunctionCalls(this);
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
@@ -110,11 +110,17 @@ private final FunctionCalls functions = new FunctionCalls(this);
     return access;
   }
 
-  FunctionCalls functions() { return functions; }
+  FunctionCalls functions() {
+    return functions;
+  }
 
-NameResolver names() { return ignoresSearchPath ? new NameResolver(environment, SearchPath.PUBLIC) : environment.names(); }
+  NameResolver names() {
+    return ignoresSearchPath
+        ? new NameResolver(environment, SearchPath.PUBLIC)
+        : environment.names();
+  }
 
-/** Whether there is such a table. If so, the other methods know it from now on. */
+  /** Whether there is such a table. If so, the other methods know it from now on. */
   boolean find(TableName table) {
     if (relations.containsKey(table)) {
       return true;
@@ -188,20 +194,23 @@ NameResolver names() { return ignoresSearchPath ? new NameResolver(environment, 
     relations.put(name, new Relation(withRowId(columns, ColumnNames.ROW_ID), () -> rows));
   }
 
-  /** Plans with these bindings; or, if that is refused, with new ones that inline its functions or whose clock stands still. */
+  /**
+   * Plans with these bindings; or, if that is refused, with new ones that inline its functions or
+   * whose clock stands still.
+   */
   PlannedQuery plan(Function<StatementBindings, PlannedQuery> planning) {
     try {
       return planning.apply(this);
     } catch (SqlException refused) {
       boolean inlines = functions.mayExplain(refused);
-if (!inlines && (refused.state() != SqlState.FEATURE_NOT_SUPPORTED || !clock.stop())) {
+      if (!inlines && (refused.state() != SqlState.FEATURE_NOT_SUPPORTED || !clock.stop())) {
         throw refused;
       }
       StatementBindings again = new StatementBindings(environment, parameters, withRows, rowId);
       again.clock = clock;
       again.ignoresSearchPath = ignoresSearchPath;
       again.functions.follow(functions, inlines);
-return inlines ? again.plan(planning) : planning.apply(again);
+      return inlines ? again.plan(planning) : planning.apply(again);
     }
   }
 
@@ -270,15 +279,16 @@ return inlines ? again.plan(planning) : planning.apply(again);
   }
 
   /** Returns the bindings for the body of a function, which is read as its caller's text is. */
-StatementBindings forFunction() {
-StatementBindings inner = new StatementBindings(environment, new Parameters(List.of()), withRows, ColumnNames.ROW_ID);
-inner.boundQueries = boundQueries;
-inner.clock = clock;
-inner.ignoresSearchPath = ignoresSearchPath;
-return inner;
-}
+  StatementBindings forFunction() {
+    StatementBindings inner =
+        new StatementBindings(environment, new Parameters(List.of()), withRows, ColumnNames.ROW_ID);
+    inner.boundQueries = boundQueries;
+    inner.clock = clock;
+    inner.ignoresSearchPath = ignoresSearchPath;
+    return inner;
+  }
 
-private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
+  private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
     StatementBindings inner =
         new StatementBindings(reader.environment(), parameters, withRows, ColumnNames.ROW_ID);
     inner.access = reader;
@@ -286,7 +296,7 @@ private StatementBindings nested(List<ViewSource> read, TableAccess reader) {
     inner.clock = clock;
     inner.ignoresSearchPath = true;
     inner.sources = read;
-inner.functions.allowOnly(read);
+    inner.functions.allowOnly(read);
     inner.viewDepth = viewDepth + 1;
     inner.viewLevels = viewLevels;
     return inner;
@@ -425,16 +435,17 @@ inner.functions.allowOnly(read);
 
   @Override
   public Optional<Expr> call(String written, List<Expr> arguments) {
-return sessionCall(withoutPublic(written), arguments).or(() -> functions.inlineExpression(written, arguments));
-}
+    return sessionCall(withoutPublic(written), arguments)
+        .or(() -> functions.inlineExpression(written, arguments));
+  }
 
-/** Some of the session's functions are PostGIS's, and so may be written with its schema. */
-static String withoutPublic(String function) {
-String prefix = TableName.PUBLIC + ".";
-return function.startsWith(prefix) ? function.substring(prefix.length()) : function;
-}
+  /** Some of the session's functions are PostGIS's, and so may be written with its schema. */
+  static String withoutPublic(String function) {
+    String prefix = TableName.PUBLIC + ".";
+    return function.startsWith(prefix) ? function.substring(prefix.length()) : function;
+  }
 
-private Optional<Expr> sessionCall(String function, List<Expr> arguments) {
+  private Optional<Expr> sessionCall(String function, List<Expr> arguments) {
     if (viewDepth > 0) {
       environment.requireNoEffect(function);
     }

@@ -1,7 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.CallSite;
-import org.geoquilt.catalog.UserFunction;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
@@ -24,6 +23,7 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.TableReferences;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TableReference;
 
@@ -57,13 +57,19 @@ public final class ViewText {
           .ifPresent(used -> sources.add(source(name, used)));
     }
     for (CallSite call : FunctionBody.parse(query.tokens()).calls().values()) {
-List<UserFunction> overloads = names.functions(call.name());
-if (!overloads.equals(new NameResolver(environment, SearchPath.PUBLIC).functions(call.name()))) {
-throw SqlException.unsupported("a view that finds a function by the search path", "Write the schema of " + call.name() + ".");
-}
-overloads.stream().map(used -> new ViewSource(null, used.name(), used.oid(), List.of(), List.of())).filter(source -> !sources.contains(source)).forEach(sources::add);
-}
-return sources;
+      List<UserFunction> overloads = names.functions(call.name());
+      if (!overloads.equals(
+          new NameResolver(environment, SearchPath.PUBLIC).functions(call.name()))) {
+        throw SqlException.unsupported(
+            "a view that finds a function by the search path",
+            "Write the schema of " + call.name() + ".");
+      }
+      overloads.stream()
+          .map(used -> new ViewSource(null, used.name(), used.oid(), List.of(), List.of()))
+          .filter(source -> !sources.contains(source))
+          .forEach(sources::add);
+    }
+    return sources;
   }
 
   private static ViewSource source(TableName name, Relation used) {

@@ -158,14 +158,15 @@ public sealed interface Statement {
       implements Definition {}
 
   /**
- * CREATE FUNCTION.
- *
- * @param name has the function's signature as its name
- * @param restored whether it comes from a backup, in which a body may name what comes later
- */
-record CreateFunction(TableName name, boolean orReplace, String definition, boolean restored) implements Definition {}
+   * CREATE FUNCTION.
+   *
+   * @param name has the function's signature as its name
+   * @param restored whether it comes from a backup, in which a body may name what comes later
+   */
+  record CreateFunction(TableName name, boolean orReplace, String definition, boolean restored)
+      implements Definition {}
 
-record AlterSequence(TableName name, boolean ifExists, SequenceClauses clauses)
+  record AlterSequence(TableName name, boolean ifExists, SequenceClauses clauses)
       implements Definition {}
 
   /**

@@ -85,8 +85,12 @@ record WindowTranslator(RowScope row) {
                   Expressions.coerce(operands.get(1), Type.DOUBLE),
                   integer(operands.get(2))),
               Type.INTEGER);
-      case "st_clusterkmeans/2" -> call(how, List.of(Expressions.coerce(operands.get(0), Type.GEOMETRY), integer(operands.get(1))), Type.INTEGER);
-case "first_value/1", "last_value/1", "nth_value/2" -> ofValue(how, operands);
+      case "st_clusterkmeans/2" ->
+          call(
+              how,
+              List.of(Expressions.coerce(operands.get(0), Type.GEOMETRY), integer(operands.get(1))),
+              Type.INTEGER);
+      case "first_value/1", "last_value/1", "nth_value/2" -> ofValue(how, operands);
       case "lag/1", "lag/2", "lag/3", "lead/1", "lead/2", "lead/3" -> ofValue(how, operands);
       default -> new AggregateTranslator(row).call(how, operands, List.of());
     };

@@ -1,8 +1,9 @@
 package org.geoquilt.sql.tree;
 
-import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.plan.AggregateSignature;
+
 /**
  * One place where a query calls a function or an aggregate by name.
  *

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.tree;
 
-import java.util.NavigableMap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -39,7 +39,7 @@ public final class NodeFactory {
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Map<Integer, TableReference> references = new TreeMap<>();
   private final NavigableMap<Integer, CallSite> calls = new TreeMap<>();
-private final Set<TableName> qualifiers = new HashSet<>();
+  private final Set<TableName> qualifiers = new HashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
   private final Set<SqlNode> unaliased = Sets.newIdentityHashSet();
   private final Set<SqlNode> scalars = Sets.newIdentityHashSet();
@@ -189,9 +189,11 @@ private final Set<TableName> qualifiers = new HashSet<>();
   }
 
   /** Returns the calls by name, under the positions of their first tokens. */
-public NavigableMap<Integer, CallSite> calls() { return calls; }
+  public NavigableMap<Integer, CallSite> calls() {
+    return calls;
+  }
 
-/** The tables that are written with their schemas before the names of columns. */
+  /** The tables that are written with their schemas before the names of columns. */
   public Set<TableName> qualifiers() {
     return qualifiers;
   }

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
@@ -206,11 +206,15 @@ public final class Load implements AutoCloseable {
   }
 
   /** Creates it, or replaces the one with its oid. */
-public void put(UserFunction function) { writes.put(function); }
+  public void put(UserFunction function) {
+    writes.put(function);
+  }
 
-public void drop(UserFunction function) { writes.drop(function); }
+  public void drop(UserFunction function) {
+    writes.drop(function);
+  }
 
-public void drop(Sequence sequence) {
+  public void drop(Sequence sequence) {
     writes.drop(sequence);
   }
 

@@ -1,9 +1,9 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.Objects;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.UserFunction;
 
 /**
  * What a load does to a schema, a sequence or a function.
@@ -17,7 +17,8 @@ record ObjectEdit(long oid, CatalogObject before, CatalogObject after) {
     return namespace
         .schema(oid)
         .map(CatalogObject.class::cast)
-        .or(() -> namespace.sequence(oid)).or(() -> namespace.relation(oid).filter(UserFunction.class::isInstance))
+        .or(() -> namespace.sequence(oid))
+        .or(() -> namespace.relation(oid).filter(UserFunction.class::isInstance))
         .orElse(null);
   }
 

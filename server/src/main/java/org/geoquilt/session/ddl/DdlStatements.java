@@ -103,7 +103,7 @@ public final class DdlStatements {
       case Statement.AlterTable alter -> alter(alter);
       case Statement.CreateSequence create -> sequences.create(create, temporary);
       case Statement.CreateFunction create -> new FunctionStatements(context).create(create);
-case Statement.AlterSequence alter -> sequences.alter(alter);
+      case Statement.AlterSequence alter -> sequences.alter(alter);
       case Statement.Comment comment -> comment(comment);
       case Statement.AlterRelation alter -> new RenameStatements(context, names).run(alter);
       case Statement.Drop drop -> drops().run(drop);

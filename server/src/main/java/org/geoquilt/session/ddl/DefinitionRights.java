@@ -29,7 +29,8 @@ record DefinitionRights(StatementContext context) {
       case Statement.CreateTable _,
           Statement.CreateTableAs _,
           Statement.CreateView _,
-          Statement.CreateSequence _, Statement.CreateFunction _,
+          Statement.CreateSequence _,
+          Statement.CreateFunction _,
           Statement.CreateSchema _,
           Statement.Temporary _,
           Statement.ChangeRights _ -> {}

@@ -1,6 +1,5 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -87,8 +87,8 @@ record DropStatements(StatementContext context, RelationNames names) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "index \"" + name.name() + "\" does not exist");
     } else if (found.isEmpty() && drop.kind() == RelationKind.FUNCTION && !drop.ifExists()) {
-throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
-} else if (found.isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
+    } else if (found.isEmpty()) {
       names.skipOrRefuse(drop.kind().noun(), name, drop.ifExists());
     }
     return found;
@@ -108,7 +108,7 @@ throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does 
         case Table table -> context.transaction().drop(command, table.id());
         case Index index -> new IndexStatements(context, names).drop(load, index);
         case Sequence sequence -> load.drop(sequence);
-case UserFunction function -> load.drop(function);
+        case UserFunction function -> load.drop(function);
       }
     }
   }

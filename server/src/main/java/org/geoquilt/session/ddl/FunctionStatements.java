@@ -1,26 +1,27 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.catalog.ObjectClass;
-import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.catalog.UserFunction;
+import java.util.Arrays;
+import java.util.List;
 import org.geoquilt.catalog.AccessControlList;
 import org.geoquilt.catalog.Grant;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.Privilege;
-import java.util.List;
-import org.geoquilt.catalog.Schema;
-import java.util.Arrays;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.error.SqlState;
-import org.geoquilt.sql.tree.CallSite;
-import org.geoquilt.sql.planner.DescribingEnvironment;
-import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.catalog.RelationIdentity;
-import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.FunctionCheck;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.CallSite;
+
 /** CREATE [OR REPLACE] FUNCTION. A function is dropped and granted as any relation is. */
 record FunctionStatements(StatementContext context) {
   private static final String COMMAND = "CREATE FUNCTION";
@@ -31,7 +32,9 @@ record FunctionStatements(StatementContext context) {
     if (context.names().creationSchema(create.name()).isEmpty()) {
       throw SqlException.unsupported("a temporary function");
     } else if (create.definition().length() > MAX_CHARACTERS) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a function can have at most " + MAX_CHARACTERS + " characters");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a function can have at most " + MAX_CHARACTERS + " characters");
     }
     UserFunction function = new UserFunction(identity(create), create.definition());
     if (!create.restored() && CallSite.isBuiltIn(function.bareName())) {
@@ -39,7 +42,8 @@ record FunctionStatements(StatementContext context) {
     }
     context.transaction().keep(create.definition().length());
     load.put(function);
-    if (!create.restored() && !context.setting("check_function_bodies").matches("(?i)off|false|no|0")) {
+    if (!create.restored()
+        && !context.setting("check_function_bodies").matches("(?i)off|false|no|0")) {
       FunctionCheck.requireValid(function, context);
     }
     for (Table view : context.snapshot().namespace().viewsOn(function.oid())) {
@@ -48,29 +52,39 @@ record FunctionStatements(StatementContext context) {
     return new StatementResult.Done(COMMAND);
   }
 
-  /** As in PostgreSQL, everybody may call a new function, and one that is replaced keeps its rights. */
+  /**
+   * As in PostgreSQL, everybody may call a new function, and one that is replaced keeps its rights.
+   */
   private RelationIdentity identity(Statement.CreateFunction create) {
     Schema schema = context.creationSchema(create.name(), false);
     String signature = create.name().name();
-    if (context.snapshot().namespace().relation(schema.oid(), signature).orElse(null) instanceof UserFunction old) {
+    if (context.snapshot().namespace().relation(schema.oid(), signature).orElse(null)
+        instanceof UserFunction old) {
       checkCanReplace(old, create);
       return context.rights().current(old).identity();
     }
     RelationIdentity identity = context.newIdentity(ObjectClass.FUNCTION, schema, signature);
     Grant toAll = new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.EXECUTE, Grant.WHOLE, false);
-    return identity.withProtection(identity.protection().withGrants(AccessControlList.grant(identity.protection().grants(), toAll)));
+    return identity.withProtection(
+        identity
+            .protection()
+            .withGrants(AccessControlList.grant(identity.protection().grants(), toAll)));
   }
 
   /** The body runs with its callers' rights, so not even a loader may replace another's. */
   private void checkCanReplace(UserFunction old, Statement.CreateFunction create) {
     if (!create.orReplace()) {
-      throw new SqlException(SqlState.DUPLICATE_FUNCTION, "function " + old.name() + " already exists");
+      throw new SqlException(
+          SqlState.DUPLICATE_FUNCTION, "function " + old.name() + " already exists");
     }
     UserFunction current = context.rights().current(old);
     context.rights().require(authority -> authority.checkOwns(current));
     if (!result(old).equals(result(new UserFunction(old.identity(), create.definition())))) {
       throw new SqlException(
-          SqlState.INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function", "Use DROP FUNCTION first.", null);
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          "cannot change return type of existing function",
+          "Use DROP FUNCTION first.",
+          null);
     }
   }
 

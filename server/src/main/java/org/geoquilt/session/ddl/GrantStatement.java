@@ -165,10 +165,14 @@ record GrantStatement(RightsEditor editor, RightsChange.Privileges change, Autho
     for (String written : future.creators()) {
       String creator = editor.role(written);
       editor.checkIsMemberOf(creator);
-      if (!change.grants() && everywhere && future.objects() == ObjectClass.FUNCTION && grantees.contains(Grant.PUBLIC)) {
-throw SqlException.unsupported("revoking the default EXECUTE from PUBLIC", "Revoke it on each function.");
-}
-if (!change.grants() && everywhere && grantees.contains(creator)) {
+      if (!change.grants()
+          && everywhere
+          && future.objects() == ObjectClass.FUNCTION
+          && grantees.contains(Grant.PUBLIC)) {
+        throw SqlException.unsupported(
+            "revoking the default EXECUTE from PUBLIC", "Revoke it on each function.");
+      }
+      if (!change.grants() && everywhere && grantees.contains(creator)) {
         throw SqlException.unsupported("revoking default privileges from the owner");
       }
       for (String schema : everywhere ? List.of(Schema.PUBLIC.name()) : future.schemas()) {

@@ -1,6 +1,5 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Index;
@@ -10,6 +9,7 @@ import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -52,7 +52,7 @@ record RenameStatements(StatementContext context, RelationNames names) {
       case Table table -> redefine(load, PolicyText.following(table, table.named(name)));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
       case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
-case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
+      case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
     }
   }
 
@@ -76,7 +76,7 @@ case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().nam
               "Change the schema of the table instead.",
               null);
       case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
-case Sequence sequence when sequence.ownedBy().isPresent() ->
+      case Sequence sequence when sequence.ownedBy().isPresent() ->
           throw SqlException.unsupported("moving an owned sequence into another schema");
       case Sequence sequence ->
           load.put(sequence.withIdentity(sequence.identity().inSchema(target)));

@@ -1,6 +1,5 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.List;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
@@ -11,6 +10,7 @@ import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -104,7 +104,7 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
     switch (object.withRights(owner, protection)) {
       case Schema schema -> load.put(schema);
       case Sequence sequence -> load.put(sequence);
-case UserFunction function -> load.put(function);
+      case UserFunction function -> load.put(function);
       case Table table -> load.redefine(table);
       case Index index ->
           throw new SqlException(

@@ -135,7 +135,8 @@ public record Setting(
               free("server_version_num", "150000", "150000"),
               free("max_identifier_length", "63", "63"),
               free("max_index_keys", "32", "32"),
-              free("check_function_bodies", "on", "on|off|true|false|yes|no|0|1"), free("lc_collate", "C", "c"))
+              free("check_function_bodies", "on", "on|off|true|false|yes|no|0|1"),
+              free("lc_collate", "C", "c"))
           .stream()
           .collect(Collectors.toUnmodifiableMap(each -> key(each.name), each -> each));
 

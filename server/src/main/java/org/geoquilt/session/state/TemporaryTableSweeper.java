@@ -1,6 +1,5 @@
 package org.geoquilt.session.state;
 
-import org.geoquilt.catalog.UserFunction;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.metadata.Catalog;
@@ -103,7 +103,7 @@ public final class TemporaryTableSweeper {
           switch (relation) {
             case Table table -> load.drop(table.id());
             case Sequence sequence -> load.drop(sequence);
-case UserFunction function -> load.drop(function);
+            case UserFunction function -> load.drop(function);
             case Index _ -> {}
           }
         }

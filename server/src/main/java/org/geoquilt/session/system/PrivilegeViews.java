@@ -191,7 +191,7 @@ record PrivilegeViews(SystemCatalog database) {
                     case TABLE -> "r";
                     case SEQUENCE -> "S";
                     case SCHEMA -> "n";
-case FUNCTION -> "f";
+                    case FUNCTION -> "f";
                   },
                   items(
                       Stream.concat(

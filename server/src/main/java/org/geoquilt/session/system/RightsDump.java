@@ -1,6 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.catalog.UserFunction;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -20,6 +19,7 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.sql.planner.RowSecurity;
 import org.geoquilt.sql.tree.TableName;
@@ -55,12 +55,17 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
   }
 
   private List<String> ofFunction(UserFunction function) {
-String name = "FUNCTION " + function.sqlSignature(namespace);
-return Stream.concat(Stream.of(owner(name, function), "REVOKE EXECUTE ON " + name + " FROM PUBLIC"), grants(name, function).stream()).toList();
-}
+    String name = "FUNCTION " + function.sqlSignature(namespace);
+    return Stream.concat(
+            Stream.of(owner(name, function), "REVOKE EXECUTE ON " + name + " FROM PUBLIC"),
+            grants(name, function).stream())
+        .toList();
+  }
 
-public List<String> of(Relation relation) {
-if (relation instanceof UserFunction function) { return ofFunction(function); }
+  public List<String> of(Relation relation) {
+    if (relation instanceof UserFunction function) {
+      return ofFunction(function);
+    }
     String name = new TableName(namespace.schemaOf(relation).name(), relation.name()).sql();
     List<String> statements = new ArrayList<>();
     if (!(relation instanceof Sequence sequence && sequence.ownedBy().isPresent())) {

@@ -1,6 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.catalog.UserFunction;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
@@ -24,6 +23,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.metadata.SequenceCounters;
@@ -77,9 +77,15 @@ public record SchemaDump(
       }
     }
     for (UserFunction function : namespace.functions()) {
-rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), function.createStatement(namespace), null));
-}
-SequenceDump sequences = new SequenceDump(namespace, counters);
+      rows.add(
+          row(
+              rows.size(),
+              "function",
+              dumpedName(function, namespace).listed(),
+              function.createStatement(namespace),
+              null));
+    }
+    SequenceDump sequences = new SequenceDump(namespace, counters);
     BiConsumer<Sequence, String> ofSequence =
         (sequence, sql) ->
             rows.add(

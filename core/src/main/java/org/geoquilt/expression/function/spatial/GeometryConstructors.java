@@ -101,7 +101,8 @@ public final class GeometryConstructors {
                     row.integer(4, 0)));
     registry
         .define("st_tileenvelope", INTEGER, INTEGER, INTEGER)
-        .optional(GEOMETRY, DOUBLE).returns(GEOMETRY, GeometryConstructors::mapTile);
+        .optional(GEOMETRY, DOUBLE)
+        .returns(GEOMETRY, GeometryConstructors::mapTile);
   }
 
   private static void defineFromShapes(FunctionRegistry registry) {
@@ -203,29 +204,35 @@ public final class GeometryConstructors {
   }
 
   private static Polygon mapTile(Arguments call) {
-long zoom = call.integer(0);
-long column = call.integer(1);
-long row = call.integer(2);
+    long zoom = call.integer(0);
+    long column = call.integer(1);
+    long row = call.integer(2);
     if (zoom < 0 || zoom >= Integer.SIZE || (column | row) >>> zoom != 0) {
       throw Arguments.invalid(
           "ST_TileEnvelope: there is no tile " + zoom + "/" + column + "/" + row);
     }
-    Box world = call.size() > 3 ? Box.of(call.shape(3)) : new Box(-MERCATOR_EDGE, -MERCATOR_EDGE, MERCATOR_EDGE, MERCATOR_EDGE);
-double margin = call.real(4, 0);
-if (world.isEmpty() || !(world.area() > 0 && margin >= -0.5)) {
-throw Arguments.invalid("ST_TileEnvelope needs bounds with an area, and a margin of at least -0.5");
-}
-double tiles = (double) (1L << zoom);
-double width = (world.maxX() - world.minX()) / tiles;
-double height = (world.maxY() - world.minY()) / tiles;
-boolean spansWorld = 1 + 2 * margin > tiles;
-// Each edge is found from its own number, so that neighbours share it to the bit.
-return Geometries.rectangle(new Box(
-spansWorld ? world.minX() : world.minX() + width * ((double) column - margin),
-Math.max(world.minY(), world.maxY() - height * ((double) row + 1 + margin)),
-spansWorld ? world.maxX() : world.minX() + width * ((double) column + 1 + margin),
-Math.min(world.maxY(), world.maxY() - height * ((double) row - margin))),
-call.size() > 3 ? call.shape(3).getSRID() : WEB_MERCATOR); }
+    Box world =
+        call.size() > 3
+            ? Box.of(call.shape(3))
+            : new Box(-MERCATOR_EDGE, -MERCATOR_EDGE, MERCATOR_EDGE, MERCATOR_EDGE);
+    double margin = call.real(4, 0);
+    if (world.isEmpty() || !(world.area() > 0 && margin >= -0.5)) {
+      throw Arguments.invalid(
+          "ST_TileEnvelope needs bounds with an area, and a margin of at least -0.5");
+    }
+    double tiles = (double) (1L << zoom);
+    double width = (world.maxX() - world.minX()) / tiles;
+    double height = (world.maxY() - world.minY()) / tiles;
+    boolean spansWorld = 1 + 2 * margin > tiles;
+    // Each edge is found from its own number, so that neighbours share it to the bit.
+    return Geometries.rectangle(
+        new Box(
+            spansWorld ? world.minX() : world.minX() + width * ((double) column - margin),
+            Math.max(world.minY(), world.maxY() - height * ((double) row + 1 + margin)),
+            spansWorld ? world.maxX() : world.minX() + width * ((double) column + 1 + margin),
+            Math.min(world.maxY(), world.maxY() - height * ((double) row - margin))),
+        call.size() > 3 ? call.shape(3).getSRID() : WEB_MERCATOR);
+  }
 
   private static Box expand(Box box, Arguments row) {
     double byX = row.real(1);

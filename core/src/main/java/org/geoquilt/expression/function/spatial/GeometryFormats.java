@@ -1,7 +1,5 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.data.format.KmlWriter;
-import org.geoquilt.crs.Transformation;
 import static org.geoquilt.data.type.Type.BYTEA;
 import static org.geoquilt.data.type.Type.GEOGRAPHY;
 import static org.geoquilt.data.type.Type.GEOMETRY;
@@ -16,9 +14,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.Transformation;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.GeoJsonParser;
 import org.geoquilt.data.format.GeoJsonWriter;
+import org.geoquilt.data.format.KmlWriter;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
@@ -59,7 +59,7 @@ public final class GeometryFormats {
           .optional(TEXT)
           .returns(BYTEA, row -> Ewkb.writeIso(row.shape(0), order(row)));
       registry.define("st_askml", type).optional(INTEGER, TEXT).returns(TEXT, GeometryFormats::kml);
-int options = type == GEOMETRY ? GeoJsonWriter.SHORT_CRS_UNLESS_WGS_84 : 0;
+      int options = type == GEOMETRY ? GeoJsonWriter.SHORT_CRS_UNLESS_WGS_84 : 0;
       registry
           .define("st_asgeojson", type)
           .optional(INTEGER, INTEGER)
@@ -155,15 +155,21 @@ int options = type == GEOMETRY ? GeoJsonWriter.SHORT_CRS_UNLESS_WGS_84 : 0;
   }
 
   private static String kml(Arguments row) {
-Geometry shape = row.shape(0);
-if (shape.getSRID() == 0) { throw Arguments.invalid("ST_AsKML: Input geometry has unknown (0) SRID"); }
-if (shape.getSRID() != Geometries.WGS_84) {
-shape = Transformation.between(shape.getSRID(), Geometries.WGS_84).apply(shape, Geometries.WGS_84);
-}
-return shape.isEmpty() ? null : new KmlWriter(decimals(row, WktWriter.DEFAULT_DECIMALS), row.text(2, "")).write(shape);
-}
+    Geometry shape = row.shape(0);
+    if (shape.getSRID() == 0) {
+      throw Arguments.invalid("ST_AsKML: Input geometry has unknown (0) SRID");
+    }
+    if (shape.getSRID() != Geometries.WGS_84) {
+      shape =
+          Transformation.between(shape.getSRID(), Geometries.WGS_84)
+              .apply(shape, Geometries.WGS_84);
+    }
+    return shape.isEmpty()
+        ? null
+        : new KmlWriter(decimals(row, WktWriter.DEFAULT_DECIMALS), row.text(2, "")).write(shape);
+  }
 
-private static Geometry read(Arguments row) {
+  private static Geometry read(Arguments row) {
     Geometry shape = (Geometry) Casts.convert(row.get(0), row.types().getFirst(), GEOMETRY);
     return Geometries.withSrid(shape, row.integer(1, shape.getSRID()));
   }

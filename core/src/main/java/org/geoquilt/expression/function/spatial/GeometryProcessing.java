@@ -1,7 +1,5 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.expression.function.spatial.algorithm.RandomPoints;
-import java.util.SplittableRandom;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BOX2D;
 import static org.geoquilt.data.type.Type.DOUBLE;
@@ -14,6 +12,7 @@ import static org.geoquilt.expression.function.spatial.DimensionRule.KEEP_Z;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,6 +35,7 @@ import org.geoquilt.expression.function.spatial.algorithm.LineClip;
 import org.geoquilt.expression.function.spatial.algorithm.MakeValid;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
+import org.geoquilt.expression.function.spatial.algorithm.RandomPoints;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
@@ -74,9 +74,14 @@ public final class GeometryProcessing {
     registry
         .define("st_makevalid", GEOMETRY)
         .returns(GEOMETRY, KEEP_Z.on(row -> MakeValid.of(row.shape(0))));
-    registry.define("st_makevalid", GEOMETRY, Type.TEXT).returns(GEOMETRY, KEEP_Z.on(row -> MakeValid.of(row.shape(0), row.text(1))));
-registry.define("st_generatepoints", GEOMETRY, Type.INTEGER).optional(Type.INTEGER).returnsAnew(GEOMETRY, GeometryProcessing::randomPoints);
-unary(registry, "st_unaryunion", shape -> Overlays.sortedUnion(List.of(shape), shape));
+    registry
+        .define("st_makevalid", GEOMETRY, Type.TEXT)
+        .returns(GEOMETRY, KEEP_Z.on(row -> MakeValid.of(row.shape(0), row.text(1))));
+    registry
+        .define("st_generatepoints", GEOMETRY, Type.INTEGER)
+        .optional(Type.INTEGER)
+        .returnsAnew(GEOMETRY, GeometryProcessing::randomPoints);
+    unary(registry, "st_unaryunion", shape -> Overlays.sortedUnion(List.of(shape), shape));
     unary(registry, "st_linemerge", LineAssembly::mergeLines);
     registry
         .define("st_reduceprecision", GEOMETRY, DOUBLE)
@@ -180,11 +185,16 @@ unary(registry, "st_unaryunion", shape -> Overlays.sortedUnion(List.of(shape), s
   }
 
   private static Geometry randomPoints(Arguments row) {
-if (row.integer(2, 1) < 1) { throw Arguments.invalid("ST_GeneratePoints: seed must be greater than zero"); }
-return RandomPoints.in(row.shape(0), row.integer(1), row.size() > 2 ? new SplittableRandom(row.integer(2)) : new SplittableRandom());
-}
+    if (row.integer(2, 1) < 1) {
+      throw Arguments.invalid("ST_GeneratePoints: seed must be greater than zero");
+    }
+    return RandomPoints.in(
+        row.shape(0),
+        row.integer(1),
+        row.size() > 2 ? new SplittableRandom(row.integer(2)) : new SplittableRandom());
+  }
 
-private static Geometry noPoint(Geometry like) {
+  private static Geometry noPoint(Geometry like) {
     return like.getFactory().createPoint();
   }
 

@@ -1,23 +1,5 @@
 package org.geoquilt.expression.function.spatial;
 
-import com.google.common.base.Suppliers;
-import org.geoquilt.runtime.HeapGuard;
-import java.util.List;
-import java.util.ArrayList;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Point;
-import org.geoquilt.geometry.Geodesy;
-import java.io.IOException;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
-import org.geoquilt.expression.function.Arguments;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.format.TextFormat;
-import org.geoquilt.expression.function.FunctionRegistry;
-import org.locationtech.jts.geom.Polygon;
-import org.geoquilt.expression.function.BoxedCall;
-import java.util.function.Supplier;
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.DOUBLE;
@@ -27,11 +9,29 @@ import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Suppliers;
 import com.uber.h3core.AreaUnit;
 import com.uber.h3core.H3Core;
 import com.uber.h3core.LengthUnit;
 import com.uber.h3core.exceptions.H3Exception;
 import com.uber.h3core.util.LatLng;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.runtime.HeapGuard;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 
 /**
  * The main functions of the extensions h3 and h3_postgis, on Uber's native library. A native call
@@ -60,51 +60,109 @@ public final class H3Functions {
     defineHierarchy(registry);
     defineTraversal(registry);
     for (Type shape : List.of(Type.GEOMETRY, Type.GEOGRAPHY)) {
-      registry.define("h3_latlng_to_cell h3_lat_lng_to_cell", shape, INTEGER).returns(H3INDEX, of(H3Functions::cellAt));
-      registry.defineSet("h3_polygon_to_cells", shape, INTEGER).returns(H3INDEX_ARRAY, of(H3Functions::cellsIn));
-      registry.define("h3_cell_to_" + shape.sqlName(), H3INDEX)
+      registry
+          .define("h3_latlng_to_cell h3_lat_lng_to_cell", shape, INTEGER)
+          .returns(H3INDEX, of(H3Functions::cellAt));
+      registry
+          .defineSet("h3_polygon_to_cells", shape, INTEGER)
+          .returns(H3INDEX_ARRAY, of(H3Functions::cellsIn));
+      registry
+          .define("h3_cell_to_" + shape.sqlName(), H3INDEX)
           .returns(shape, of((h3, row) -> H3Shapes.point(h3.cellToLatLng(row.integer(0)))));
-      registry.define("h3_cell_to_boundary_" + shape.sqlName(), H3INDEX)
-          .returns(shape, of((h3, row) -> H3Shapes.polygon(h3.cellToBoundary(row.integer(0)), shape)));
+      registry
+          .define("h3_cell_to_boundary_" + shape.sqlName(), H3INDEX)
+          .returns(
+              shape, of((h3, row) -> H3Shapes.polygon(h3.cellToBoundary(row.integer(0)), shape)));
     }
   }
 
   private static void defineInspection(FunctionRegistry registry) {
-    registry.define("h3_is_valid_cell", H3INDEX).returns(BOOLEAN, row -> LIBRARY.get().isValidCell(row.integer(0)));
-    registry.define("h3_is_pentagon", H3INDEX).returns(BOOLEAN, of((h3, row) -> h3.isPentagon(row.integer(0))));
-    registry.define("h3_get_resolution", H3INDEX).returns(INTEGER, of((h3, row) -> (long) h3.getResolution(row.integer(0))));
-    registry.define("h3_get_base_cell_number", H3INDEX).returns(INTEGER, of((h3, row) -> (long) h3.getBaseCellNumber(row.integer(0))));
-    registry.define("h3_get_num_cells", INTEGER).returns(BIGINT, of((h3, row) -> h3.getNumCells((int) row.integer(0))));
-    registry.define("h3_cell_area", H3INDEX).optional(TEXT)
-        .returns(DOUBLE, of((h3, row) -> h3.cellArea(row.integer(0), unit(AreaUnit.class, row, "2"))));
-    registry.define("h3_get_hexagon_area_avg", INTEGER).optional(TEXT)
-        .returns(DOUBLE, of((h3, row) -> h3.getHexagonAreaAvg((int) row.integer(0), unit(AreaUnit.class, row, "2"))));
-    registry.define("h3_get_hexagon_edge_length_avg", INTEGER).optional(TEXT)
-        .returns(DOUBLE, of((h3, row) -> h3.getHexagonEdgeLengthAvg((int) row.integer(0), unit(LengthUnit.class, row, ""))));
+    registry
+        .define("h3_is_valid_cell", H3INDEX)
+        .returns(BOOLEAN, row -> LIBRARY.get().isValidCell(row.integer(0)));
+    registry
+        .define("h3_is_pentagon", H3INDEX)
+        .returns(BOOLEAN, of((h3, row) -> h3.isPentagon(row.integer(0))));
+    registry
+        .define("h3_get_resolution", H3INDEX)
+        .returns(INTEGER, of((h3, row) -> (long) h3.getResolution(row.integer(0))));
+    registry
+        .define("h3_get_base_cell_number", H3INDEX)
+        .returns(INTEGER, of((h3, row) -> (long) h3.getBaseCellNumber(row.integer(0))));
+    registry
+        .define("h3_get_num_cells", INTEGER)
+        .returns(BIGINT, of((h3, row) -> h3.getNumCells((int) row.integer(0))));
+    registry
+        .define("h3_cell_area", H3INDEX)
+        .optional(TEXT)
+        .returns(
+            DOUBLE, of((h3, row) -> h3.cellArea(row.integer(0), unit(AreaUnit.class, row, "2"))));
+    registry
+        .define("h3_get_hexagon_area_avg", INTEGER)
+        .optional(TEXT)
+        .returns(
+            DOUBLE,
+            of(
+                (h3, row) ->
+                    h3.getHexagonAreaAvg((int) row.integer(0), unit(AreaUnit.class, row, "2"))));
+    registry
+        .define("h3_get_hexagon_edge_length_avg", INTEGER)
+        .optional(TEXT)
+        .returns(
+            DOUBLE,
+            of(
+                (h3, row) ->
+                    h3.getHexagonEdgeLengthAvg(
+                        (int) row.integer(0), unit(LengthUnit.class, row, ""))));
   }
 
   private static void defineHierarchy(FunctionRegistry registry) {
-    registry.define("h3_cell_to_parent", H3INDEX).optional(INTEGER)
-        .returns(H3INDEX, of((h3, row) -> h3.cellToParent(row.integer(0), resolution(h3, row, -1))));
-    registry.define("h3_cell_to_center_child", H3INDEX).optional(INTEGER)
-        .returns(H3INDEX, of((h3, row) -> h3.cellToCenterChild(row.integer(0), resolution(h3, row, 1))));
-    registry.defineSet("h3_cell_to_children", H3INDEX).optional(INTEGER)
-        .returns(H3INDEX_ARRAY, of((h3, row) -> descendants(h3, List.of(row.integer(0)), resolution(h3, row, 1))));
-    registry.defineSet("h3_uncompact_cells", H3INDEX_ARRAY, INTEGER)
+    registry
+        .define("h3_cell_to_parent", H3INDEX)
+        .optional(INTEGER)
+        .returns(
+            H3INDEX, of((h3, row) -> h3.cellToParent(row.integer(0), resolution(h3, row, -1))));
+    registry
+        .define("h3_cell_to_center_child", H3INDEX)
+        .optional(INTEGER)
+        .returns(
+            H3INDEX, of((h3, row) -> h3.cellToCenterChild(row.integer(0), resolution(h3, row, 1))));
+    registry
+        .defineSet("h3_cell_to_children", H3INDEX)
+        .optional(INTEGER)
+        .returns(
+            H3INDEX_ARRAY,
+            of((h3, row) -> descendants(h3, List.of(row.integer(0)), resolution(h3, row, 1))));
+    registry
+        .defineSet("h3_uncompact_cells", H3INDEX_ARRAY, INTEGER)
         .returns(H3INDEX_ARRAY, of((h3, row) -> descendants(h3, cells(row), (int) row.integer(1))));
-    registry.defineSet("h3_compact_cells", H3INDEX_ARRAY).returns(H3INDEX_ARRAY, of((h3, row) -> h3.compactCells(cells(row))));
+    registry
+        .defineSet("h3_compact_cells", H3INDEX_ARRAY)
+        .returns(H3INDEX_ARRAY, of((h3, row) -> h3.compactCells(cells(row))));
   }
 
   private static void defineTraversal(FunctionRegistry registry) {
-    registry.defineSet("h3_grid_disk", H3INDEX).optional(INTEGER)
+    registry
+        .defineSet("h3_grid_disk", H3INDEX)
+        .optional(INTEGER)
         .returns(H3INDEX_ARRAY, of((h3, row) -> h3.gridDisk(row.integer(0), radius(row))));
-    registry.defineSet("h3_grid_ring", H3INDEX).optional(INTEGER)
+    registry
+        .defineSet("h3_grid_ring", H3INDEX)
+        .optional(INTEGER)
         .returns(H3INDEX_ARRAY, of((h3, row) -> h3.gridRing(row.integer(0), radius(row))));
-    registry.defineSet("h3_grid_ring_unsafe", H3INDEX).optional(INTEGER)
+    registry
+        .defineSet("h3_grid_ring_unsafe", H3INDEX)
+        .optional(INTEGER)
         .returns(H3INDEX_ARRAY, of((h3, row) -> h3.gridRingUnsafe(row.integer(0), radius(row))));
-    registry.defineSet("h3_grid_path_cells", H3INDEX, H3INDEX).returns(H3INDEX_ARRAY, of(H3Functions::path));
-    registry.define("h3_grid_distance", H3INDEX, H3INDEX).returns(BIGINT, of((h3, row) -> h3.gridDistance(row.integer(0), row.integer(1))));
-    registry.define("h3_are_neighbor_cells", H3INDEX, H3INDEX).returns(BOOLEAN, of((h3, row) -> h3.areNeighborCells(row.integer(0), row.integer(1))));
+    registry
+        .defineSet("h3_grid_path_cells", H3INDEX, H3INDEX)
+        .returns(H3INDEX_ARRAY, of(H3Functions::path));
+    registry
+        .define("h3_grid_distance", H3INDEX, H3INDEX)
+        .returns(BIGINT, of((h3, row) -> h3.gridDistance(row.integer(0), row.integer(1))));
+    registry
+        .define("h3_are_neighbor_cells", H3INDEX, H3INDEX)
+        .returns(BOOLEAN, of((h3, row) -> h3.areNeighborCells(row.integer(0), row.integer(1))));
   }
 
   private static H3Core load() {
@@ -112,8 +170,10 @@ public final class H3Functions {
       return H3Core.newInstance();
     } catch (IOException | UnsatisfiedLinkError e) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "the H3 library cannot be loaded: " + e.getMessage(),
-          "It is unpacked into java.io.tmpdir, which must allow programs to run.", e);
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the H3 library cannot be loaded: " + e.getMessage(),
+          "It is unpacked into java.io.tmpdir, which must allow programs to run.",
+          e);
     }
   }
 
@@ -137,7 +197,8 @@ public final class H3Functions {
     if (value instanceof Long cell && LIBRARY.get().isValidCell(cell)) {
       return cell;
     }
-    throw Arguments.invalid((value == null ? "NULL" : TextFormat.print(H3INDEX, value)) + " is not an H3 cell");
+    throw Arguments.invalid(
+        (value == null ? "NULL" : TextFormat.print(H3INDEX, value)) + " is not an H3 cell");
   }
 
   private static List<Long> cells(Arguments row) {
@@ -146,7 +207,8 @@ public final class H3Functions {
 
   private static <U extends Enum<U>> U unit(Class<U> units, Arguments row, String power) {
     String name = row.text(1, "km");
-    return Enums.getIfPresent(units, name.replace("^" + power, "") + power).toJavaUtil()
+    return Enums.getIfPresent(units, name.replace("^" + power, "") + power)
+        .toJavaUtil()
         .orElseThrow(() -> Arguments.invalid("H3 has no unit \"" + name + "\""));
   }
 
@@ -165,7 +227,8 @@ public final class H3Functions {
   }
 
   private static List<Long> descendants(H3Core h3, List<Long> cells, int resolution) {
-    requireRoom(cells.stream().mapToDouble(cell -> (double) h3.cellToChildrenSize(cell, resolution)).sum());
+    requireRoom(
+        cells.stream().mapToDouble(cell -> (double) h3.cellToChildrenSize(cell, resolution)).sum());
     return h3.uncompactCells(cells, resolution);
   }
 
@@ -176,7 +239,9 @@ public final class H3Functions {
 
   private static Long cellAt(H3Core h3, Arguments row) {
     Point point = ShapeChecks.point(H3Shapes.inDegrees(row.shape(0)));
-    return point.isEmpty() ? null : h3.latLngToCell(point.getY(), point.getX(), (int) row.integer(1));
+    return point.isEmpty()
+        ? null
+        : h3.latLngToCell(point.getY(), point.getX(), (int) row.integer(1));
   }
 
   /** Returns the cells whose centres lie in the shape's polygons. */
@@ -185,13 +250,16 @@ public final class H3Functions {
     List<Long> cells = new ArrayList<>();
     for (Geometry part : Geodesy.simpleParts(H3Shapes.inDegrees(row.shape(0)))) {
       if (part instanceof Polygon polygon) {
-        double most = H3Shapes.squareKilometresAround(polygon) / h3.getHexagonAreaAvg(resolution, AreaUnit.km2);
+        double most =
+            H3Shapes.squareKilometresAround(polygon)
+                / h3.getHexagonAreaAvg(resolution, AreaUnit.km2);
         requireRoom(cells.size() + most);
         if (most * polygon.getNumPoints() > MAX_VERTEX_TESTS) {
           throw tooLarge("the polygon has too many vertices for so many H3 cells");
         }
         List<List<LatLng>> rings = H3Shapes.rings(polygon);
-        cells.addAll(h3.polygonToCells(rings.getFirst(), rings.subList(1, rings.size()), resolution));
+        cells.addAll(
+            h3.polygonToCells(rings.getFirst(), rings.subList(1, rings.size()), resolution));
       }
     }
     return cells;
@@ -206,6 +274,9 @@ public final class H3Functions {
 
   private static SqlException tooLarge(String message) {
     return new SqlException(
-        SqlState.PROGRAM_LIMIT_EXCEEDED, message, "Use a coarser resolution, or divide the shape with ST_Subdivide.", null);
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        message,
+        "Use a coarser resolution, or divide the shape with ST_Subdivide.",
+        null);
   }
 }

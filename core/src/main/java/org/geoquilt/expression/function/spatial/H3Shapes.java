@@ -1,24 +1,24 @@
 package org.geoquilt.expression.function.spatial;
 
-import java.util.stream.Stream;
-import org.geoquilt.geometry.Irregularities;
-import org.locationtech.jts.geom.Coordinate;
 import com.google.common.collect.Iterables;
-import org.geoquilt.expression.function.spatial.algorithm.Overlays;
-import org.geoquilt.expression.function.Arguments;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.geometry.Box;
-import org.locationtech.jts.geom.GeometryFactory;
-import java.util.stream.IntStream;
-import org.locationtech.jts.geom.Envelope;
-import java.util.List;
+import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
-import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Point;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
-import com.uber.h3core.util.LatLng;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.spatial.algorithm.Overlays;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Irregularities;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 
 /** Converts between shapes and the places that the H3 library takes and gives. */
 final class H3Shapes {
@@ -30,7 +30,8 @@ final class H3Shapes {
 
   /** Returns the shape, or fails if it cannot be in longitude and latitude. */
   static Geometry inDegrees(Geometry shape) {
-    if (!shape.isEmpty() && !(Irregularities.isFinite(shape) && WORLD.widen(180, 0).contains(Box.of(shape)))) {
+    if (!shape.isEmpty()
+        && !(Irregularities.isFinite(shape) && WORLD.widen(180, 0).contains(Box.of(shape)))) {
       throw Arguments.invalid("H3 takes longitude and latitude; use ST_Transform(geom, 4326)");
     }
     return shape;
@@ -42,7 +43,11 @@ final class H3Shapes {
 
   static List<List<LatLng>> rings(Polygon polygon) {
     return Geometries.rings(polygon).stream()
-        .map(ring -> IntStream.range(0, ring.size() - 1).mapToObj(at -> new LatLng(ring.getY(at), ring.getX(at))).toList())
+        .map(
+            ring ->
+                IntStream.range(0, ring.size() - 1)
+                    .mapToObj(at -> new LatLng(ring.getY(at), ring.getX(at)))
+                    .toList())
         .toList();
   }
 
@@ -53,19 +58,25 @@ final class H3Shapes {
     return Math.pow(KILOMETRES_PER_DEGREE * Math.max(widest * box.getWidth(), box.getHeight()), 2);
   }
 
-  /** Returns a cell's outline. As a geometry it is split at the antimeridian, and reaches a pole. */
+  /**
+   * Returns a cell's outline. As a geometry it is split at the antimeridian, and reaches a pole.
+   */
   static Geometry polygon(List<LatLng> corners, Type type) {
     List<Coordinate> ring = new ArrayList<>();
     boolean crosses = false;
     for (LatLng corner : Iterables.concat(corners, corners.subList(0, 1))) {
-      double turns = ring.isEmpty() || type == Type.GEOGRAPHY ? 0 : Math.rint((ring.getLast().x - corner.lng) / 360);
+      double turns =
+          ring.isEmpty() || type == Type.GEOGRAPHY
+              ? 0
+              : Math.rint((ring.getLast().x - corner.lng) / 360);
       crosses |= turns != 0;
       ring.add(new Coordinate(corner.lng + 360 * turns, corner.lat));
     }
     Coordinate first = ring.getFirst();
     if (ring.getLast().x != first.x) {
       double pole = Math.copySign(90, first.y);
-      ring.addAll(List.of(new Coordinate(ring.getLast().x, pole), new Coordinate(first.x, pole), first));
+      ring.addAll(
+          List.of(new Coordinate(ring.getLast().x, pole), new Coordinate(first.x, pole), first));
     }
     Geometry outline = FACTORY.createPolygon(Geometries.vertices(ring, Dimensions.XY));
     return crosses ? wrapped(outline) : outline;

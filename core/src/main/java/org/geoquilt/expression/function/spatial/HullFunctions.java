@@ -1,8 +1,5 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.geometry.Irregularities;
-import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.geom.Point;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.DOUBLE;
 import static org.geoquilt.data.type.Type.GEOMETRY;
@@ -22,18 +19,21 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.algorithm.MinimumBoundingCircle;
 import org.locationtech.jts.algorithm.MinimumDiameter;
+import org.locationtech.jts.algorithm.construct.LargestEmptyCircle;
+import org.locationtech.jts.algorithm.construct.MaximumInscribedCircle;
 import org.locationtech.jts.algorithm.hull.ConcaveHull;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.algorithm.construct.LargestEmptyCircle;
-import org.locationtech.jts.algorithm.construct.MaximumInscribedCircle;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.triangulate.DelaunayTriangulationBuilder;
 import org.locationtech.jts.triangulate.VoronoiDiagramBuilder;
 
@@ -65,8 +65,10 @@ public final class HullFunctions {
               return RecordFields.BOUNDING_CIRCLE.of(
                   row.shape(0).getFactory().createPoint(circle.getCentre()), circle.getRadius());
             });
-    registry.define("st_maximuminscribedcircle", GEOMETRY).returns(Type.RECORD, row -> inscribedCircle(Dimensions.XY.force(row.shape(0))));
-registry
+    registry
+        .define("st_maximuminscribedcircle", GEOMETRY)
+        .returns(Type.RECORD, row -> inscribedCircle(Dimensions.XY.force(row.shape(0))));
+    registry
         .define("st_concavehull", GEOMETRY, DOUBLE)
         .optional(BOOLEAN)
         .returns(GEOMETRY, KEEP_Z.on(HullFunctions::concaveHull));
@@ -145,19 +147,25 @@ registry
   }
 
   /** Among points and lines it is the largest empty circle whose centre is in their hull. */
-private static Object inscribedCircle(Geometry shape) {
-if (!Irregularities.isFinite(shape)) { throw Arguments.invalid("Geometry contains invalid coordinates"); }
-double tolerance = shape.getEnvelopeInternal().maxExtent() / 1000;
-if (tolerance == 0) {
-Point only = shape.getFactory().createPoint(shape.getCoordinate());
-return RecordFields.INSCRIBED_CIRCLE.of(only, only, 0.0);
-}
-LineString found = shape instanceof Polygonal ? MaximumInscribedCircle.getRadiusLine(shape, tolerance) : LargestEmptyCircle.getRadiusLine(shape, tolerance);
-LineString radius = (LineString) Dimensions.XY.force(found);
-return RecordFields.INSCRIBED_CIRCLE.of(radius.getStartPoint(), radius.getEndPoint(), radius.getLength());
-}
+  private static Object inscribedCircle(Geometry shape) {
+    if (!Irregularities.isFinite(shape)) {
+      throw Arguments.invalid("Geometry contains invalid coordinates");
+    }
+    double tolerance = shape.getEnvelopeInternal().maxExtent() / 1000;
+    if (tolerance == 0) {
+      Point only = shape.getFactory().createPoint(shape.getCoordinate());
+      return RecordFields.INSCRIBED_CIRCLE.of(only, only, 0.0);
+    }
+    LineString found =
+        shape instanceof Polygonal
+            ? MaximumInscribedCircle.getRadiusLine(shape, tolerance)
+            : LargestEmptyCircle.getRadiusLine(shape, tolerance);
+    LineString radius = (LineString) Dimensions.XY.force(found);
+    return RecordFields.INSCRIBED_CIRCLE.of(
+        radius.getStartPoint(), radius.getEndPoint(), radius.getLength());
+  }
 
-private static double tolerance(Arguments row) {
+  private static double tolerance(Arguments row) {
     if (!(row.real(1, 0) >= 0)) {
       throw Arguments.invalid("Tolerance must be a positive number.");
     }

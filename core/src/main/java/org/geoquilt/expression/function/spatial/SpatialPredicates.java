@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
@@ -27,7 +26,6 @@ import org.geoquilt.geometry.GeocentricBox;
 import org.geoquilt.geometry.Grid;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
-import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
@@ -205,6 +203,4 @@ public final class SpatialPredicates {
     }
     return pair.isWithin(limit);
   }
-
-  
 }

@@ -1,28 +1,29 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.data.type.RowValue;
-import org.geoquilt.data.format.MvtLayer;
-import org.geoquilt.expression.function.Arguments;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.format.TextFormat;
-import org.geoquilt.geometry.Box;
-import java.util.function.Predicate;
-import org.geoquilt.expression.function.FunctionRegistry;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.geoquilt.expression.function.spatial.algorithm.TileGeometry;
-import org.geoquilt.data.type.GeometryType;
-import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.geom.Geometry;
-import java.util.Objects;
-import org.geoquilt.data.type.Geometries;
-import org.geoquilt.data.format.Json;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.GEOMETRY;
 import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
+
 import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.geoquilt.data.format.Json;
+import org.geoquilt.data.format.MvtLayer;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.data.type.RowValue;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.TileGeometry;
+import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Lineal;
+import org.locationtech.jts.geom.Polygonal;
 
 /** ST_AsMVTGeom and ST_AsMVT. As in PostGIS, NULL for an optional argument means its default. */
 public final class VectorTileFunctions {
@@ -64,7 +65,8 @@ public final class VectorTileFunctions {
     double across = extent / (bounds.maxX() - bounds.minX());
     double down = -extent / (bounds.maxY() - bounds.minY());
     Box box = Box.of(shape).inSinglePrecision();
-    boolean isTiny = (box.maxX() - box.minX()) * across < 0.5 && (box.minY() - box.maxY()) * down < 0.5;
+    boolean isTiny =
+        (box.maxX() - box.minX()) * across < 0.5 && (box.minY() - box.maxY()) * down < 0.5;
     if (isTiny && (shape instanceof Lineal || shape instanceof Polygonal)) {
       return null;
     }
@@ -81,22 +83,33 @@ public final class VectorTileFunctions {
             });
     double buffer = ((Long) optional(row, 3, DEFAULT_BUFFER)).doubleValue();
     boolean clips = optional(row, 4, 1L).equals(1L);
-    return TileGeometry.fit(scaled, clips ? new Box(-buffer, -buffer, extent + buffer, extent + buffer) : null);
+    return TileGeometry.fit(
+        scaled, clips ? new Box(-buffer, -buffer, extent + buffer, extent + buffer) : null);
   }
 
   /** Rows without a shape are left out, and a tile without features has no bytes at all. */
   private static byte[] tile(Arguments call) {
-    List<?> rows = ((List<?>) optional(call, 0, List.of())).stream().filter(Objects::nonNull).toList();
+    List<?> rows =
+        ((List<?>) optional(call, 0, List.of())).stream().filter(Objects::nonNull).toList();
     if (rows.isEmpty()) {
       return new byte[0];
     }
     RowValue first = RowValue.of(rows.getFirst());
     int geometry = column(first, (String) optional(call, 3, null), "geometry", GEOMETRY::equals);
-    int id = optional(call, 4, null) instanceof String name ? column(first, name, "integer", Type::isInteger) : -1;
+    int id =
+        optional(call, 4, null) instanceof String name
+            ? column(first, name, "integer", Type::isInteger)
+            : -1;
     List<Integer> properties =
-        IntStream.range(0, first.names().size()).filter(at -> at != geometry && at != id).boxed().toList();
+        IntStream.range(0, first.names().size())
+            .filter(at -> at != geometry && at != id)
+            .boxed()
+            .toList();
     List<String> keys =
-        properties.stream().filter(at -> first.types().get(at) != Type.JSONB).map(first.names()::get).toList();
+        properties.stream()
+            .filter(at -> first.types().get(at) != Type.JSONB)
+            .map(first.names()::get)
+            .toList();
     MvtLayer layer = new MvtLayer((String) optional(call, 1, "default"), extent(call), keys);
     boolean hasFeature = false;
     for (Object row : rows) {
@@ -118,10 +131,16 @@ public final class VectorTileFunctions {
   /** Returns the first column that has such a type and, unless that is null, this name. */
   private static int column(RowValue row, String name, String typeName, Predicate<Type> suits) {
     return IntStream.range(0, row.names().size())
-        .filter(at -> suits.test(row.types().get(at)) && (name == null || name.equals(row.names().get(at))))
+        .filter(
+            at ->
+                suits.test(row.types().get(at))
+                    && (name == null || name.equals(row.names().get(at))))
         .findFirst()
-        .orElseThrow(() -> Arguments.invalid(
-            "ST_AsMVT: the rows have no %s column%s".formatted(typeName, name == null ? "" : " \"" + name + "\"")));
+        .orElseThrow(
+            () ->
+                Arguments.invalid(
+                    "ST_AsMVT: the rows have no %s column%s"
+                        .formatted(typeName, name == null ? "" : " \"" + name + "\"")));
   }
 
   /** Each member of a jsonb object is a property by itself, unless it is null or nested. */
@@ -132,7 +151,8 @@ public final class VectorTileFunctions {
       for (Json.Member member : Json.members(json)) {
         switch (Json.kind(member.value())) {
           case "string" -> layer.property(member.key(), TEXT, Json.asText(member.value()));
-          case "boolean" -> layer.property(member.key(), BOOLEAN, TextFormat.parse(BOOLEAN, member.value()));
+          case "boolean" ->
+              layer.property(member.key(), BOOLEAN, TextFormat.parse(BOOLEAN, member.value()));
           case "number" -> {
             Long whole = Longs.tryParse(member.value().replaceFirst("\\.0+$", ""));
             Object number = whole != null ? (Object) whole : Double.valueOf(member.value());

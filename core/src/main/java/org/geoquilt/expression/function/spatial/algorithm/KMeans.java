@@ -1,16 +1,17 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import org.geoquilt.expression.function.Arguments;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.List;
-import java.util.ArrayList;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.expression.function.Arguments;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
-import org.geoquilt.data.type.Dimensions;
-import java.util.Objects;
+
 /**
  * Lloyd's k-means from farthest-first seeds, for ST_ClusterKMeans. As in PostGIS, a shape stands
  * for its centroid, and a point's Z counts and its M is its weight. No chance is involved.
@@ -23,13 +24,19 @@ public final class KMeans {
 
   private record Site(double x, double y, double z, double weight) {
     double squaredDistance(Site other) {
-      return (x - other.x) * (x - other.x) + (y - other.y) * (y - other.y) + (z - other.z) * (z - other.z);
+      return (x - other.x) * (x - other.x)
+          + (y - other.y) * (y - other.y)
+          + (z - other.z) * (z - other.z);
     }
 
     /** Returns the centre of mass of both. */
     Site merge(Site other) {
       double share = other.weight / (weight + other.weight);
-      return new Site(x + share * (other.x - x), y + share * (other.y - y), z + share * (other.z - z), weight + other.weight);
+      return new Site(
+          x + share * (other.x - x),
+          y + share * (other.y - y),
+          z + share * (other.z - z),
+          weight + other.weight);
     }
   }
 
@@ -38,7 +45,9 @@ public final class KMeans {
   /** Returns each shape's cluster, from 0. There are no more clusters than different places. */
   public static int[] of(List<Geometry> shapes, long clusters) {
     int[] placed =
-        IntStream.range(0, shapes.size()).filter(at -> shapes.get(at) != null && !shapes.get(at).isEmpty()).toArray();
+        IntStream.range(0, shapes.size())
+            .filter(at -> shapes.get(at) != null && !shapes.get(at).isEmpty())
+            .toArray();
     List<Site> sites = Arrays.stream(placed).mapToObj(at -> siteOf(shapes.get(at))).toList();
     int[] assigned = new int[shapes.size()];
     Arrays.fill(assigned, NONE);
@@ -64,7 +73,8 @@ public final class KMeans {
     Dimensions dimensions = Dimensions.of(point);
     double weight = dimensions.hasM() ? point.getCoordinateSequence().getM(0) : 1;
     double z = dimensions.hasZ() ? point.getCoordinateSequence().getZ(0) : 0;
-    if (point.isEmpty() || !(weight > 0 && Double.isFinite(point.getX() + point.getY() + z + weight))) {
+    if (point.isEmpty()
+        || !(weight > 0 && Double.isFinite(point.getX() + point.getY() + z + weight))) {
       throw Arguments.invalid("ST_ClusterKMeans needs finite coordinates, and an M above 0");
     }
     return new Site(point.getX(), point.getY(), z, weight);
@@ -75,7 +85,8 @@ public final class KMeans {
     List<Site> seeds = new ArrayList<>();
     double[] gaps = new double[sites.size()];
     Arrays.fill(gaps, Double.POSITIVE_INFINITY);
-    Site next = Collections.min(sites, Comparator.comparingDouble(Site::x).thenComparingDouble(Site::y));
+    Site next =
+        Collections.min(sites, Comparator.comparingDouble(Site::x).thenComparingDouble(Site::y));
     while (next != null && seeds.size() < count) {
       seeds.add(next);
       next = null;

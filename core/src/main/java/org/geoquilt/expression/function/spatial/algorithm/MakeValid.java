@@ -1,13 +1,13 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import com.google.common.base.Splitter;
-import java.util.Locale;
-import org.geoquilt.expression.function.Arguments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.expression.function.Arguments;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -48,19 +48,22 @@ public final class MakeValid {
   }
 
   /** Repairs as options such as {@code method=structure keepcollapsed=false} say. */
-public static Geometry of(Geometry shape, String options) {
-boolean byStructure = false;
-GeometryFixer fixer = new GeometryFixer(shape);
-for (String option : Splitter.on(' ').omitEmptyStrings().split(options.toLowerCase(Locale.ROOT))) {
-switch (option) {
-case "method=linework", "method=structure" -> byStructure = option.endsWith("structure");
-case "keepcollapsed=true", "keepcollapsed=false" -> fixer.setKeepCollapsed(option.endsWith("true"));
-default -> throw Arguments.invalid("ST_MakeValid has no option " + option);
-}}
-return byStructure && !shape.isEmpty() ? fixer.getResult() : of(shape);
-}
+  public static Geometry of(Geometry shape, String options) {
+    boolean byStructure = false;
+    GeometryFixer fixer = new GeometryFixer(shape);
+    for (String option :
+        Splitter.on(' ').omitEmptyStrings().split(options.toLowerCase(Locale.ROOT))) {
+      switch (option) {
+        case "method=linework", "method=structure" -> byStructure = option.endsWith("structure");
+        case "keepcollapsed=true", "keepcollapsed=false" ->
+            fixer.setKeepCollapsed(option.endsWith("true"));
+        default -> throw Arguments.invalid("ST_MakeValid has no option " + option);
+      }
+    }
+    return byStructure && !shape.isEmpty() ? fixer.getResult() : of(shape);
+  }
 
-/** A path that is then too short repeats its first vertex, and collapses in the repair. */
+  /** A path that is then too short repeats its first vertex, and collapses in the repair. */
   private static Geometry withFiniteVertices(Geometry shape) {
     GeometryFactory factory = shape.getFactory();
     return switch (shape) {

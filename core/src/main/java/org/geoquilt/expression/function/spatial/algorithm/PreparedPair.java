@@ -1,6 +1,5 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import org.geoquilt.geometry.GeodesicCover;
 import java.util.IdentityHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -12,6 +11,7 @@ import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.geometry.Arrangement;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeodesicCover;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedEdges;
@@ -314,13 +314,15 @@ public final class PreparedPair {
   }
 
   /** Returns whether the first covers the second on the globe, or if reversed, is covered by it. */
-public boolean coversOnGlobe(boolean reversed) {
-Side inner = reversed ? first : second;
-return inner.shape instanceof Point ? isWithinMetres(0, true)
-: new GeodesicCover((reversed ? second : first).geodesic(true), inner.geodesic(true)).holds();
-}
+  public boolean coversOnGlobe(boolean reversed) {
+    Side inner = reversed ? first : second;
+    return inner.shape instanceof Point
+        ? isWithinMetres(0, true)
+        : new GeodesicCover((reversed ? second : first).geodesic(true), inner.geodesic(true))
+            .holds();
+  }
 
-public boolean isWithinMetres(double metres, boolean onSpheroid) {
+  public boolean isWithinMetres(double metres, boolean onSpheroid) {
     GeodesicShape larger = larger().geodesic(onSpheroid);
     Side smaller = opposite(larger());
     return (smaller.shape instanceof Point point && !point.isEmpty())

@@ -1,23 +1,23 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import java.util.TreeMap;
-import org.locationtech.jts.geom.Coordinate;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.runtime.HeapGuard;
-import org.geoquilt.expression.function.Arguments;
-import org.locationtech.jts.geom.Envelope;
-import java.util.List;
 import java.util.ArrayList;
-import org.geoquilt.data.type.GeometryType;
-import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Point;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.geoquilt.data.type.Geometries;
 import java.util.random.RandomGenerator;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygonal;
 
 /** Rejection sampling of points in polygons, for ST_GeneratePoints. */
 public final class RandomPoints {
@@ -56,7 +56,8 @@ public final class RandomPoints {
     return GeometryType.MULTIPOINT.collect(shape.getFactory(), points);
   }
 
-  private static Point draw(Geometry polygon, IndexedPointInAreaLocator locator, RandomGenerator random) {
+  private static Point draw(
+      Geometry polygon, IndexedPointInAreaLocator locator, RandomGenerator random) {
     Envelope box = polygon.getEnvelopeInternal();
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       double x = box.getMinX() + box.getWidth() * random.nextDouble();

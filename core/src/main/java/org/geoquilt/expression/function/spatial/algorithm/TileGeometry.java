@@ -1,30 +1,30 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import java.util.stream.Stream;
-import org.locationtech.jts.operation.overlayng.OverlayNG;
-import org.locationtech.jts.geom.PrecisionModel;
-import org.locationtech.jts.geom.CoordinateSequence;
-import org.geoquilt.geometry.Box;
-import java.util.List;
 import java.util.ArrayList;
-import org.geoquilt.data.type.GeometryType;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Point;
-import org.geoquilt.geometry.Geodesy;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
-import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.Dimension;
-import org.geoquilt.data.type.Dimensions;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Area;
 import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.PrecisionModel;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.overlayng.RingClipper;
 import org.locationtech.jts.operation.polygonize.Polygonizer;
 
@@ -55,7 +55,8 @@ public final class TileGeometry {
             .flatMap(TileGeometry::snap);
     List<Geometry> kept =
         switch (dimension) {
-          case Dimension.P -> snapped.filter(point -> isInside(point, frame)).sorted().distinct().toList();
+          case Dimension.P ->
+              snapped.filter(point -> isInside(point, frame)).sorted().distinct().toList();
           case Dimension.L -> clipLines(snapped.toList(), frame);
           default -> clipPolygons(snapped.toList(), frame, shape.getFactory());
         };
@@ -84,7 +85,8 @@ public final class TileGeometry {
   private static List<Coordinate> corners(List<Coordinate> path) {
     List<Coordinate> kept = new ArrayList<>(List.of(path.getFirst()));
     for (int at = 1; at < path.size(); at++) {
-      if (at == path.size() - 1 || !PointLocation.isOnSegment(path.get(at), kept.getLast(), path.get(at + 1))) {
+      if (at == path.size() - 1
+          || !PointLocation.isOnSegment(path.get(at), kept.getLast(), path.get(at + 1))) {
         kept.add(path.get(at));
       }
     }
@@ -92,11 +94,18 @@ public final class TileGeometry {
   }
 
   /** As in PostGIS, lines lose their Z and M if any is clipped. */
-private static List<Geometry> clipLines(List<Geometry> lines, Box frame) {
-return lines.stream().allMatch(line -> isInside(line, frame)) ? lines : lines.stream().flatMap(line -> LineClip.inside((LineString) Dimensions.XY.force(line), frame).stream()).flatMap(TileGeometry::snap).toList();
-}
+  private static List<Geometry> clipLines(List<Geometry> lines, Box frame) {
+    return lines.stream().allMatch(line -> isInside(line, frame))
+        ? lines
+        : lines.stream()
+            .flatMap(
+                line -> LineClip.inside((LineString) Dimensions.XY.force(line), frame).stream())
+            .flatMap(TileGeometry::snap)
+            .toList();
+  }
 
-  private static List<Geometry> clipPolygons(List<Geometry> polygons, Box frame, GeometryFactory factory) {
+  private static List<Geometry> clipPolygons(
+      List<Geometry> polygons, Box frame, GeometryFactory factory) {
     Geometry area =
         GeometryType.MULTIPOLYGON.collect(
             factory,
@@ -107,8 +116,11 @@ return lines.stream().allMatch(line -> isInside(line, frame)) ? lines : lines.st
                 .toList());
     boolean isValid = area.isValid();
     if (!isValid || !isInside(area, frame)) {
-      Geometry window = Geometries.rectangle(frame == null ? Box.of(area).widen(1, 1) : frame, area.getSRID());
-      area = OverlayNG.overlay(isValid ? area : evenOddInterior(area), window, OverlayNG.INTERSECTION, WHOLE_UNITS);
+      Geometry window =
+          Geometries.rectangle(frame == null ? Box.of(area).widen(1, 1) : frame, area.getSRID());
+      area =
+          OverlayNG.overlay(
+              isValid ? area : evenOddInterior(area), window, OverlayNG.INTERSECTION, WHOLE_UNITS);
     }
     return Geodesy.simpleParts(area).stream()
         .filter(Polygon.class::isInstance)
@@ -119,8 +131,10 @@ return lines.stream().allMatch(line -> isInside(line, frame)) ? lines : lines.st
   /** Cuts each ring by itself, so that the costly steps see only the part of a giant that shows. */
   private static Geometry clipRoughly(Geometry polygon, Box frame) {
     Box wider = frame.widen(ROUGH_MARGIN, ROUGH_MARGIN);
-    RingClipper clipper = new RingClipper(new Envelope(wider.minX(), wider.maxX(), wider.minY(), wider.maxY()));
-    return Thinning.thin(polygon, false, (ring, _) -> List.of(clipper.clip(ring.toArray(Coordinate[]::new))));
+    RingClipper clipper =
+        new RingClipper(new Envelope(wider.minX(), wider.maxX(), wider.minY(), wider.maxY()));
+    return Thinning.thin(
+        polygon, false, (ring, _) -> List.of(clipper.clip(ring.toArray(Coordinate[]::new))));
   }
 
   /**
@@ -129,11 +143,15 @@ return lines.stream().allMatch(line -> isInside(line, frame)) ? lines : lines.st
    */
   private static Geometry evenOddInterior(Geometry area) {
     Polygonizer faces = new Polygonizer();
-    faces.add(OverlayNGRobust.overlay(area.getBoundary(), area.getFactory().createLineString(), OverlayNG.UNION));
+    faces.add(
+        OverlayNGRobust.overlay(
+            area.getBoundary(), area.getFactory().createLineString(), OverlayNG.UNION));
     IndexedPointInAreaLocator crossings = new IndexedPointInAreaLocator(area);
     return Overlays.union(
         Geodesy.simpleParts(faces.getGeometry()).stream()
-            .filter(face -> crossings.locate(face.getInteriorPoint().getCoordinate()) == Location.INTERIOR)
+            .filter(
+                face ->
+                    crossings.locate(face.getInteriorPoint().getCoordinate()) == Location.INTERIOR)
             .toList(),
         area.getFactory());
   }
