@@ -17,6 +17,10 @@ public record UserFunction(RelationIdentity identity, String definition) impleme
   /** Follows a bare name in place of the parameters, if a statement leaves those out. */
   public static final String ANY_PARAMETERS = "(...)";
 
+  /** Every new function has this grant. */
+  public static final Grant PUBLIC_EXECUTE =
+      new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.EXECUTE, Grant.WHOLE, false);
+
   public static String signature(String name, List<Type> parameters) {
     return parameters.stream().map(Type::sqlName).collect(Collectors.joining(",", name + "(", ")"));
   }

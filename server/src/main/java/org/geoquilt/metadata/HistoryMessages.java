@@ -19,6 +19,7 @@ import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
 
@@ -110,6 +111,7 @@ final class HistoryMessages {
               .addAllChanges(ChangeMessages.run(table.log().changes()).getChangesList());
       case Schema schema -> message.setDefinition(ObjectMessages.definition(schema));
       case Sequence sequence -> message.setDefinition(ObjectMessages.definition(sequence));
+      case UserFunction function -> message.setDefinition(ObjectMessages.definition(function));
       case Index index ->
           throw new IllegalArgumentException(index.name() + " is stored with its table");
       case null -> {}

@@ -89,6 +89,26 @@ class MovingDataTest {
   }
 
   @Test
+  void testFunctionsGoOutAndComeBack() {
+    sql(
+        geoquilt,
+        """
+        CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 2 AS n, ST_Point(3, 4) AS geom;
+        CREATE FUNCTION s.east(g geometry) RETURNS float8 IMMUTABLE STRICT RETURN ST_X(g);
+        CREATE FUNCTION s.above(int) RETURNS SETOF s.t LANGUAGE sql AS 'SELECT * FROM s.t WHERE n > $1';
+        CREATE VIEW s.v AS SELECT s.east(geom) FROM s.t;
+        REVOKE EXECUTE ON FUNCTION s.above FROM PUBLIC
+        """);
+    String question =
+        "SELECT east, n, (SELECT cardinality(proacl) FROM pg_proc WHERE proname = 'above') FROM s.v, s.above(1)";
+    script(postgis, dump(geoquilt, "--no-owner"));
+    assertThat(sql(postgis, question).strip()).isEqualTo("3|2|1");
+    sql(geoquilt, "DROP SCHEMA s CASCADE");
+    script(geoquilt, dump(postgis, "--no-owner"));
+    assertThat(sql(geoquilt, question).strip()).isEqualTo("3|2|1");
+  }
+
+  @Test
   void testDumpNamesWhatIsLacking() {
     sql(
         postgis,

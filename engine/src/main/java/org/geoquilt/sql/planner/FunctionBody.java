@@ -129,7 +129,8 @@ final class FunctionBody {
     List<Token> result = new ArrayList<>();
     for (int at = 0; at < body.size(); at++) {
       int parameter = parameterAt(at);
-      if (tables.get(at) instanceof TableReference table) {
+      TableReference table = tables.get(at);
+      if (table != null) {
         result.addAll(Lexer.tokens(table.name().asRelation().sql()));
         at = table.end() - 1;
       } else if (parameter < 0) {

@@ -3,9 +3,7 @@ package org.geoquilt.session.ddl;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.catalog.AccessControlList;
-import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.ObjectClass;
-import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
@@ -64,11 +62,13 @@ record FunctionStatements(StatementContext context) {
       return context.rights().current(old).identity();
     }
     RelationIdentity identity = context.newIdentity(ObjectClass.FUNCTION, schema, signature);
-    Grant toAll = new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.EXECUTE, Grant.WHOLE, false);
+
     return identity.withProtection(
         identity
             .protection()
-            .withGrants(AccessControlList.grant(identity.protection().grants(), toAll)));
+            .withGrants(
+                AccessControlList.grant(
+                    identity.protection().grants(), UserFunction.PUBLIC_EXECUTE)));
   }
 
   /** The body runs with its callers' rights, so not even a loader may replace another's. */

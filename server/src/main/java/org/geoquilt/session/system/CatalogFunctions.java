@@ -48,9 +48,13 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "shobj_description",
           "pg_get_statisticsobjdef_columns",
           "pg_get_triggerdef",
+          "pg_get_function_sqlbody",
           "pg_get_partkeydef" ->
           text(null);
       case "pg_get_viewdef" -> viewDefinition();
+      case "pg_get_function_arguments", "pg_get_function_identity_arguments" ->
+          lookUp(Type.TEXT, 1, new PgFunctions(database).arguments());
+      case "pg_get_function_result" -> lookUp(Type.TEXT, 1, new PgFunctions(database).results());
       case "acldefault" -> defaultAcl();
       case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
@@ -144,6 +148,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             (oid, role) -> {
               rows.add(row("r", oid, PrivilegeViews.defaultAcl(ObjectClass.TABLE, role)));
               rows.add(row("s", oid, PrivilegeViews.defaultAcl(ObjectClass.SEQUENCE, role)));
+              rows.add(row("f", oid, PrivilegeViews.defaultAcl(ObjectClass.FUNCTION, role)));
               rows.add(row("n", oid, PrivilegeViews.defaultAcl(ObjectClass.SCHEMA, role)));
             });
     return lookUp(Type.TEXT_ARRAY, 2, rows.stream());

@@ -23,8 +23,6 @@ final class EmptyCatalogs {
       pg_foreign_table: ftrelid oid, ftserver oid, ftoptions _text;
       pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool;
       pg_init_privs: objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text;
-      pg_language: oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool,
-        lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text;
       pg_largeobject_metadata: oid oid, lomowner oid, lomacl _text;
       pg_opclass: oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid,
         opcdefault bool;

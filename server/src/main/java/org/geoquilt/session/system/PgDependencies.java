@@ -10,8 +10,10 @@ import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.tree.TableName;
 
 /**
@@ -33,14 +35,18 @@ record PgDependencies(SystemCatalog database) {
                 ofSequences(),
                 ofRelations(),
                 ofViews(),
+                ofFunctions(),
                 ofIndexes(),
                 ofDefaults(),
                 ofPolicies(),
                 ofExtension()));
   }
 
-  private static Object[] onRelation(long catalog, long object, long relation, String kind) {
-    return row(catalog, object, CatalogOids.CLASS, relation, 0, kind);
+  /** The relation may also be a function. */
+  private Object[] onRelation(long catalog, long object, long relation, String kind) {
+    boolean isFunction = database.object(relation).orElse(null) instanceof UserFunction;
+    return row(
+        catalog, object, isFunction ? CatalogOids.PROCEDURE : CatalogOids.CLASS, relation, 0, kind);
   }
 
   private Stream<Object[]> ofSequences() {
@@ -68,6 +74,29 @@ record PgDependencies(SystemCatalog database) {
                     database.oidOfSchema(each.schema()),
                     0,
                     NORMAL));
+  }
+
+  /** A function that returns a table's rows can be created only after that table. */
+  private Stream<Object[]> ofFunctions() {
+    List<Object[]> rows = new ArrayList<>();
+    for (UserFunction function : database.namespace().functions()) {
+      TableName returned = FunctionDefinition.of(function).rowsOf();
+      if (returned != null) {
+        database.tables().stream()
+            .filter(
+                table ->
+                    new TableName(table.schema(), table.name()).listed().equals(returned.listed()))
+            .forEach(
+                table ->
+                    rows.add(
+                        onRelation(
+                            CatalogOids.PROCEDURE,
+                            Oids.shown(function.oid()),
+                            table.oid(),
+                            NORMAL)));
+      }
+    }
+    return rows.stream();
   }
 
   private Stream<Object[]> ofViews() {

@@ -8,7 +8,7 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.sql.tree.TableName;
 
-/** The catalogs of types, collations and functions. */
+/** The catalogs of types and collations. */
 record PgTypes(SystemCatalog database) {
   /** Tools look for this function to learn whether PostGIS is there, and in which schema. */
   static final long POSTGIS_VERSION_OID = 16_500;
@@ -16,7 +16,7 @@ record PgTypes(SystemCatalog database) {
   static final long C_COLLATION_OID = 950;
 
   /** Npgsql knows an array type by this function. */
-  private static final long ARRAY_RECV_OID = 2400;
+  static final long ARRAY_RECV_OID = 2400;
 
   List<SystemView> views() {
     return List.of(
@@ -36,22 +36,7 @@ record PgTypes(SystemCatalog database) {
             Schema.PG_CATALOG,
             "pg_collation",
             "oid oid, collname name, collnamespace oid=11, collowner oid=10, collencoding int4=-1",
-            () -> Stream.<Object[]>of(row(C_COLLATION_OID, "C"))),
-        new SystemView(
-            Schema.PG_CATALOG,
-            "pg_proc",
-            """
-            oid oid, proname name, pronamespace oid, proowner oid=10, prolang oid=12,
-            prokind char=f, proretset bool=f, pronargs int2=0, prorettype oid=25,
-            proargtypes text=, proacl _text=null
-            """,
-            () ->
-                Stream.of(
-                    row(
-                        POSTGIS_VERSION_OID,
-                        "postgis_version",
-                        database.oidOfSchema(TableName.PUBLIC)),
-                    row(ARRAY_RECV_OID, "array_recv", database.oidOfSchema(Schema.PG_CATALOG)))));
+            () -> Stream.<Object[]>of(row(C_COLLATION_OID, "C"))));
   }
 
   /** PostgreSQL's own types have OIDs below those of any object that a database makes. */

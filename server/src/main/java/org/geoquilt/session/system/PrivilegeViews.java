@@ -23,6 +23,7 @@ import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.sql.planner.RowSecurity;
@@ -114,7 +115,13 @@ record PrivilegeViews(SystemCatalog database) {
 
   /** Returns the value of {@code acldefault}: what the owner has where nothing is granted. */
   static List<String> defaultAcl(ObjectClass objects, String owner) {
-    return items(ofOwner(objects), owner);
+    Stream<Grant> toAll =
+        objects == ObjectClass.FUNCTION ? Stream.of(UserFunction.PUBLIC_EXECUTE) : Stream.empty();
+    return items(Stream.concat(toAll, ofOwner(objects)), owner);
+  }
+
+  static List<String> ownersAcl(CatalogObject object) {
+    return items(ofOwner(ObjectClass.of(object)), object.owningRole());
   }
 
   private static Stream<Grant> ofOwner(ObjectClass objects) {

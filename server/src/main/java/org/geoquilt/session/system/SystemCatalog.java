@@ -76,6 +76,7 @@ public final class SystemCatalog {
     views.addAll(new PgIndexes(this).views());
     views.addAll(new PgSequences(this, counters).views());
     views.addAll(new PgTypes(this).views());
+    views.addAll(new PgFunctions(this).views());
     views.addAll(new PgViews(this).views());
     views.add(new PgDependencies(this).view());
     views.addAll(EmptyCatalogs.VIEWS);

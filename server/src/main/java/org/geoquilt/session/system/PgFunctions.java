@@ -1,0 +1,128 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.tree.TableName;
+
+/** {@code pg_proc} and {@code pg_language}, from which pg_dump and psql learn of functions. */
+record PgFunctions(SystemCatalog database) {
+  private static final long INTERNAL_LANGUAGE = 12;
+  private static final long SQL_LANGUAGE = 14;
+
+  List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            Schema.PG_CATALOG,
+            "pg_proc",
+            """
+            oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char=f,
+            proretset bool, pronargs int2, prorettype oid, proargtypes text, proacl _text,
+            provolatile char, proisstrict bool, prosrc text, probin text=null, prosecdef bool=f,
+            proconfig _text=null, procost float4=100, prorows float4=0, proleakproof bool=f,
+            protrftypes _oid=null, proparallel char=u, prosupport text=-
+            """,
+            () ->
+                Stream.concat(
+                    Stream.of(
+                        builtIn(PgTypes.POSTGIS_VERSION_OID, "postgis_version", TableName.PUBLIC),
+                        builtIn(PgTypes.ARRAY_RECV_OID, "array_recv", Schema.PG_CATALOG)),
+                    all().map(this::describe))),
+        new SystemView(
+            Schema.PG_CATALOG,
+            "pg_language",
+            """
+            oid oid, lanname name, lanowner oid=10, lanispl bool=f, lanpltrusted bool=f,
+            lanplcallfoid oid=0, laninline oid=0, lanvalidator oid=0, lanacl _text=null
+            """,
+            () -> Stream.of(row(INTERNAL_LANGUAGE, "internal"), row(SQL_LANGUAGE, "sql"))));
+  }
+
+  Stream<UserFunction> all() {
+    return database.namespace().functions().stream();
+  }
+
+  private Object[] builtIn(long oid, String name, String schema) {
+    return row(
+        oid,
+        name,
+        database.oidOfSchema(schema),
+        new PrivilegeViews(database).owner(oid),
+        INTERNAL_LANGUAGE,
+        false,
+        0,
+        Type.TEXT.oid(),
+        "",
+        null,
+        "i",
+        false,
+        name);
+  }
+
+  private Object[] describe(UserFunction function) {
+    long oid = Oids.shown(function.oid());
+    FunctionDefinition definition = FunctionDefinition.of(function);
+    PrivilegeViews rights = new PrivilegeViews(database);
+    return row(
+        oid,
+        function.bareName(),
+        database.oidOfSchema(database.namespace().schemaOf(function).name()),
+        rights.owner(oid),
+        SQL_LANGUAGE,
+        definition.returnsSet(),
+        definition.parameters().size(),
+        (definition.results().size() == 1 ? definition.results().getFirst().type() : Type.RECORD)
+            .oid(),
+        Joiner.on(' ').join(Lists.transform(definition.parameterTypes(), Type::oid)),
+        // For a function, a list of NULL would mean that everybody may call it.
+        Objects.requireNonNullElse(rights.acl(oid), PrivilegeViews.ownersAcl(function)),
+        definition.volatility().substring(0, 1),
+        definition.strict(),
+        Token.written(definition.body()));
+  }
+
+  /** Returns each function's oid with the value of {@code pg_get_function_arguments}. */
+  Stream<Object[]> arguments() {
+    return all()
+        .map(
+            each -> row(Oids.shown(each.oid()), written(FunctionDefinition.of(each).parameters())));
+  }
+
+  /** Returns each function's oid with the value of {@code pg_get_function_result}. */
+  Stream<Object[]> results() {
+    return all().map(each -> row(Oids.shown(each.oid()), result(FunctionDefinition.of(each))));
+  }
+
+  private static String result(FunctionDefinition definition) {
+    if (definition.rowsOf() != null) {
+      return "SETOF " + TableName.ofListed(definition.rowsOf().listed()).sql();
+    }
+    String columns = written(definition.results());
+    return definition.results().stream().anyMatch(column -> !column.name().isEmpty())
+        ? "TABLE(" + columns + ")"
+        : (definition.returnsSet() ? "SETOF " : "") + columns;
+  }
+
+  private static String written(List<Column> columns) {
+    return columns.stream()
+        .map(
+            column ->
+                (column.name().isEmpty() ? "" : Quoting.nameIfNeeded(column.name()) + " ")
+                    + (PgTypes.isOfExtension(column.type()) ? TableName.PUBLIC + "." : "")
+                    + column.type().sqlName())
+        .collect(Collectors.joining(", "));
+  }
+}
