@@ -1,5 +1,6 @@
 package org.geoquilt.catalog;
 
+import org.geoquilt.storage.AddedColumn;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -96,7 +97,7 @@ public record Table(
 
   /** Only the rows of these pending parts. */
   public Table only(List<Part> own) {
-    return withRows(CommittedRows.none(id), own);
+    return withRows(CommittedRows.none(id), own).withAddedColumns(log().addedColumns());
   }
 
   /** The table as this version of the catalog stores it: its pending parts become one change. */
@@ -158,8 +159,12 @@ public record Table(
 
   /** These rows and this oid, with another's schema, name, owner, columns and rules. */
   public Table definedAs(Table other) {
-    return defined(other.identity.withOid(oid()), other.columns, other.columnIds, other.rules);
-  }
+    Table same = defined(other.identity.withOid(oid()), other.columns, other.columnIds, other.rules);
+ return other.id == id ? same.withAddedColumns(other.committed.log().addedColumns()) : same; }
+
+/** See {@link ChangeLog#addedColumns}. */
+public Table withAddedColumns(List<AddedColumn> all) {
+ return all.equals(committed.log().addedColumns()) ? this : withCommitted(committed.withLog(committed.log().withAddedColumns(all))); }
 
   private Table defined(
       RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {

@@ -114,9 +114,8 @@ public final class TableBuilder implements TableDefinitionEditor {
     stated.add(rule);
   }
 
-  /** Whether the rows must be written again, to change or to check them. */
-  public boolean rewrites() {
-    return rewrites;
+  /** Whether the rows must be written again, to change or to check them. The values of new columns are not looked at. */
+public boolean rewrites() { return rewrites || Column.tiledAmong(columns) != Column.tiledAmong(original.columns());
   }
 
   /** Whether stored values may change, and so change again if the statement is repeated. */
@@ -129,7 +128,10 @@ public final class TableBuilder implements TableDefinitionEditor {
     return Map.copyOf(identities);
   }
 
-  /** Whether a subcommand has added the column. */
+  /** Returns the SQL for the value that the rows get in a new column, unless that is NULL. */
+public Optional<String> valueOfAdded(int position) { return Optional.ofNullable(sources.get(position)); }
+
+/** Whether a subcommand has added the column. */
   public boolean adds(String column) {
     return added.contains(column);
   }
@@ -163,7 +165,6 @@ public final class TableBuilder implements TableDefinitionEditor {
     checkColumns(columns.stream().map(Column::name).toList());
     sources.add(null);
     added.add(column.name());
-    rewrites = true;
   }
 
   @Override
@@ -246,7 +247,7 @@ public final class TableBuilder implements TableDefinitionEditor {
     if (!notNull && table().isIdentity(column)) {
       throw isGenerated(column);
     }
-    rewrites |= notNull && !column(column).notNull();
+    rewrites |= notNull && !column(column).notNull() && !added.contains(column);
     change(column, old -> new Column(column, old.type(), old.modifiers(), notNull, old.serial()));
   }
 
@@ -332,7 +333,7 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   @Override
   public void generate(String column, String value) {
-    state(new TableRule.Generated(column, value));
+    state(new TableRule.Generated(column, value)); rewrites = true;
   }
 
   @Override

@@ -18,7 +18,11 @@ final class PackedBlobs implements Blobs {
     ids = packing.dictionary() ? new PackedNumbers(blocks, packing.ids(), size) : null;
   }
 
-  @Override
+  /** Returns the string of the only row, for so many rows. */
+PackedBlobs repeated(int rows) {
+ return new PackedBlobs(blocks, isBlank() ? BlobPacking.blank(rows) : new BlobPacking(packing.offset(), 1, true, packing.starts(), new NumberPacking(0, 0, 0)), rows); }
+
+@Override
   public boolean isBlank() {
     return starts.greatest() == 0;
   }

@@ -71,7 +71,10 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
     mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
   }
 
-  @Override
+  /** Returns the first number, for so many rows. */
+PackedNumbers repeated(int rows) { return new PackedNumbers(blocks, new NumberPacking(offset, get(0), get(0)), rows); }
+
+@Override
   public long least() {
     return least;
   }

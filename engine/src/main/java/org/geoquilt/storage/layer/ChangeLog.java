@@ -1,5 +1,6 @@
 package org.geoquilt.storage.layer;
 
+import org.geoquilt.storage.AddedColumn;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.geoquilt.storage.PartRef;
  * @param version of the last change, or 0
  * @param footprint the same for all committed changes. It contains the footprint of the base
  * @param changes in order. An {@linkplain #abridged abridged} log has only the last few
+ * @param addedColumns the last columns of the table, in order, which older segments may lack
  */
 public record ChangeLog(
     long storage,
@@ -31,7 +33,7 @@ public record ChangeLog(
     long version,
     KeyRanges footprint,
     List<Change> changes,
-    List<PartRef> pending) {
+    List<PartRef> pending, List<AddedColumn> addedColumns) {
   private static final int MOST_FOOTPRINT_RANGES = 32;
 
   /** An abridged log names at most so many committed parts. */
@@ -41,8 +43,14 @@ public record ChangeLog(
     checkArgument(
         floor <= base && base <= version, "%s, %s and %s are out of order", floor, base, version);
     changes = List.copyOf(changes);
-    pending = List.copyOf(pending);
-  }
+    pending = List.copyOf(pending); addedColumns = List.copyOf(addedColumns); }
+
+/** The log of a table to which no column has been added. */
+public ChangeLog(long storage, int timeline, long floor, long base, KeyRanges baseFootprint, long version, KeyRanges footprint, List<Change> changes, List<PartRef> pending) {
+ this(storage, timeline, floor, base, baseFootprint, version, footprint, changes, pending, List.of()); }
+
+public ChangeLog withAddedColumns(List<AddedColumn> others) {
+ return new ChangeLog(storage, timeline, floor, base, baseFootprint, version, footprint, changes, pending, others); }
 
   /** The log of a storage to which nothing has been committed. */
   public static ChangeLog empty(long storage) {
@@ -56,12 +64,12 @@ public record ChangeLog(
 
   public ChangeLog withPending(List<PartRef> parts) {
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, version, footprint, changes, parts);
+        storage, timeline, floor, base, baseFootprint, version, footprint, changes, parts, addedColumns);
   }
 
   public ChangeLog inTimeline(int other) {
     return new ChangeLog(
-        storage, other, floor, base, baseFootprint, version, footprint, changes, pending);
+        storage, other, floor, base, baseFootprint, version, footprint, changes, pending, addedColumns);
   }
 
   /** The same log, with a footprint that does not tell where its rows lie. */
@@ -77,7 +85,7 @@ public record ChangeLog(
             version,
             KeyRanges.ALL,
             changes,
-            pending);
+            pending, addedColumns);
   }
 
   /** The same log, as if it had no rows outside these keys. */
@@ -91,12 +99,12 @@ public record ChangeLog(
         version,
         footprint.intersection(keys),
         changes,
-        pending);
+        pending, addedColumns);
   }
 
   private ChangeLog listing(List<Change> some) {
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, version, footprint, some, pending);
+        storage, timeline, floor, base, baseFootprint, version, footprint, some, pending, addedColumns);
   }
 
   /** Whether it names no row and no tombstone. */
@@ -120,7 +128,7 @@ public record ChangeLog(
             Stream.concat(begun.parts().stream(), parts.stream()).toList(),
             Stream.concat(begun.attached().stream(), attached.stream()).toList()));
     KeyRanges wider = footprint.union(all.getLast().footprint()).coarsen(MOST_FOOTPRINT_RANGES);
-    return new ChangeLog(storage, timeline, floor, base, baseFootprint, at, wider, all, pending);
+    return new ChangeLog(storage, timeline, floor, base, baseFootprint, at, wider, all, pending, addedColumns);
   }
 
   /** Names only what the changes after this version did. The log must not be abridged. */
@@ -137,7 +145,7 @@ public record ChangeLog(
         version,
         around(unlisted, later),
         later,
-        pending);
+        pending, addedColumns);
   }
 
   /** The log as it was at an earlier version of the catalog, but no earlier than its base. */
@@ -145,7 +153,7 @@ public record ChangeLog(
     List<Change> kept = changes.subList(0, changes.size() - changesAfter(earlier).size());
     long last = kept.isEmpty() ? base : kept.getLast().version();
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, last, footprint, kept, List.of());
+        storage, timeline, floor, base, baseFootprint, last, footprint, kept, List.of(), addedColumns);
   }
 
   /** The log as it was at any version from its floor on, even one before its base. */
@@ -162,7 +170,7 @@ public record ChangeLog(
             last,
             baseFootprint,
             List.of(),
-            List.of());
+            List.of(), addedColumns);
   }
 
   /** Names the same rows, without listing the changes up to this version. */
@@ -178,7 +186,7 @@ public record ChangeLog(
         version,
         footprint,
         changesAfter(through),
-        pending);
+        pending, addedColumns);
   }
 
   private static KeyRanges around(KeyRanges keys, List<Change> changes) {

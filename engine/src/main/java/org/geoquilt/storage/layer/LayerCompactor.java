@@ -392,7 +392,7 @@ public final class LayerCompactor {
   private Layer rewritten(ChangeLog log, Layer layer, boolean inMemory, Runnable pause) {
     return layer.storedAs(
         files.rewrite(
-            new Rewrite(log.storage(), layer, layer.from() <= log.floor()), inMemory, pause));
+            Rewrite.of(log, layer, 0), inMemory, pause));
   }
 
   /** Adds a layer that was copied from a peer. */

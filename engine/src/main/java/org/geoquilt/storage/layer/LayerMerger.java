@@ -1,5 +1,7 @@
 package org.geoquilt.storage.layer;
 
+import org.geoquilt.storage.write.AddedColumns;
+import java.util.Comparator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -80,7 +82,11 @@ public final class LayerMerger {
     };
   }
 
-  /** The segments that the segment of rows is made from. */
+  /** Whether some of the rows have columns that others lack, and that the rewrite does not know. */
+public boolean hasUnknownColumns() {
+ return inputsOf(false, Rewrite.Output.ARCHIVED_ROWS).stream().mapToInt(input -> AddedColumns.widthOf(input.file)).distinct().count() > 1; }
+
+/** The segments that the segment of rows is made from. */
   public List<Segment> sourcesOfRows() {
     return inputsOf(false, Rewrite.Output.ROWS).stream().<Segment>map(Input::file).toList();
   }
@@ -88,8 +94,8 @@ public final class LayerMerger {
   /** Writes one of the segments. It calls {@code pause} every few thousand rows. */
   public void write(Rewrite.Output output, long part, OutputStream out, Runnable pause)
       throws IOException {
-    SegmentSchema stored =
-        inputsOf(output.hasTombstones(), output).getFirst().file.schema().ofTable();
+    // Only for an older snapshot do the inputs differ. The narrowest has all that the snapshot reads.
+SegmentSchema stored = inputsOf(output.hasTombstones(), output).stream().map(input -> input.file.schema().ofTable()).min(Comparator.comparingInt(schema -> schema.types().size())).orElseThrow();
     List<Type> types = new ArrayList<>(stored.types());
     types.add(Type.BIGINT);
     SegmentMerger merger =

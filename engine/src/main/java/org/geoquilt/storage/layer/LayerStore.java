@@ -125,7 +125,7 @@ public final class LayerStore {
     return learn(log)
         ? set.map(log, true)
             .filling(gap)
-            .map(layer -> new Rewrite(log.storage(), layer, layer.from() <= log.floor()))
+            .map(layer -> Rewrite.of(log, layer, 0))
         : Optional.empty();
   }
 

@@ -61,7 +61,7 @@ public final class SegmentRefs implements AutoCloseable {
                 uses.stream()
                     .map(
                         use ->
-                            new LayerMerger.Input(use.piece(), use.stored().segment(), use.keys()))
+                            new LayerMerger.Input(use.piece(), use.segment(0, rewrite.addedColumns()), use.keys()))
                     .toList())
         .map(inputs -> new LayerMerger(rewrite, inputs, store.cluster(), store.spools().scratch()));
   }
@@ -123,7 +123,7 @@ public final class SegmentRefs implements AutoCloseable {
   /** Every segment of the store. */
   public List<SegmentFile> all() {
     return retainIntact(store::retainAll, Function.identity(), StoredSegment::seemsIntact).stream()
-        .map(StoredSegment::segment)
+        .map(StoredSegment::asRead)
         .toList();
   }
 

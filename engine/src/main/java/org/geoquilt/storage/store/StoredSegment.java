@@ -1,5 +1,8 @@
 package org.geoquilt.storage.store;
 
+import org.geoquilt.storage.AddedColumn;
+import org.geoquilt.storage.write.AddedColumns;
+import java.util.HashMap;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -39,7 +42,9 @@ final class StoredSegment {
 
   private static final long BURST_NANOS = 100_000_000;
 
-  private record Stamp(Object file, long size, Object changed) {
+  private record Alias(int number, List<AddedColumn> lacked) {}
+
+private record Stamp(Object file, long size, Object changed) {
     static Stamp of(Path path) throws IOException {
       Map<String, Object> now = Files.readAttributes(path, "unix:fileKey,size,ctime");
       return new Stamp(now.get("fileKey"), (Long) now.get("size"), now.get("ctime"));
@@ -55,14 +60,14 @@ final class StoredSegment {
   private final PooledFile file;
 
   private final Runnable whenDeleted;
-  private final List<SegmentFile> aliases = new ArrayList<>(0);
+  private final Map<Alias, SegmentFile> aliases = new HashMap<>(0);
   private final Map<List<Long>, BitSet> cuts = new ConcurrentHashMap<>(0);
   private final SegmentFile segment;
   private final AtomicInteger references = new AtomicInteger(1);
   private final WatchedDisk disk;
   private final Path path;
   private volatile Stamp stamp;
-  private volatile boolean unwanted;
+  private volatile boolean unwanted; private SegmentFile widened;
 
   // Threads race on these, which at worst costs or saves a few stats.
   private volatile long burstStart = System.nanoTime();
@@ -97,13 +102,14 @@ final class StoredSegment {
     return file == null;
   }
 
-  /** The segment for 0, and for each other number another object with the same rows. */
-  synchronized SegmentFile alias(int number) {
-    while (aliases.size() < number) {
-      aliases.add(new SegmentFile(segment.blocks()));
-    }
-    return number == 0 ? segment : aliases.get(number - 1);
-  }
+  /** Returns the segment with all these columns of its table. Each number gives another object with the same rows. */
+synchronized SegmentFile alias(int number, List<AddedColumn> added) {
+ List<AddedColumn> lacked = AddedColumns.lackedBy(segment, added);
+ SegmentFile alias = number == 0 && lacked.isEmpty() ? segment : aliases.computeIfAbsent(new Alias(number, lacked), _ -> AddedColumns.widen(segment, lacked));
+ widened = number == 0 && !lacked.isEmpty() ? alias : widened; return alias; }
+
+/** Returns the object that queries read, under which the segment's indexes are cached. */
+synchronized SegmentFile asRead() { return widened == null ? segment : widened; }
 
   /** The rows whose versions the piece does not take. The set is not to be changed. */
   BitSet rowsOutside(Piece piece) {
@@ -223,7 +229,7 @@ final class StoredSegment {
     }
     segment.markClosed();
     synchronized (this) {
-      aliases.forEach(SegmentFile::markClosed);
+      aliases.values().forEach(SegmentFile::markClosed);
     }
     if (!isInMemory()) {
       file.close(segment.blocks().pages());

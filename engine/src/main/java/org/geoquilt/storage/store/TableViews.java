@@ -1,5 +1,6 @@
 package org.geoquilt.storage.store;
 
+import org.geoquilt.storage.AddedColumn;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -26,13 +27,16 @@ final class TableViews {
   record Held(TableSegments view, List<StoredSegment> segments) {}
 
   /** All that tells the rows of one log from those of another. */
-  private record Key(long storage, int timeline, long floor, long version, List<PartRef> pending) {}
+  private record Key(long storage, int timeline, long floor, long version, List<PartRef> pending, List<AddedColumn> added) {}
 
   private record Cached(long generation, Held held) {}
 
   /** A segment, the keys for which it speaks, and the versions that are taken of it. */
   record Use(Piece piece, StoredSegment stored, KeyRanges keys) {
-    /** Whether a shape that reaches the keys of both can be in both. */
+    /** See {@link StoredSegment#alias}. Tombstones have no columns. */
+SegmentFile segment(int alias, List<AddedColumn> added) { return stored.alias(alias, piece.part().tombstones() ? List.of() : added); }
+
+/** Whether a shape that reaches the keys of both can be in both. */
     private boolean mayShareRowsWith(Use other) {
       long part = piece.part().id();
       long otherPart = other.piece.part().id();
@@ -58,7 +62,7 @@ final class TableViews {
 
   /** The caller gets a reference to each of the segments. */
   Held retain(ChangeLog log) {
-    Key key = new Key(log.storage(), log.timeline(), log.floor(), log.version(), log.pending());
+    Key key = new Key(log.storage(), log.timeline(), log.floor(), log.version(), log.pending(), log.addedColumns());
     while (true) {
       long generation = store.generation();
       Cached cached = views.get(key);
@@ -79,7 +83,7 @@ final class TableViews {
     LayerMap.Cover cover = store.layers().snapshot(log);
     try (SegmentRefs refs = store.newRefs()) {
       return refs.uses(cover.pieces())
-          .map(uses -> new Held(view(cover.held(), uses), uses.stream().map(Use::stored).toList()));
+          .map(uses -> new Held(view(cover.held(), uses, log.addedColumns()), uses.stream().map(Use::stored).toList()));
     }
   }
 
@@ -102,14 +106,14 @@ final class TableViews {
     return Optional.of(uses);
   }
 
-  private static TableSegments view(KeyRanges held, List<Use> uses) {
+  private static TableSegments view(KeyRanges held, List<Use> uses, List<AddedColumn> added) {
     List<TableSegments.Split> rows = new ArrayList<>();
     List<TableSegments.Split> tombstones = new ArrayList<>();
     List<Use> ofRows = uses.stream().filter(use -> !use.piece.part().tombstones()).toList();
     Multiset<StoredSegment> seen = HashMultiset.create();
     for (Use use : uses) {
       // A task knows a split by its segment, so each further use of a file gets another object.
-      SegmentFile segment = use.stored.alias(seen.add(use.stored, 1));
+      SegmentFile segment = use.segment(seen.add(use.stored, 1), added);
       BitSet hidden = use.stored.rowsOutside(use.piece);
       if (use.piece.part().tombstones()) {
         tombstones.add(new TableSegments.Split(segment, use.keys, 0, hidden));

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.worker;
 
+import org.geoquilt.storage.AddedColumn;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,9 +48,9 @@ public final class RimCache {
   }
 
   /** Logs that agree in these differ only by changes and pending parts. */
-  private record History(long storage, int timeline, long floor) {
+  private record History(long storage, int timeline, long floor, List<AddedColumn> added) {
     History(ChangeLog log) {
-      this(log.storage(), log.timeline(), log.floor());
+      this(log.storage(), log.timeline(), log.floor(), log.addedColumns());
     }
   }
 

@@ -322,11 +322,11 @@ public final class Load implements AutoCloseable {
   public void append(long table, Batch rows) {
     sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows);
     keys.noteRows(table, rows);
-    recorded.ifPresent(items -> items.noteAdded(writes.edit(table).table(), rows));
+    recorded.ifPresent(items -> items.noteAdded(writes.edit(table).defined(), rows));
     if (sorters.unsorted().isPresent()) {
-      writes.statistics().addLazily(writes.edit(table).table(), rows);
+      writes.statistics().addLazily(writes.edit(table).defined(), rows);
     } else {
-      writes.statistics().add(writes.edit(table).table(), rows);
+      writes.statistics().add(writes.edit(table).defined(), rows);
     }
   }
 
@@ -338,7 +338,7 @@ public final class Load implements AutoCloseable {
         rows,
         (sorter, batch) -> sorter.append(batch, rowIds));
     keys.noteRows(table, rows);
-    writes.statistics().add(writes.edit(table).table(), rows);
+    writes.statistics().add(writes.edit(table).defined(), rows);
   }
 
   /** The first of so many ids, which come after those of all rows so far. */
@@ -347,7 +347,7 @@ public final class Load implements AutoCloseable {
   }
 
   private SegmentSchema schemaOf(long table) {
-    return SegmentSchema.of(writes.edit(table).table().columns());
+    return SegmentSchema.of(writes.edit(table).defined().columns());
   }
 
   /** The workers that may run a task just now. */

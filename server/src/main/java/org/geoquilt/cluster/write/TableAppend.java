@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.storage.AddedColumn;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import java.util.List;
 import org.geoquilt.catalog.Namespace;
@@ -80,7 +83,17 @@ record TableAppend(Table source, Table target) {
     return snapshot
         .withoutTable(from.id())
         .withTable(
-            to.withCommitted(to.committed().attaching(snapshot.version() + 1, from.committed()))
+            to.withCommitted(to.committed().attaching(snapshot.version() + 1, from.committed())).withAddedColumns(addedColumns(from, to))
                 .withStatistics(to.statistics().merge(from.statistics())));
   }
+
+/** The target must know the values of the columns that the source's segments lack, too. */
+private static List<AddedColumn> addedColumns(Table from, Table to) {
+  List<AddedColumn> all = Stream.concat(from.log().addedColumns().stream(), to.log().addedColumns().stream()).distinct()
+      .sorted(Comparator.comparingInt(AddedColumn::position)).toList();
+  if (all.stream().mapToInt(AddedColumn::position).distinct().count() < all.size()) {
+    throw SqlException.unsupported("appending a table to which a column was added with another default than the target's", "Use INSERT ... SELECT.");
+  }
+  return all;
+}
 }

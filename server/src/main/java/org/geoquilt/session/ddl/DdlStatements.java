@@ -424,7 +424,7 @@ public final class DdlStatements {
         alter.answer().columns(), BatchSource.of(List.of(row)), false, _ -> alter.tag());
   }
 
-  /** Segments never change, so new columns or types mean a copy that takes the table's place. */
+  /** Segments never change, so dropped columns or new types mean a copy that takes the table's place. */
   private void redefine(Load load, Table table, TableBuilder builder) {
     Table stated =
         TimeLiterals.ofRules(
@@ -439,7 +439,8 @@ public final class DdlStatements {
       }
     }
     Table holder = table;
-    if (builder.rewrites() || numbersAnew(table, altered)) {
+    Optional<Table> inPlace = builder.rewrites() || numbersAnew(table, altered) ? Optional.empty() : ColumnAddition.inPlace(table, altered, builder, context);
+if (inPlace.isEmpty()) {
       Namespace namespace = context.snapshot().namespace();
       String copyName = namespace.freeName(table.schema(), table.name() + " (altered)");
       holder =
@@ -464,7 +465,7 @@ public final class DdlStatements {
       load.dropCopied(table.id(), holder.id());
     }
     requireValid(altered);
-    load.redefine(holder.definedAs(altered));
+    load.redefine(holder.definedAs(inPlace.orElse(altered)));
     context.transaction().noteAlterationOf(table.id());
   }
 
