@@ -72,8 +72,8 @@ public final class CommitTimes {
     return version.filter(found -> found >= latest.history().oldest());
   }
 
-  /** Returns a time from which on {@link #versionAt} finds a version. */
-  public Instant beginningOf(Snapshot latest) {
+  /** Returns the first time for which {@link #versionAt} finds this version or a later one. */
+public Instant firstTimeFrom(long version, Snapshot latest) {
     return Stream.concat(
             Stream.of(THINNED, EXACT)
                 .flatMap(
@@ -81,7 +81,7 @@ public final class CommitTimes {
                         pagesIn(directory).stream()
                             .flatMap(page -> read(directory, page).stream())),
             rootsOf(entries.numbers(CatalogEntries.VERSIONS)).stream())
-        .filter(commit -> commit.version >= latest.history().oldest())
+        .filter(commit -> commit.version >= version)
         .findFirst()
         .map(CommitTimes::instant)
         .orElse(latest.committedAt());

@@ -54,7 +54,7 @@ final class LayerTransfer {
       Consumer<SegmentProtocol.LayerChunk> call,
       Runnable pause)
       throws IOException {
-    List<Rewrite.Output> outputs = merger.outputs();
+    List<Rewrite.Output> outputs = merger.outputs().stream().filter(share.parts()::containsKey).toList();
     Layer layer =
         rewrite
             .layer()
@@ -75,13 +75,13 @@ final class LayerTransfer {
     }
   }
 
-  /** What the taker asks for. */
-  static SegmentProtocol.LayerShare request(SegmentStore store, ChangeLog log, LayerMap.Gap gap) {
+  /** What the taker asks for. One that does not keep history leaves out the archived outputs. */
+  static SegmentProtocol.LayerShare request(SegmentStore store, ChangeLog log, LayerMap.Gap gap, Rewrite.Output... outputs) {
     return new SegmentProtocol.LayerShare(
         log,
         gap,
         Maps.toMap(
-            List.of(Rewrite.Output.values()),
+            List.of(outputs),
             output -> store.newMergedPart(log.storage(), output.hasTombstones())),
         false);
   }

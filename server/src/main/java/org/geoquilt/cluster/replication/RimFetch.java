@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.storage.layer.Rewrite;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public record RimFetch(SegmentStore store, PeerRoutes peers) {
   /** Returns nothing if the peer fails, lacks all the keys, or has more bytes there. */
   public Optional<Rim> copy(String peer, ChangeLog log, KeyRanges keys, long mostBytes) {
     var request =
-        LayerTransfer.request(store, log, new LayerMap.Gap(keys, log.floor(), log.version()));
+        LayerTransfer.request(store, log, new LayerMap.Gap(keys, log.floor(), log.version()), Rewrite.Output.ROWS, Rewrite.Output.TOMBSTONES);
     try (var call = peers.open(peer, SegmentProtocol.EXPORT_LAYER, request)) {
       return Optional.ofNullable(call.next())
           .flatMap(SegmentProtocol.LayerChunk::layer)

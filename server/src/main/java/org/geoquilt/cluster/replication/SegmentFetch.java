@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.storage.layer.Rewrite;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
@@ -147,7 +148,7 @@ final class SegmentFetch {
         peers.open(
             peer,
             SegmentProtocol.EXPORT_LAYER,
-            LayerTransfer.request(store, log, gap).throttledIf(throttled))) {
+            LayerTransfer.request(store, log, gap, Rewrite.Output.values()).throttledIf(throttled))) {
       given =
           LayerTransfer.receive(
               store, log, () -> paced(call.next(), SegmentProtocol.LayerChunk::bytes));

@@ -33,7 +33,7 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
             snapshot.version(),
             AuditView.micros(snapshot.committedAt()),
             Math.min(history.oldest(), snapshot.version()),
-            AuditView.micros(times.beginningOf(snapshot)),
+            AuditView.micros(times.firstTimeFrom(history.oldest(), snapshot)),
             history.retention().toSeconds()));
   }
 
