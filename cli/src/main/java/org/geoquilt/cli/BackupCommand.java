@@ -27,6 +27,14 @@ final class BackupCommand implements Callable<Integer> {
           "Connections that read side by side, through all gateways. Default: ${DEFAULT-VALUE}")
   int jobs = 4;
 
+  /**
+   * Saves the time and the room for each table that has changed since a snapshot; that was not
+   * measured. Off by default because the snapshots would be lost with the cluster. Turn it on if an
+   * earlier backup has them. See journal/history.md.
+   */
+  @Option(names = "--no-snapshots", description = "Leave out the named snapshots.")
+  boolean noSnapshots;
+
   @Mixin ServerOption target;
 
   @Override
@@ -36,7 +44,7 @@ final class BackupCommand implements Callable<Integer> {
     try (SnapshotReaders readers =
             new SnapshotReaders(number -> server.open(number, "geoquilt backup"), jobs);
         RowBar progress = new RowBar()) {
-      manifest = new Backup(readers, backup, progress).run();
+      manifest = new Backup(readers, backup, progress).run(!noSnapshots);
     }
     System.out.printf("Wrote %s to %s.%n", describe(manifest), backup);
     return 0;

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.client.backup.RestoreSelection;
 import org.geoquilt.sql.parser.StatementParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,18 +36,36 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Only read and verify the whole backup. It needs no cluster.")
   boolean check;
 
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description = "Restore only this table or view, and no users. It may be repeated.")
+  List<String> tables;
+
+  @Option(
+      names = "--snapshot",
+      paramLabel = "NAME",
+      description = "Restore the tables as they were in this named snapshot.")
+  String snapshot;
+
   @Mixin ServerOption target;
 
   @Override
   public Integer call() throws IOException, SQLException {
     if (check) {
       Manifest manifest = Restore.check(backup);
-      manifest.definitions().forEach(definition -> StatementParser.parse(definition.call()));
+      manifest.withSnapshots().stream()
+          .flatMap(each -> each.definitions().stream())
+          .forEach(definition -> StatementParser.parse(definition.call()));
       System.out.printf("Verified %s.%n", BackupCommand.describe(manifest));
       return 0;
     }
     try (Connection connection = target.server().open("geoquilt restore")) {
-      Manifest manifest = new Restore(connection, backup, System.out::println).run();
+      Manifest manifest =
+          new Restore(connection, backup, System.out::println)
+              .run(
+                  new RestoreSelection(
+                      Optional.ofNullable(snapshot), tables == null ? List.of() : tables));
       System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
     }
     return 0;

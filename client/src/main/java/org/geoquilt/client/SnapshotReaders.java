@@ -7,6 +7,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.geoquilt.data.format.Quoting;
 
 /**
  * Synchronised snapshots, as in a parallel {@code pg_dump}: read-only transactions, through one
@@ -58,6 +59,16 @@ public final class SnapshotReaders implements AutoCloseable {
   public void liftStatementTimeout() throws SQLException {
     for (Connection reader : readers) {
       execute(reader, "SET LOCAL statement_timeout = 0");
+    }
+  }
+
+  /**
+   * Has all readers see a point in history from now on, or the present if the text is empty. SET
+   * would refuse a snapshot that was released since they began.
+   */
+  public void readAsOf(String point) throws SQLException {
+    for (Connection reader : readers) {
+      execute(reader, "SELECT set_config('geoquilt.as_of', " + Quoting.literal(point) + ", true)");
     }
   }
 

@@ -130,6 +130,23 @@ public final class PastSnapshot {
     return definitions;
   }
 
+  /**
+   * The same without grants and policies, which may name columns and tables that did not exist yet.
+   */
+  public Snapshot definitionsForDump() {
+    Namespace namespace = definitions.namespace();
+    return definitions.withNamespace(
+        namespace.replace(
+            List.of(),
+            namespace.tables().stream()
+                .map(
+                    table ->
+                        table.withRights(
+                            table.owner(),
+                            table.protection().withGrants(List.of()).withPolicies(List.of())))
+                .toList()));
+  }
+
   /** Returns one of the objects as it is today, or as it was when it was dropped. */
   public CatalogObject latest(CatalogObject object) {
     return present.namespace().object(object.oid()).orElseGet(() -> dropped.get(object.oid()));

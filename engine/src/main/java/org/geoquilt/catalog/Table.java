@@ -1,6 +1,5 @@
 package org.geoquilt.catalog;
 
-import org.geoquilt.storage.AddedColumn;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -12,6 +11,7 @@ import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.layer.ChangeLog;
 
 /**
@@ -159,12 +159,17 @@ public record Table(
 
   /** These rows and this oid, with another's schema, name, owner, columns and rules. */
   public Table definedAs(Table other) {
-    Table same = defined(other.identity.withOid(oid()), other.columns, other.columnIds, other.rules);
- return other.id == id ? same.withAddedColumns(other.committed.log().addedColumns()) : same; }
+    Table same =
+        defined(other.identity.withOid(oid()), other.columns, other.columnIds, other.rules);
+    return other.id == id ? same.withAddedColumns(other.committed.log().addedColumns()) : same;
+  }
 
-/** See {@link ChangeLog#addedColumns}. */
-public Table withAddedColumns(List<AddedColumn> all) {
- return all.equals(committed.log().addedColumns()) ? this : withCommitted(committed.withLog(committed.log().withAddedColumns(all))); }
+  /** See {@link ChangeLog#addedColumns}. */
+  public Table withAddedColumns(List<AddedColumn> all) {
+    return all.equals(committed.log().addedColumns())
+        ? this
+        : withCommitted(committed.withLog(committed.log().withAddedColumns(all)));
+  }
 
   private Table defined(
       RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {

@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -63,6 +65,34 @@ public final class AuditLog {
     return whole.isEmpty()
         ? List.of()
         : List.of(new StoreOperation.Create(path(BATCH + UUID.randomUUID()), encode(whole), false));
+  }
+
+  /** Adds the records of a backup, but for those that are here already. */
+  public void restore(List<AuditEvent> events) {
+    Function<AuditEvent, List<Object>> identity =
+        event ->
+            List.of(
+                event.kind(),
+                event.user(),
+                event.role(),
+                event.action(),
+                event.object(),
+                event.detail(),
+                event.first());
+    CatalogEntries.retryUntil(
+        () -> {
+          Set<List<Object>> known = all().stream().map(identity).collect(Collectors.toSet());
+          for (List<AuditEvent> page :
+              paginate(
+                  events.stream()
+                      .filter(event -> !known.contains(identity.apply(event)))
+                      .toList())) {
+            if (!entries.apply(store(page))) {
+              return false;
+            }
+          }
+          return true;
+        });
   }
 
   /** Keeps the record of a login or a read until the next {@link #flush}. */

@@ -1,13 +1,13 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.storage.AddedColumn;
-import java.util.Optional;
-import org.geoquilt.data.type.Type;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Optional;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.Change;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -24,7 +24,8 @@ final class ChangeMessages {
         .setFloor(log.floor())
         .setBase(log.base())
         .addAllBaseFootprint(Longs.asList(log.baseFootprint().bounds()))
-        .setVersion(log.version()).addAllAddedColumns(Lists.transform(log.addedColumns(), ChangeMessages::message))
+        .setVersion(log.version())
+        .addAllAddedColumns(Lists.transform(log.addedColumns(), ChangeMessages::message))
         .addAllFootprint(Longs.asList(log.footprint().bounds()));
   }
 
@@ -37,18 +38,26 @@ final class ChangeMessages {
         keys(header.getBaseFootprintList()),
         header.getVersion(),
         keys(header.getFootprintList()),
-        changes, List.of(), Lists.transform(header.getAddedColumnsList(), ChangeMessages::addedColumn)); }
+        changes,
+        List.of(),
+        Lists.transform(header.getAddedColumnsList(), ChangeMessages::addedColumn));
+  }
 
-private static CatalogProto.ChangeLog.AddedColumn message(AddedColumn column) {
-  CatalogProto.ChangeLog.AddedColumn.Builder message = CatalogProto.ChangeLog.AddedColumn.newBuilder().setPosition(column.position()).setTypeOid(column.type().oid());
-  column.value().ifPresent(message::setValue);
-  return message.build();
-}
+  private static CatalogProto.ChangeLog.AddedColumn message(AddedColumn column) {
+    CatalogProto.ChangeLog.AddedColumn.Builder message =
+        CatalogProto.ChangeLog.AddedColumn.newBuilder()
+            .setPosition(column.position())
+            .setTypeOid(column.type().oid());
+    column.value().ifPresent(message::setValue);
+    return message.build();
+  }
 
-private static AddedColumn addedColumn(CatalogProto.ChangeLog.AddedColumn stored) {
-  return new AddedColumn(stored.getPosition(), Type.withOid(stored.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
-     stored.hasValue() ? Optional.of(stored.getValue()) : Optional.empty());
-}
+  private static AddedColumn addedColumn(CatalogProto.ChangeLog.AddedColumn stored) {
+    return new AddedColumn(
+        stored.getPosition(),
+        Type.withOid(stored.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
+        stored.hasValue() ? Optional.of(stored.getValue()) : Optional.empty());
+  }
 
   static CatalogProto.ChangeRun run(List<Change> changes) {
     return CatalogProto.ChangeRun.newBuilder()

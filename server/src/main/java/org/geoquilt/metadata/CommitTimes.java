@@ -73,7 +73,7 @@ public final class CommitTimes {
   }
 
   /** Returns the first time for which {@link #versionAt} finds this version or a later one. */
-public Instant firstTimeFrom(long version, Snapshot latest) {
+  public Instant firstTimeFrom(long version, Snapshot latest) {
     return Stream.concat(
             Stream.of(THINNED, EXACT)
                 .flatMap(

@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Namespace;
@@ -16,6 +17,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.session.ddl.TableRestore;
 import org.geoquilt.session.dml.DmlStatements;
@@ -24,6 +26,7 @@ import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.system.AuditView;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -94,6 +97,22 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
       case "system.forget_history/0" -> history.forgetHistory();
       case "system.restore_table/2", "system.restore_table/3" ->
           new TableRestore(context, new DmlStatements(context, checkpoint), notices).run(call);
+      case "system.restore_audit/nines" -> {
+        transaction.requireUnused("system.restore_audit", inBlock);
+        List<AuditEvent> events =
+            new ArrayList<>(
+                Lists.transform(Lists.partition(arguments, AuditView.COLUMNS), AuditView::parse));
+        // Records that did not arise here must not pass unnoticed.
+        events.addFirst(
+            transaction
+                .access()
+                .event(
+                    AuditEvent.Kind.RIGHTS,
+                    "system.restore_audit",
+                    "",
+                    events.size() + " records"));
+        services.catalog().audit().restore(events);
+      }
       case "system.restore_labels/fives" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
@@ -136,6 +155,9 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
     int count = call.arguments().size();
     boolean pairs = call.procedure().equals("system.append") && count > 0 && count % 2 == 0;
     boolean fives = call.procedure().equals("system.restore_labels") && count % 5 == 0;
+    if (call.procedure().equals("system.restore_audit") && count % AuditView.COLUMNS == 0) {
+      return call.procedure() + "/nines";
+    }
     return call.procedure() + "/" + (pairs ? "pairs" : fives ? "fives" : count);
   }
 

@@ -14,6 +14,11 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
@@ -33,33 +38,89 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
 
   /** The directory must be new or empty. If this throws, it has no manifest. */
   public Manifest run() throws IOException, SQLException, InterruptedException {
+    return run(true);
+  }
+
+  /** The same, with or without the named snapshots. */
+  public Manifest run(boolean withSnapshots)
+      throws IOException, SQLException, InterruptedException {
     readers.liftStatementTimeout();
     Connection connection = readers.first();
     long snapshot =
         Long.parseLong(TextResults.values(connection, "TABLE system.snapshot").getFirst());
     String taken = Instant.now().toString();
+    requireThisRelease();
+    readers.readAsOf("");
     List<Manifest.Definition> definitions = definitions();
     List<SavedLabel> labels = SavedLabel.readAll(connection, snapshot);
+    List<List<String>> audit = SavedAudit.read(connection);
     makeDirectory();
-    List<Manifest.Rows> tables = new ArrayList<>();
-    for (Manifest.Definition definition : definitions) {
-      if (definition.kind().equals("table")) {
-        tables.addAll(save(definition.name(), tables.size() + 1));
-      }
-    }
-
-    Manifest manifest = new Manifest(snapshot, taken, definitions, tables, labels);
+    AtomicInteger nextFile = new AtomicInteger(1);
+    List<Manifest.Rows> tables = saveAll(definitions, List.of(), nextFile);
+    Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables, nextFile) : Map.of();
+    Manifest manifest =
+        new Manifest(snapshot, taken, definitions, tables, labels, audit, snapshots);
     manifest.writeTo(directory);
     return manifest;
+  }
+
+  /** A table that has not changed since a snapshot shares the files of the present. */
+  private Map<String, Manifest> saveSnapshots(List<Manifest.Rows> present, AtomicInteger nextFile)
+      throws IOException, SQLException, InterruptedException {
+    Map<String, Manifest> snapshots = new TreeMap<>();
+    Set<List<String>> unchanged =
+        Set.copyOf(
+            TextResults.rows(
+                readers.first(), "SELECT name, unnest(unchanged_tables) FROM system.snapshots"));
+    for (List<String> named :
+        TextResults.rows(
+            readers.first(), "SELECT name, version, created_at FROM system.snapshots")) {
+      String name = named.getFirst();
+      readers.readAsOf(name);
+      List<Manifest.Definition> definitions = definitions();
+      List<Manifest.Rows> shared =
+          present.stream().filter(file -> unchanged.contains(List.of(name, file.table()))).toList();
+      snapshots.put(
+          name,
+          new Manifest(
+              Long.parseLong(named.get(1)),
+              named.get(2),
+              definitions,
+              saveAll(definitions, shared, nextFile),
+              List.of()));
+    }
+    return snapshots;
+  }
+
+  /** Returns the files of all tables. Those that have been saved already are not read again. */
+  private List<Manifest.Rows> saveAll(
+      List<Manifest.Definition> definitions, List<Manifest.Rows> saved, AtomicInteger nextFile)
+      throws IOException, SQLException, InterruptedException {
+    List<Manifest.Rows> files = new ArrayList<>(saved);
+    Set<String> done = saved.stream().map(Manifest.Rows::table).collect(Collectors.toSet());
+    for (Manifest.Definition definition : definitions) {
+      if (definition.kind().equals("table") && !done.contains(definition.name())) {
+        List<Manifest.Rows> written = save(definition.name(), nextFile.get());
+        nextFile.addAndGet(written.size());
+        files.addAll(written);
+      }
+    }
+    return files;
+  }
+
+  private void requireThisRelease() throws SQLException {
+    if (TextResults.values(
+            readers.first(), "SELECT name FROM pg_settings WHERE name = 'geoquilt.as_of'")
+        .isEmpty()) {
+      throw new IllegalStateException(
+          "the cluster runs an earlier release; back it up with that release's command");
+    }
   }
 
   private List<Manifest.Definition> definitions() throws SQLException {
     List<List<String>> rows =
         TextResults.rows(readers.first(), "SELECT * FROM system.definitions ORDER BY \"position\"");
-    if (rows.stream().anyMatch(row -> row.size() < 5)) {
-      throw new IllegalStateException(
-          "the cluster runs an earlier release; back it up with that release's command");
-    }
+
     List<Manifest.Definition> definitions =
         rows.stream()
             .map(row -> new Manifest.Definition(row.get(1), row.get(2), row.get(3), row.get(4)))

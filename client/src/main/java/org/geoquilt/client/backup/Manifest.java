@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -27,24 +28,30 @@ import org.geoquilt.data.format.Quoting;
  * <pre>
  * File       := {"format": 3, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
- *                "tables": [Rows*], "labels": [text*], "loads": [Load*]}
+ *                "tables": [Rows*], "labels": [text*], "loads": [Load*],
+ *                "audit": [[text*]*], "snapshots": [Named*]}
+ * Named      := {"name": text, "backup": Backup}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
  * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
  * Load       := {"label": text, "rows": text, "user": text, "digest": text, "tables": text}
  * </pre>
  *
- * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads.
+ * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
  * @param labels of the loads that the snapshot shows
+ * @param audit the rows of {@code system.audit}, with an empty text for NULL
+ * @param namedSnapshots the tables of each named snapshot. They may share files with the others
  */
 public record Manifest(
     long snapshot,
     String taken,
     List<Definition> definitions,
     List<Rows> tables,
-    List<SavedLabel> labels) {
+    List<SavedLabel> labels,
+    List<List<String>> audit,
+    Map<String, Manifest> namedSnapshots) {
   static final String FILE = "manifest.json";
   private static final int FORMAT = 3;
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -80,6 +87,21 @@ public record Manifest(
    *     that are not generated
    */
   public record Rows(String table, String file, long count, String sha256, boolean numbered) {}
+
+  /** A manifest without an audit and named snapshots. */
+  public Manifest(
+      long snapshot,
+      String taken,
+      List<Definition> definitions,
+      List<Rows> tables,
+      List<SavedLabel> labels) {
+    this(snapshot, taken, definitions, tables, labels, List.of(), Map.of());
+  }
+
+  /** This manifest, and then those of its named snapshots. */
+  public List<Manifest> withSnapshots() {
+    return Stream.concat(Stream.of(this), namedSnapshots.values().stream()).toList();
+  }
 
   public long rows() {
     return tables.stream().mapToLong(Rows::count).sum();
@@ -118,6 +140,10 @@ public record Manifest(
     labels.stream().map(SavedLabel::label).forEach(backup.putArray("labels")::add);
     ArrayNode loads = backup.putArray("loads");
     labels.forEach(each -> each.writeTo(loads.addObject()));
+    backup.set("audit", JSON.valueToTree(audit));
+    ArrayNode snapshots = backup.putArray("snapshots");
+    namedSnapshots.forEach(
+        (name, each) -> snapshots.addObject().put("name", name).set("backup", each.toJson()));
     return backup;
   }
 
@@ -142,7 +168,11 @@ public record Manifest(
                     each.path("count").asLong(),
                     text(each, "sha256"),
                     each.path("numbered").asBoolean())),
-        list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of));
+        list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of),
+        list(backup.path("audit"), row -> list(row, JsonNode::asText)),
+        Streams.stream(backup.path("snapshots"))
+            .collect(
+                Collectors.toMap(each -> text(each, "name"), each -> of(each.path("backup")))));
   }
 
   private static String text(JsonNode object, String key) {
@@ -156,7 +186,11 @@ public record Manifest(
   /** The manifest in a directory, once every file that it names has passed its checksum. */
   public static Manifest verified(Path directory) throws IOException {
     Manifest manifest = read(directory.resolve(FILE));
-    for (Rows rows : manifest.tables) {
+    for (Rows rows :
+        manifest.withSnapshots().stream()
+            .flatMap(each -> each.tables.stream())
+            .distinct()
+            .toList()) {
       Path file = directory.resolve(rows.file);
       if (rows.file.contains("/")
           || !Files.isRegularFile(file)

@@ -24,12 +24,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.client.load.BulkLoad;
-import org.geoquilt.data.format.ListedName;
-import org.geoquilt.data.format.Quoting;
 
 /**
  * Makes a backup's tables and load labels, in one transaction, in a cluster that has none of their
- * names. Users cannot share that transaction, so those that are missing are made first.
+ * names. Users cannot share that transaction, so those that are missing are made first, and so is
+ * the audit.
  *
  * <p>A manifest is not trusted: the gateway runs nothing from it but the definition that it claims
  * to be.
@@ -44,7 +43,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   private static final String OWN_SETTINGS =
       "SET default_transaction_read_only = off; SET statement_timeout = 0;"
           + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = '';"
-          + " SET search_path = public";
+          + " SET geoquilt.as_of = ''; SET search_path = public";
 
   /** The kinds of definitions that need all the users to exist. */
   private static final Set<String> RIGHTS = Set.of("membership", "schema rights", "rights");
@@ -62,15 +61,28 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   /** Reads the whole backup as {@link #run} would, and fails where that would find it damaged. */
   public static Manifest check(Path directory) throws IOException {
-    Manifest manifest = verified(directory);
-    for (RowFiles table : filesOf(manifest, directory)) {
+    Manifest manifest = consistent(Manifest.verified(directory), directory);
+    for (RowFiles table :
+        manifest.withSnapshots().stream()
+            .flatMap(each -> filesOf(each, directory).stream())
+            .distinct()
+            .toList()) {
       table.survey();
     }
     return manifest;
   }
 
   public Manifest run() throws IOException, SQLException {
-    Manifest manifest = verified(directory);
+    return run(RestoreSelection.EVERYTHING);
+  }
+
+  /** Returns the manifest of what was restored. */
+  public Manifest run(RestoreSelection selection) throws IOException, SQLException {
+    Manifest backup = Manifest.verified(directory);
+    try (Statement settings = connection.createStatement()) {
+      settings.execute(OWN_SETTINGS);
+    }
+    Manifest manifest = consistent(selection.from(backup, present("kind = 'sequence'")), directory);
     Set<String> staging = stagingTables(manifest);
     List<Manifest.Definition> relations =
         manifest.definitions().stream()
@@ -80,14 +92,15 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
                         && !RIGHTS.contains(each.kind())
                         && !staging.contains(each.name()))
             .toList();
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(OWN_SETTINGS);
-    }
+
     connection.setAutoCommit(false);
     // A trial, so that a name that is taken changes nothing at all.
     defineRelations(relations);
     connection.rollback();
 
+    connection.setAutoCommit(true);
+    SavedAudit.restore(connection, manifest.audit());
+    connection.setAutoCommit(false);
     List<Manifest.Definition> passedOver =
         defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
 
@@ -101,7 +114,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             .filter(each -> !staging.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
-    said.addAll(defineRights(manifest, relations));
+    said.addAll(defineRights(manifest, relations, !selection.tables().isEmpty()));
     SavedLabel.restoreAll(connection, manifest.labels());
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
@@ -154,7 +167,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
    * Returns remarks. The rights share the transaction of the rows, so no row is ever without its
    * policies. Only the relations that this restore has made get any.
    */
-  private List<String> defineRights(Manifest manifest, List<Manifest.Definition> relations)
+  private List<String> defineRights(
+      Manifest manifest, List<Manifest.Definition> relations, boolean isPartial)
       throws SQLException {
     Set<String> made =
         relations.stream()
@@ -165,16 +179,16 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             .map(Manifest.Definition::name)
             .collect(Collectors.toCollection(HashSet::new));
     made.retainAll(present("kind IN ('table', 'view', 'broken view', 'sequence', 'function')"));
-    return define(
+    List<Manifest.Definition> rights =
         Stream.concat(
                 ofKind(manifest, "schema rights").stream(),
                 ofKind(manifest, "rights").stream().filter(each -> made.contains(each.name())))
-            .toList());
+            .toList();
+    return isPartial ? new PartialRights(connection).define(rights) : define(rights);
   }
 
   /** Rows, counters, indexes and comments must not go to a table that the cluster has already. */
-  private static Manifest verified(Path directory) throws IOException {
-    Manifest manifest = Manifest.verified(directory);
+  private static Manifest consistent(Manifest manifest, Path directory) throws IOException {
     List<String> changed = new ArrayList<>(namesOf(manifest, "counter"));
     changed.addAll(namesOf(manifest, "index"));
     Set<String> relations = new HashSet<>(namesOf(manifest, "table"));
@@ -293,8 +307,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   /** For the rows of a materialised view, of whose columns only the names are known. */
   private static Manifest.Definition asTableOfTexts(Manifest.Definition view) {
-    ListedName listed = ListedName.parse(view.name());
-    String name = listed.schema() == null ? Quoting.name(listed.name()) : listed.sql();
+    String name = RestoreSelection.dumped(view.name());
     String columns = view.sql().substring(view.sql().indexOf(name + " (") + name.length() + 2);
     return new Manifest.Definition(
         view.kind(),

@@ -1,7 +1,10 @@
 package org.geoquilt.data.format;
 
+import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A relation's name in one text, as backups, procedures and the console give it. The name of a
@@ -19,6 +22,25 @@ public record ListedName(String schema, String name) {
     return parts.matches()
         ? new ListedName(parts.group(1).replace("\"\"", "\""), parts.group(2).replace("\"\"", "\""))
         : new ListedName(null, text);
+  }
+
+  /**
+   * Returns what a person may mean by a text: the listed name, or else {@code schema.name} without
+   * quotes, as typed or in lower case.
+   */
+  public static List<ListedName> readingsOf(String typed) {
+    return Stream.of(typed, typed.toLowerCase(Locale.ROOT))
+        .flatMap(
+            text -> {
+              int dot = text.indexOf('.');
+              return Stream.of(
+                  parse(text),
+                  new ListedName(
+                      dot < 0 ? null : text.substring(0, dot).replace("\"", ""),
+                      text.substring(dot + 1).replace("\"", "")));
+            })
+        .distinct()
+        .toList();
   }
 
   public String text() {

@@ -16,10 +16,15 @@ public record TableStatistics(long rows, List<ColumnStatistics> columns) {
     columns = List.copyOf(columns);
   }
 
-  /** Of both sets of rows, without the columns that were added between them; or of the larger, if they have sketched other columns. */
-public TableStatistics merge(TableStatistics other) {
- int shared = Math.min(columns.size(), other.columns.size());
- if (rows == 0 || other.rows == 0 || !positions().subList(0, shared).equals(other.positions().subList(0, shared))) {
+  /**
+   * Of both sets of rows, without the columns that were added between them; or of the larger, if
+   * they have sketched other columns.
+   */
+  public TableStatistics merge(TableStatistics other) {
+    int shared = Math.min(columns.size(), other.columns.size());
+    if (rows == 0
+        || other.rows == 0
+        || !positions().subList(0, shared).equals(other.positions().subList(0, shared))) {
       return rows >= other.rows ? this : other;
     }
     return new TableStatistics(

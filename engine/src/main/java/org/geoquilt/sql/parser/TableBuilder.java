@@ -114,8 +114,12 @@ public final class TableBuilder implements TableDefinitionEditor {
     stated.add(rule);
   }
 
-  /** Whether the rows must be written again, to change or to check them. The values of new columns are not looked at. */
-public boolean rewrites() { return rewrites || Column.tiledAmong(columns) != Column.tiledAmong(original.columns());
+  /**
+   * Whether the rows must be written again, to change or to check them. The values of new columns
+   * are not looked at.
+   */
+  public boolean rewrites() {
+    return rewrites || Column.tiledAmong(columns) != Column.tiledAmong(original.columns());
   }
 
   /** Whether stored values may change, and so change again if the statement is repeated. */
@@ -129,9 +133,11 @@ public boolean rewrites() { return rewrites || Column.tiledAmong(columns) != Col
   }
 
   /** Returns the SQL for the value that the rows get in a new column, unless that is NULL. */
-public Optional<String> valueOfAdded(int position) { return Optional.ofNullable(sources.get(position)); }
+  public Optional<String> valueOfAdded(int position) {
+    return Optional.ofNullable(sources.get(position));
+  }
 
-/** Whether a subcommand has added the column. */
+  /** Whether a subcommand has added the column. */
   public boolean adds(String column) {
     return added.contains(column);
   }
@@ -333,7 +339,8 @@ public Optional<String> valueOfAdded(int position) { return Optional.ofNullable(
 
   @Override
   public void generate(String column, String value) {
-    state(new TableRule.Generated(column, value)); rewrites = true;
+    state(new TableRule.Generated(column, value));
+    rewrites = true;
   }
 
   @Override

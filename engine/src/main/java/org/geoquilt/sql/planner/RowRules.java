@@ -97,13 +97,17 @@ public final class RowRules {
   }
 
   /** Returns the value of a default as a vector of one row, unless each row may get another. */
-public static Optional<Vector> constantDefault(String sql, Column column, NameEnvironment session) {
-  Expr value = Expressions.assign(QueryPlanner.expression(sql, List.of(), new RuleEnvironment(session, false)), column);
-  return Expressions.isVolatile(value) || SequenceCalls.occurIn(value) ? Optional.empty()
-      : Optional.of(ExpressionCompiler.compile(value).evaluate(new Batch(1, List.of())));
-}
+  public static Optional<Vector> constantDefault(
+      String sql, Column column, NameEnvironment session) {
+    Expr value =
+        Expressions.assign(
+            QueryPlanner.expression(sql, List.of(), new RuleEnvironment(session, false)), column);
+    return Expressions.isVolatile(value) || SequenceCalls.occurIn(value)
+        ? Optional.empty()
+        : Optional.of(ExpressionCompiler.compile(value).evaluate(new Batch(1, List.of())));
+  }
 
-/** Generated columns are computed side by side, so one would find no value in another. */
+  /** Generated columns are computed side by side, so one would find no value in another. */
   private Expr generationExpression(String sql, NameEnvironment environment) {
     Expr formula =
         QueryPlanner.expression(sql, table.columns(), new RuleEnvironment(environment, true));

@@ -19,10 +19,17 @@ final class PackedBlobs implements Blobs {
   }
 
   /** Returns the string of the only row, for so many rows. */
-PackedBlobs repeated(int rows) {
- return new PackedBlobs(blocks, isBlank() ? BlobPacking.blank(rows) : new BlobPacking(packing.offset(), 1, true, packing.starts(), new NumberPacking(0, 0, 0)), rows); }
+  PackedBlobs repeated(int rows) {
+    return new PackedBlobs(
+        blocks,
+        isBlank()
+            ? BlobPacking.blank(rows)
+            : new BlobPacking(
+                packing.offset(), 1, true, packing.starts(), new NumberPacking(0, 0, 0)),
+        rows);
+  }
 
-@Override
+  @Override
   public boolean isBlank() {
     return starts.greatest() == 0;
   }

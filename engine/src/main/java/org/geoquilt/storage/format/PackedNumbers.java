@@ -72,9 +72,11 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
   }
 
   /** Returns the first number, for so many rows. */
-PackedNumbers repeated(int rows) { return new PackedNumbers(blocks, new NumberPacking(offset, get(0), get(0)), rows); }
+  PackedNumbers repeated(int rows) {
+    return new PackedNumbers(blocks, new NumberPacking(offset, get(0), get(0)), rows);
+  }
 
-@Override
+  @Override
   public long least() {
     return least;
   }

@@ -1,7 +1,5 @@
 package org.geoquilt.storage.format;
 
-import com.google.common.collect.Lists;
-import org.geoquilt.data.type.Type;
 import static com.google.common.base.Preconditions.checkState;
 import static org.geoquilt.storage.format.Blocks.FLOAT;
 import static org.geoquilt.storage.format.Blocks.LONG;
@@ -17,6 +15,7 @@ import static org.geoquilt.storage.format.SegmentFields.SHAPE;
 import static org.geoquilt.storage.format.SegmentFields.SRID;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
@@ -51,7 +51,8 @@ public final class SegmentFile implements Segment {
           .toArray(SpatialForm[]::new);
 
   private final Blocks blocks;
-  private final SegmentDescriptor descriptor; private final SegmentSchema schema;
+  private final SegmentDescriptor descriptor;
+  private final SegmentSchema schema;
   private final PackedNumbers[] numbers;
   private final PackedBlobs[] blobs;
   private final PackedNumbers runKeys;
@@ -71,28 +72,41 @@ public final class SegmentFile implements Segment {
     this(new Blocks(source, name));
   }
 
-  public SegmentFile(Blocks blocks) { this(blocks, List.of()); }
+  public SegmentFile(Blocks blocks) {
+    this(blocks, List.of());
+  }
 
-/** Reads the segment as if it had more columns, each with one value: that of a segment with one row and one column. */
-public SegmentFile(Blocks blocks, List<SegmentFile> constants) {
- this.blocks = blocks;
- descriptor = SegmentDescriptor.of(blocks);
- int rows = descriptor.rows();
- List<Type> types = new ArrayList<>(descriptor.schema().types());
- List<PackedNumbers> allNumbers = new ArrayList<>(Lists.transform(descriptor.numbers(), packing -> new PackedNumbers(blocks, packing, rows)));
- List<PackedBlobs> allBlobs = new ArrayList<>(Lists.transform(descriptor.blobs(), packing -> new PackedBlobs(blocks, packing, rows)));
- for (SegmentFile constant : constants) {
-   // The column of versions stays the last.
-   int column = types.size() - (descriptor.schema().layer().isPresent() ? 1 : 0);
-   types.add(column, constant.schema.types().getFirst());
-   allNumbers.add(SegmentFields.nulls(column), constant.numbers[SegmentFields.nulls(0)].repeated(rows));
-   allNumbers.add(SegmentFields.values(column), constant.numbers[SegmentFields.values(0)].repeated(rows));
-   allBlobs.add(SegmentFields.objects(column), constant.blobs[SegmentFields.objects(0)].repeated(rows));
- }
- schema = new SegmentSchema(types, descriptor.schema().tiled(), descriptor.schema().layer());
- numbers = allNumbers.toArray(PackedNumbers[]::new);
- blobs = allBlobs.toArray(PackedBlobs[]::new);
- runKeys = new PackedNumbers(blocks, descriptor.runKeys(), descriptor.runs());
+  /**
+   * Reads the segment as if it had more columns, each with one value: that of a segment with one
+   * row and one column.
+   */
+  public SegmentFile(Blocks blocks, List<SegmentFile> constants) {
+    this.blocks = blocks;
+    descriptor = SegmentDescriptor.of(blocks);
+    int rows = descriptor.rows();
+    List<Type> types = new ArrayList<>(descriptor.schema().types());
+    List<PackedNumbers> allNumbers =
+        new ArrayList<>(
+            Lists.transform(
+                descriptor.numbers(), packing -> new PackedNumbers(blocks, packing, rows)));
+    List<PackedBlobs> allBlobs =
+        new ArrayList<>(
+            Lists.transform(descriptor.blobs(), packing -> new PackedBlobs(blocks, packing, rows)));
+    for (SegmentFile constant : constants) {
+      // The column of versions stays the last.
+      int column = types.size() - (descriptor.schema().layer().isPresent() ? 1 : 0);
+      types.add(column, constant.schema.types().getFirst());
+      allNumbers.add(
+          SegmentFields.nulls(column), constant.numbers[SegmentFields.nulls(0)].repeated(rows));
+      allNumbers.add(
+          SegmentFields.values(column), constant.numbers[SegmentFields.values(0)].repeated(rows));
+      allBlobs.add(
+          SegmentFields.objects(column), constant.blobs[SegmentFields.objects(0)].repeated(rows));
+    }
+    schema = new SegmentSchema(types, descriptor.schema().tiled(), descriptor.schema().layer());
+    numbers = allNumbers.toArray(PackedNumbers[]::new);
+    blobs = allBlobs.toArray(PackedBlobs[]::new);
+    runKeys = new PackedNumbers(blocks, descriptor.runKeys(), descriptor.runs());
     onlyPoints = new SegmentFields(List.of(numbers), List.of(blobs)).onlyPoints();
     if (onlyPoints) {
       numbers[MAX_X] = numbers[MIN_X];

@@ -1,12 +1,12 @@
 package org.geoquilt.storage.layer;
 
-import org.geoquilt.storage.AddedColumn;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartRef;
 
 /**
@@ -33,7 +33,8 @@ public record ChangeLog(
     long version,
     KeyRanges footprint,
     List<Change> changes,
-    List<PartRef> pending, List<AddedColumn> addedColumns) {
+    List<PartRef> pending,
+    List<AddedColumn> addedColumns) {
   private static final int MOST_FOOTPRINT_RANGES = 32;
 
   /** An abridged log names at most so many committed parts. */
@@ -43,14 +44,47 @@ public record ChangeLog(
     checkArgument(
         floor <= base && base <= version, "%s, %s and %s are out of order", floor, base, version);
     changes = List.copyOf(changes);
-    pending = List.copyOf(pending); addedColumns = List.copyOf(addedColumns); }
+    pending = List.copyOf(pending);
+    addedColumns = List.copyOf(addedColumns);
+  }
 
-/** The log of a table to which no column has been added. */
-public ChangeLog(long storage, int timeline, long floor, long base, KeyRanges baseFootprint, long version, KeyRanges footprint, List<Change> changes, List<PartRef> pending) {
- this(storage, timeline, floor, base, baseFootprint, version, footprint, changes, pending, List.of()); }
+  /** The log of a table to which no column has been added. */
+  public ChangeLog(
+      long storage,
+      int timeline,
+      long floor,
+      long base,
+      KeyRanges baseFootprint,
+      long version,
+      KeyRanges footprint,
+      List<Change> changes,
+      List<PartRef> pending) {
+    this(
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        version,
+        footprint,
+        changes,
+        pending,
+        List.of());
+  }
 
-public ChangeLog withAddedColumns(List<AddedColumn> others) {
- return new ChangeLog(storage, timeline, floor, base, baseFootprint, version, footprint, changes, pending, others); }
+  public ChangeLog withAddedColumns(List<AddedColumn> others) {
+    return new ChangeLog(
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        version,
+        footprint,
+        changes,
+        pending,
+        others);
+  }
 
   /** The log of a storage to which nothing has been committed. */
   public static ChangeLog empty(long storage) {
@@ -64,12 +98,30 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
 
   public ChangeLog withPending(List<PartRef> parts) {
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, version, footprint, changes, parts, addedColumns);
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        version,
+        footprint,
+        changes,
+        parts,
+        addedColumns);
   }
 
   public ChangeLog inTimeline(int other) {
     return new ChangeLog(
-        storage, other, floor, base, baseFootprint, version, footprint, changes, pending, addedColumns);
+        storage,
+        other,
+        floor,
+        base,
+        baseFootprint,
+        version,
+        footprint,
+        changes,
+        pending,
+        addedColumns);
   }
 
   /** The same log, with a footprint that does not tell where its rows lie. */
@@ -85,7 +137,8 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
             version,
             KeyRanges.ALL,
             changes,
-            pending, addedColumns);
+            pending,
+            addedColumns);
   }
 
   /** The same log, as if it had no rows outside these keys. */
@@ -99,12 +152,22 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
         version,
         footprint.intersection(keys),
         changes,
-        pending, addedColumns);
+        pending,
+        addedColumns);
   }
 
   private ChangeLog listing(List<Change> some) {
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, version, footprint, some, pending, addedColumns);
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        version,
+        footprint,
+        some,
+        pending,
+        addedColumns);
   }
 
   /** Whether it names no row and no tombstone. */
@@ -128,7 +191,8 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
             Stream.concat(begun.parts().stream(), parts.stream()).toList(),
             Stream.concat(begun.attached().stream(), attached.stream()).toList()));
     KeyRanges wider = footprint.union(all.getLast().footprint()).coarsen(MOST_FOOTPRINT_RANGES);
-    return new ChangeLog(storage, timeline, floor, base, baseFootprint, at, wider, all, pending, addedColumns);
+    return new ChangeLog(
+        storage, timeline, floor, base, baseFootprint, at, wider, all, pending, addedColumns);
   }
 
   /** Names only what the changes after this version did. The log must not be abridged. */
@@ -145,7 +209,8 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
         version,
         around(unlisted, later),
         later,
-        pending, addedColumns);
+        pending,
+        addedColumns);
   }
 
   /** The log as it was at an earlier version of the catalog, but no earlier than its base. */
@@ -153,7 +218,16 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
     List<Change> kept = changes.subList(0, changes.size() - changesAfter(earlier).size());
     long last = kept.isEmpty() ? base : kept.getLast().version();
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, last, footprint, kept, List.of(), addedColumns);
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        last,
+        footprint,
+        kept,
+        List.of(),
+        addedColumns);
   }
 
   /** The log as it was at any version from its floor on, even one before its base. */
@@ -170,7 +244,8 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
             last,
             baseFootprint,
             List.of(),
-            List.of(), addedColumns);
+            List.of(),
+            addedColumns);
   }
 
   /** Names the same rows, without listing the changes up to this version. */
@@ -186,7 +261,8 @@ public ChangeLog withAddedColumns(List<AddedColumn> others) {
         version,
         footprint,
         changesAfter(through),
-        pending, addedColumns);
+        pending,
+        addedColumns);
   }
 
   private static KeyRanges around(KeyRanges keys, List<Change> changes) {

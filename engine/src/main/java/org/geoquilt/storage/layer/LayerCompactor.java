@@ -361,7 +361,7 @@ public final class LayerCompactor {
         table.synced.stream()
             .filter(
                 layer ->
-                    layer.from() >= Math.max(log.floor(), busyThrough)
+                    layer.from() >= Math.max(log.floor(), busyThrough) && layer.through() <= log.version()
                         && layer.held(files::coverage).equals(layer))
             .toList();
     boolean purges =
@@ -390,9 +390,7 @@ public final class LayerCompactor {
   }
 
   private Layer rewritten(ChangeLog log, Layer layer, boolean inMemory, Runnable pause) {
-    return layer.storedAs(
-        files.rewrite(
-            Rewrite.of(log, layer, 0), inMemory, pause));
+    return layer.storedAs(files.rewrite(Rewrite.of(log, layer, 0), inMemory, pause));
   }
 
   /** Adds a layer that was copied from a peer. */

@@ -1,11 +1,10 @@
 package org.geoquilt.storage.layer;
 
-import org.geoquilt.storage.write.AddedColumns;
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,6 +22,7 @@ import org.geoquilt.storage.format.NumberPacking;
 import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.write.AddedColumns;
 import org.geoquilt.storage.write.SegmentMerger;
 
 /**
@@ -83,10 +83,15 @@ public final class LayerMerger {
   }
 
   /** Whether some of the rows have columns that others lack, and that the rewrite does not know. */
-public boolean hasUnknownColumns() {
- return inputsOf(false, Rewrite.Output.ARCHIVED_ROWS).stream().mapToInt(input -> AddedColumns.widthOf(input.file)).distinct().count() > 1; }
+  public boolean hasUnknownColumns() {
+    return inputsOf(false, Rewrite.Output.ARCHIVED_ROWS).stream()
+            .mapToInt(input -> AddedColumns.widthOf(input.file))
+            .distinct()
+            .count()
+        > 1;
+  }
 
-/** The segments that the segment of rows is made from. */
+  /** The segments that the segment of rows is made from. */
   public List<Segment> sourcesOfRows() {
     return inputsOf(false, Rewrite.Output.ROWS).stream().<Segment>map(Input::file).toList();
   }
@@ -94,8 +99,13 @@ public boolean hasUnknownColumns() {
   /** Writes one of the segments. It calls {@code pause} every few thousand rows. */
   public void write(Rewrite.Output output, long part, OutputStream out, Runnable pause)
       throws IOException {
-    // Only for an older snapshot do the inputs differ. The narrowest has all that the snapshot reads.
-SegmentSchema stored = inputsOf(output.hasTombstones(), output).stream().map(input -> input.file.schema().ofTable()).min(Comparator.comparingInt(schema -> schema.types().size())).orElseThrow();
+    // Only for an older snapshot do the inputs differ. The narrowest has all that the snapshot
+    // reads.
+    SegmentSchema stored =
+        inputsOf(output.hasTombstones(), output).stream()
+            .map(input -> input.file.schema().ofTable())
+            .min(Comparator.comparingInt(schema -> schema.types().size()))
+            .orElseThrow();
     List<Type> types = new ArrayList<>(stored.types());
     types.add(Type.BIGINT);
     SegmentMerger merger =

@@ -123,9 +123,7 @@ public final class LayerStore {
   /** What this worker can give to one that has this gap. */
   public Optional<Rewrite> filling(ChangeLog log, LayerMap.Gap gap) {
     return learn(log)
-        ? set.map(log, true)
-            .filling(gap)
-            .map(layer -> Rewrite.of(log, layer, 0))
+        ? set.map(log, true).filling(gap).map(layer -> Rewrite.of(log, layer, 0))
         : Optional.empty();
   }
 

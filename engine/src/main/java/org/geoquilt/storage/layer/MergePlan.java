@@ -29,8 +29,7 @@ record MergePlan(Rewrite rewrite, List<Piece> kept) {
 
   /** Joins the layer's pieces as they are. */
   static MergePlan unchanged(ChangeLog log, Layer layer) {
-    return new MergePlan(
-        Rewrite.of(log, layer.storedAs(List.of()), 0), layer.pieces());
+    return new MergePlan(Rewrite.of(log, layer.storedAs(List.of()), 0), layer.pieces());
   }
 
   /** Rewrites the layer's ordinary pieces, and archives or drops their deleted rows. */
@@ -76,7 +75,9 @@ record MergePlan(Rewrite rewrite, List<Piece> kept) {
                     piece ->
                         piece.isArchived() ? rewritten.contains(piece.deletedBy()) : withRows));
     return new MergePlan(
-        Rewrite.of(log, new Layer(layer.keys(), after, isRewritten.get(true)),
+        Rewrite.of(
+            log,
+            new Layer(layer.keys(), after, isRewritten.get(true)),
             withRows ? horizon.pinned() : 0),
         isRewritten.get(false));
   }

@@ -1,7 +1,7 @@
 package org.geoquilt.storage.layer;
 
-import org.geoquilt.storage.AddedColumn;
 import java.util.List;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartRef;
 
 /**
@@ -13,7 +13,8 @@ import org.geoquilt.storage.PartRef;
  *     header needs them, and are otherwise dropped
  * @param addedColumns those of a log that has all the layer's changes. The new segments get them
  */
-public record Rewrite(long storage, Layer layer, boolean isFirst, long horizon, List<AddedColumn> addedColumns) {
+public record Rewrite(
+    long storage, Layer layer, boolean isFirst, long horizon, List<AddedColumn> addedColumns) {
   /** The version of a row's tombstone, or of a tombstone's row, that is not in the layer. */
   public static final long ABSENT = Long.MAX_VALUE;
 
@@ -42,8 +43,14 @@ public record Rewrite(long storage, Layer layer, boolean isFirst, long horizon, 
                 Math.min(Math.max(horizon, layer.header().oldest()), layer.through()), Math::max);
   }
 
-  /** The rewrite of some of a log's changes. With a horizon of 0, the layer keeps the one that it has. */
-static Rewrite of(ChangeLog log, Layer layer, long horizon) { return new Rewrite(log.storage(), layer, layer.from() <= log.floor(), horizon, log.addedColumns()); }
+  /**
+   * The rewrite of some of a log's changes. With a horizon of 0, the layer keeps the one that it
+   * has.
+   */
+  static Rewrite of(ChangeLog log, Layer layer, long horizon) {
+    return new Rewrite(
+        log.storage(), layer, layer.from() <= log.floor(), horizon, log.addedColumns());
+  }
 
   /** Whether an output takes the row, or the tombstone of the row, that has these two versions. */
   public boolean takes(Output output, long added, long deleted) {

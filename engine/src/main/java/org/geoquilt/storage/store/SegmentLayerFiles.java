@@ -147,7 +147,10 @@ final class SegmentLayerFiles implements LayerFiles {
                       new SqlException(
                           SqlState.UNAVAILABLE, "a segment went before it was merged"));
       // A merge in memory goes by the changes alone, so it does not know the added columns.
-if (inMemory && merger.hasUnknownColumns()) { throw new SqlException(SqlState.UNAVAILABLE, "a column was added, and no checkpoint has told of it yet"); } else if (!inMemory) {
+      if (inMemory && merger.hasUnknownColumns()) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE, "a column was added, and no checkpoint has told of it yet");
+      } else if (!inMemory) {
         requireRoom(rewrite.layer());
       }
       for (Rewrite.Output output : merger.outputs()) {

@@ -61,7 +61,8 @@ public final class SegmentRefs implements AutoCloseable {
                 uses.stream()
                     .map(
                         use ->
-                            new LayerMerger.Input(use.piece(), use.segment(0, rewrite.addedColumns()), use.keys()))
+                            new LayerMerger.Input(
+                                use.piece(), use.segment(0, rewrite.addedColumns()), use.keys()))
                     .toList())
         .map(inputs -> new LayerMerger(rewrite, inputs, store.cluster(), store.spools().scratch()));
   }

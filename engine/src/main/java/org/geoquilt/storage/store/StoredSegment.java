@@ -1,14 +1,11 @@
 package org.geoquilt.storage.store;
 
-import org.geoquilt.storage.AddedColumn;
-import org.geoquilt.storage.write.AddedColumns;
-import java.util.HashMap;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,12 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.buffer.PooledFile;
 import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.Piece;
+import org.geoquilt.storage.write.AddedColumns;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +43,7 @@ final class StoredSegment {
 
   private record Alias(int number, List<AddedColumn> lacked) {}
 
-private record Stamp(Object file, long size, Object changed) {
+  private record Stamp(Object file, long size, Object changed) {
     static Stamp of(Path path) throws IOException {
       Map<String, Object> now = Files.readAttributes(path, "unix:fileKey,size,ctime");
       return new Stamp(now.get("fileKey"), (Long) now.get("size"), now.get("ctime"));
@@ -67,7 +66,8 @@ private record Stamp(Object file, long size, Object changed) {
   private final WatchedDisk disk;
   private final Path path;
   private volatile Stamp stamp;
-  private volatile boolean unwanted; private SegmentFile widened;
+  private volatile boolean unwanted;
+  private SegmentFile widened;
 
   // Threads race on these, which at worst costs or saves a few stats.
   private volatile long burstStart = System.nanoTime();
@@ -102,14 +102,25 @@ private record Stamp(Object file, long size, Object changed) {
     return file == null;
   }
 
-  /** Returns the segment with all these columns of its table. Each number gives another object with the same rows. */
-synchronized SegmentFile alias(int number, List<AddedColumn> added) {
- List<AddedColumn> lacked = AddedColumns.lackedBy(segment, added);
- SegmentFile alias = number == 0 && lacked.isEmpty() ? segment : aliases.computeIfAbsent(new Alias(number, lacked), _ -> AddedColumns.widen(segment, lacked));
- widened = number == 0 && !lacked.isEmpty() ? alias : widened; return alias; }
+  /**
+   * Returns the segment with all these columns of its table. Each number gives another object with
+   * the same rows.
+   */
+  synchronized SegmentFile alias(int number, List<AddedColumn> added) {
+    List<AddedColumn> lacked = AddedColumns.lackedBy(segment, added);
+    SegmentFile alias =
+        number == 0 && lacked.isEmpty()
+            ? segment
+            : aliases.computeIfAbsent(
+                new Alias(number, lacked), _ -> AddedColumns.widen(segment, lacked));
+    widened = number == 0 && !lacked.isEmpty() ? alias : widened;
+    return alias;
+  }
 
-/** Returns the object that queries read, under which the segment's indexes are cached. */
-synchronized SegmentFile asRead() { return widened == null ? segment : widened; }
+  /** Returns the object that queries read, under which the segment's indexes are cached. */
+  synchronized SegmentFile asRead() {
+    return widened == null ? segment : widened;
+  }
 
   /** The rows whose versions the piece does not take. The set is not to be changed. */
   BitSet rowsOutside(Piece piece) {

@@ -1,6 +1,5 @@
 package org.geoquilt.storage.store;
 
-import org.geoquilt.storage.AddedColumn;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.TableSegments;
@@ -27,16 +27,24 @@ final class TableViews {
   record Held(TableSegments view, List<StoredSegment> segments) {}
 
   /** All that tells the rows of one log from those of another. */
-  private record Key(long storage, int timeline, long floor, long version, List<PartRef> pending, List<AddedColumn> added) {}
+  private record Key(
+      long storage,
+      int timeline,
+      long floor,
+      long version,
+      List<PartRef> pending,
+      List<AddedColumn> added) {}
 
   private record Cached(long generation, Held held) {}
 
   /** A segment, the keys for which it speaks, and the versions that are taken of it. */
   record Use(Piece piece, StoredSegment stored, KeyRanges keys) {
     /** See {@link StoredSegment#alias}. Tombstones have no columns. */
-SegmentFile segment(int alias, List<AddedColumn> added) { return stored.alias(alias, piece.part().tombstones() ? List.of() : added); }
+    SegmentFile segment(int alias, List<AddedColumn> added) {
+      return stored.alias(alias, piece.part().tombstones() ? List.of() : added);
+    }
 
-/** Whether a shape that reaches the keys of both can be in both. */
+    /** Whether a shape that reaches the keys of both can be in both. */
     private boolean mayShareRowsWith(Use other) {
       long part = piece.part().id();
       long otherPart = other.piece.part().id();
@@ -62,7 +70,14 @@ SegmentFile segment(int alias, List<AddedColumn> added) { return stored.alias(al
 
   /** The caller gets a reference to each of the segments. */
   Held retain(ChangeLog log) {
-    Key key = new Key(log.storage(), log.timeline(), log.floor(), log.version(), log.pending(), log.addedColumns());
+    Key key =
+        new Key(
+            log.storage(),
+            log.timeline(),
+            log.floor(),
+            log.version(),
+            log.pending(),
+            log.addedColumns());
     while (true) {
       long generation = store.generation();
       Cached cached = views.get(key);
@@ -83,7 +98,11 @@ SegmentFile segment(int alias, List<AddedColumn> added) { return stored.alias(al
     LayerMap.Cover cover = store.layers().snapshot(log);
     try (SegmentRefs refs = store.newRefs()) {
       return refs.uses(cover.pieces())
-          .map(uses -> new Held(view(cover.held(), uses, log.addedColumns()), uses.stream().map(Use::stored).toList()));
+          .map(
+              uses ->
+                  new Held(
+                      view(cover.held(), uses, log.addedColumns()),
+                      uses.stream().map(Use::stored).toList()));
     }
   }
 

@@ -1,25 +1,29 @@
 package org.geoquilt.storage.write;
 
-import org.geoquilt.storage.AddedColumn;
-import org.geoquilt.data.vector.Batch;
+import static com.google.common.base.Preconditions.checkState;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.List;
-import java.lang.foreign.MemorySegment;
-import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.geometry.Presence;
-import org.geoquilt.storage.format.SegmentFile;
-import org.geoquilt.storage.SegmentSchema;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
-import static com.google.common.base.Preconditions.checkState;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.storage.AddedColumn;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.format.SegmentFile;
+
 /** Gives a segment the columns that were added to its table after it was written. */
 public final class AddedColumns {
   private AddedColumns() {}
 
   /** Returns those of a table's added columns that one of its segments of rows lacks. */
   public static List<AddedColumn> lackedBy(SegmentFile segment, List<AddedColumn> added) {
-    return added.isEmpty() ? added : added.stream().filter(column -> column.position() >= widthOf(segment)).toList();
+    return added.isEmpty()
+        ? added
+        : added.stream().filter(column -> column.position() >= widthOf(segment)).toList();
   }
 
   /** Returns the number of the table's columns that the segment has. */
@@ -29,7 +33,9 @@ public final class AddedColumns {
 
   /** Returns a new object for the segment's file, which also reads these columns. */
   public static SegmentFile widen(SegmentFile segment, List<AddedColumn> lacked) {
-    checkState(lacked.isEmpty() || lacked.getFirst().position() == widthOf(segment), "a segment lacks a column that was not added");
+    checkState(
+        lacked.isEmpty() || lacked.getFirst().position() == widthOf(segment),
+        "a segment lacks a column that was not added");
     return new SegmentFile(segment.blocks(), lacked.stream().map(AddedColumns::asSegment).toList());
   }
 

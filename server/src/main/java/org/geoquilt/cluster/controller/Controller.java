@@ -117,7 +117,8 @@ public final class Controller implements AutoCloseable {
     Repairer repairer =
         new Repairer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
-    HistoryExpiry history = new HistoryExpiry(catalog, settings.history(), InstantSource.system(), System::nanoTime);
+    HistoryExpiry history =
+        new HistoryExpiry(catalog, settings.history(), InstantSource.system(), System::nanoTime);
     PollInterval expiring = new PollInterval(System::nanoTime);
     controller.repeat(
         "log trimmer",
@@ -198,7 +199,8 @@ public final class Controller implements AutoCloseable {
     LOG.info("{} is the controller", name);
     try (Lease term = lease) {
       // No load is prepared before history has begun.
-      new HistoryExpiry(catalog, settings.history(), InstantSource.system(), System::nanoTime).step(false);
+      new HistoryExpiry(catalog, settings.history(), InstantSource.system(), System::nanoTime)
+          .step(false);
       fanOut.forgetSilence();
       detector.poll();
       leading = true;

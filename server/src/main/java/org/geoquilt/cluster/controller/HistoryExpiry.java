@@ -1,10 +1,10 @@
 package org.geoquilt.cluster.controller;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.function.LongSupplier;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.Catalog;
@@ -26,15 +26,21 @@ final class HistoryExpiry {
   /** A history of no more versions than this is given up at once, and not by halves. */
   private static final int FEW_VERSIONS = 64;
 
-  /** History expires at most so many times as fast as time passes, so a wrong clock cannot wipe it out. */
-private static final int CATCH_UP_RATE = 4;
+  /**
+   * History expires at most so many times as fast as time passes, so a wrong clock cannot wipe it
+   * out.
+   */
+  private static final int CATCH_UP_RATE = 4;
 
-private final Catalog catalog;
+  private final Catalog catalog;
   private final Duration retention;
   private final InstantSource clock;
-  private final LongSupplier nanos; private long nextExpiry;
+  private final LongSupplier nanos;
+  private long nextExpiry;
 
-  HistoryExpiry(Catalog catalog, Duration retention, InstantSource clock, LongSupplier nanos) { this.nanos = nanos; nextExpiry = nanos.getAsLong();
+  HistoryExpiry(Catalog catalog, Duration retention, InstantSource clock, LongSupplier nanos) {
+    this.nanos = nanos;
+    nextExpiry = nanos.getAsLong();
     this.catalog = catalog;
     this.retention = retention;
     this.clock = clock;
@@ -75,11 +81,20 @@ private final Catalog catalog;
   }
 
   private long oldestByAge(Snapshot latest) {
-    if (nanos.getAsLong() - nextExpiry < 0 || retention.isZero() || !hasChanges(latest)) { return 0; }
-Duration pause = Comparators.max(Duration.ofSeconds(2), retention.dividedBy(STEPS));
-nextExpiry = nanos.getAsLong() + pause.toNanos();
-Instant limit = catalog.times().firstTimeFrom(latest.history().oldest() + 1, latest).plus(Comparators.max(pause, Duration.ofMinutes(1)).multipliedBy(CATCH_UP_RATE));
-return catalog.times().versionAt(Comparators.min(clock.instant().minus(retention), limit), latest).orElse(0L);
+    if (nanos.getAsLong() - nextExpiry < 0 || retention.isZero() || !hasChanges(latest)) {
+      return 0;
+    }
+    Duration pause = Comparators.max(Duration.ofSeconds(2), retention.dividedBy(STEPS));
+    nextExpiry = nanos.getAsLong() + pause.toNanos();
+    Instant limit =
+        catalog
+            .times()
+            .firstTimeFrom(latest.history().oldest() + 1, latest)
+            .plus(Comparators.max(pause, Duration.ofMinutes(1)).multipliedBy(CATCH_UP_RATE));
+    return catalog
+        .times()
+        .versionAt(Comparators.min(clock.instant().minus(retention), limit), latest)
+        .orElse(0L);
   }
 
   /** Whether expiry could free anything. If not, it would only make an idle cluster commit. */

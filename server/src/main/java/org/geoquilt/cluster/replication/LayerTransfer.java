@@ -54,7 +54,8 @@ final class LayerTransfer {
       Consumer<SegmentProtocol.LayerChunk> call,
       Runnable pause)
       throws IOException {
-    List<Rewrite.Output> outputs = merger.outputs().stream().filter(share.parts()::containsKey).toList();
+    List<Rewrite.Output> outputs =
+        merger.outputs().stream().filter(share.parts()::containsKey).toList();
     Layer layer =
         rewrite
             .layer()
@@ -76,7 +77,8 @@ final class LayerTransfer {
   }
 
   /** What the taker asks for. One that does not keep history leaves out the archived outputs. */
-  static SegmentProtocol.LayerShare request(SegmentStore store, ChangeLog log, LayerMap.Gap gap, Rewrite.Output... outputs) {
+  static SegmentProtocol.LayerShare request(
+      SegmentStore store, ChangeLog log, LayerMap.Gap gap, Rewrite.Output... outputs) {
     return new SegmentProtocol.LayerShare(
         log,
         gap,

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.storage.layer.Rewrite;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Layer;
 import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.Rewrite;
 import org.geoquilt.storage.layer.Rim;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -28,7 +28,12 @@ public record RimFetch(SegmentStore store, PeerRoutes peers) {
   /** Returns nothing if the peer fails, lacks all the keys, or has more bytes there. */
   public Optional<Rim> copy(String peer, ChangeLog log, KeyRanges keys, long mostBytes) {
     var request =
-        LayerTransfer.request(store, log, new LayerMap.Gap(keys, log.floor(), log.version()), Rewrite.Output.ROWS, Rewrite.Output.TOMBSTONES);
+        LayerTransfer.request(
+            store,
+            log,
+            new LayerMap.Gap(keys, log.floor(), log.version()),
+            Rewrite.Output.ROWS,
+            Rewrite.Output.TOMBSTONES);
     try (var call = peers.open(peer, SegmentProtocol.EXPORT_LAYER, request)) {
       return Optional.ofNullable(call.next())
           .flatMap(SegmentProtocol.LayerChunk::layer)

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.storage.layer.Rewrite;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import org.geoquilt.rpc.RpcException;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.Rewrite;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

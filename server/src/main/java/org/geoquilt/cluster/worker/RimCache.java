@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.storage.AddedColumn;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.format.SegmentFile;

@@ -1,16 +1,16 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.storage.AddedColumn;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.storage.AddedColumn;
 
 /**
  * A metadata-only move, like attaching a partition: gives all the rows of one table to another, and
@@ -83,17 +83,23 @@ record TableAppend(Table source, Table target) {
     return snapshot
         .withoutTable(from.id())
         .withTable(
-            to.withCommitted(to.committed().attaching(snapshot.version() + 1, from.committed())).withAddedColumns(addedColumns(from, to))
+            to.withCommitted(to.committed().attaching(snapshot.version() + 1, from.committed()))
+                .withAddedColumns(addedColumns(from, to))
                 .withStatistics(to.statistics().merge(from.statistics())));
   }
 
-/** The target must know the values of the columns that the source's segments lack, too. */
-private static List<AddedColumn> addedColumns(Table from, Table to) {
-  List<AddedColumn> all = Stream.concat(from.log().addedColumns().stream(), to.log().addedColumns().stream()).distinct()
-      .sorted(Comparator.comparingInt(AddedColumn::position)).toList();
-  if (all.stream().mapToInt(AddedColumn::position).distinct().count() < all.size()) {
-    throw SqlException.unsupported("appending a table to which a column was added with another default than the target's", "Use INSERT ... SELECT.");
+  /** The target must know the values of the columns that the source's segments lack, too. */
+  private static List<AddedColumn> addedColumns(Table from, Table to) {
+    List<AddedColumn> all =
+        Stream.concat(from.log().addedColumns().stream(), to.log().addedColumns().stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(AddedColumn::position))
+            .toList();
+    if (all.stream().mapToInt(AddedColumn::position).distinct().count() < all.size()) {
+      throw SqlException.unsupported(
+          "appending a table to which a column was added with another default than the target's",
+          "Use INSERT ... SELECT.");
+    }
+    return all;
   }
-  return all;
-}
 }

@@ -1,19 +1,20 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.storage.AddedColumn;
 import java.util.ArrayList;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.operator.write.ConstraintChecker;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.geoquilt.plan.RowConstraints;
-import org.geoquilt.sql.planner.RowRules;
-import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.sql.parser.TableBuilder;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.write.ConstraintChecker;
+import org.geoquilt.plan.RowConstraints;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.parser.TableBuilder;
+import org.geoquilt.sql.planner.RowRules;
+import org.geoquilt.storage.AddedColumn;
+
 /** Adds columns to a table without copying its rows, if all of them get the same value. */
 final class ColumnAddition {
   /** Every task carries the values, so a longer one is written into the rows instead. */
@@ -21,8 +22,11 @@ final class ColumnAddition {
 
   private ColumnAddition() {}
 
-  /** Returns the altered table with the values of its new columns, or nothing if it must be copied. */
-  static Optional<Table> inPlace(Table table, Table altered, TableBuilder builder, StatementContext context) {
+  /**
+   * Returns the altered table with the values of its new columns, or nothing if it must be copied.
+   */
+  static Optional<Table> inPlace(
+      Table table, Table altered, TableBuilder builder, StatementContext context) {
     if (altered.columns().size() == table.columns().size()) {
       return Optional.of(altered);
     }
@@ -33,8 +37,11 @@ final class ColumnAddition {
     List<AddedColumn> added = new ArrayList<>(table.log().addedColumns());
     for (int position = table.columns().size(); position < altered.columns().size(); position++) {
       Column column = altered.columns().get(position);
-      Optional<Vector> value = builder.valueOfAdded(position).map(sql -> RowRules.constantDefault(sql, column, context))
-          .orElseGet(() -> Optional.of(Vector.constant(column.type(), null, 1)));
+      Optional<Vector> value =
+          builder
+              .valueOfAdded(position)
+              .map(sql -> RowRules.constantDefault(sql, column, context))
+              .orElseGet(() -> Optional.of(Vector.constant(column.type(), null, 1)));
       if (value.isEmpty()) {
         return Optional.empty();
       }
@@ -48,7 +55,10 @@ final class ColumnAddition {
 
   /** Returns the value, or fails as a load of it would. */
   private static Object checked(Vector value, Column column, Table table) {
-    ConstraintChecker checker = new ConstraintChecker(new RowConstraints(table.name(), List.of(column), Map.of(), List.of()));
-    checker.requireStorable(new Batch(1, List.of(value)), 0); return value.get(0);
+    ConstraintChecker checker =
+        new ConstraintChecker(
+            new RowConstraints(table.name(), List.of(column), Map.of(), List.of()));
+    checker.requireStorable(new Batch(1, List.of(value)), 0);
+    return value.get(0);
   }
 }

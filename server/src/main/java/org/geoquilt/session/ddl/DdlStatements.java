@@ -424,7 +424,10 @@ public final class DdlStatements {
         alter.answer().columns(), BatchSource.of(List.of(row)), false, _ -> alter.tag());
   }
 
-  /** Segments never change, so dropped columns or new types mean a copy that takes the table's place. */
+  /**
+   * Segments never change, so dropped columns or new types mean a copy that takes the table's
+   * place.
+   */
   private void redefine(Load load, Table table, TableBuilder builder) {
     Table stated =
         TimeLiterals.ofRules(
@@ -439,8 +442,11 @@ public final class DdlStatements {
       }
     }
     Table holder = table;
-    Optional<Table> inPlace = builder.rewrites() || numbersAnew(table, altered) ? Optional.empty() : ColumnAddition.inPlace(table, altered, builder, context);
-if (inPlace.isEmpty()) {
+    Optional<Table> inPlace =
+        builder.rewrites() || numbersAnew(table, altered)
+            ? Optional.empty()
+            : ColumnAddition.inPlace(table, altered, builder, context);
+    if (inPlace.isEmpty()) {
       Namespace namespace = context.snapshot().namespace();
       String copyName = namespace.freeName(table.schema(), table.name() + " (altered)");
       holder =

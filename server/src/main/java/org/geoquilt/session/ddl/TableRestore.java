@@ -2,12 +2,14 @@ package org.geoquilt.session.ddl;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Namespace;
@@ -22,6 +24,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -50,6 +53,7 @@ import org.geoquilt.sql.tree.TableName;
  */
 public final class TableRestore {
   private static final String COMMAND = "system.restore_table";
+  private static final int MAX_NAME_BYTES = 63;
 
   private final StatementContext context;
   private final DmlStatements writes;
@@ -66,8 +70,16 @@ public final class TableRestore {
   /** The arguments are the table, the point in history, and perhaps a name for a copy. */
   public void run(Statement.Call call) {
     List<String> arguments = call.arguments();
-    TableName name = TableName.ofListed(arguments.get(0));
     PastSnapshot past = context.timeTravel().read(arguments.get(1));
+    TableName name =
+        typed(
+            arguments.get(0),
+            each ->
+                context
+                    .namesIn(past.definitions())
+                    .find(each)
+                    .or(() -> context.names().find(each))
+                    .isPresent());
     Table source = find(name, past);
     context.rights().require(authority -> authority.checkOwns(context.rights().current(source)));
     context.rights().requireOnAllRows(Privilege.SELECT, source);
@@ -76,7 +88,10 @@ public final class TableRestore {
             call,
             () -> {
               if (arguments.size() == 3) {
-                create(past, source, identityOfCopy(source, TableName.ofListed(arguments.get(2))));
+                create(
+                    past,
+                    source,
+                    identityOfCopy(source, typed(arguments.get(2), TableName::isQualified)));
               } else if (context.names().find(name).isPresent()) {
                 overwrite(past, source, context.writable(name));
               } else {
@@ -85,6 +100,15 @@ public final class TableRestore {
               context.transaction().checkKeys();
               return new StatementResult.Done("CALL");
             });
+  }
+
+  /** Returns the first reading of a name that fits, or else the first of all. */
+  private static TableName typed(String text, Predicate<TableName> fits) {
+    return ListedName.readingsOf(text).stream()
+        .map(each -> new TableName(each.schema(), each.name()))
+        .filter(fits)
+        .findFirst()
+        .orElse(TableName.ofListed(text));
   }
 
   /** Returns the table that had the name then or, if none did, the one that has it today. */
@@ -114,6 +138,12 @@ public final class TableRestore {
 
   /** A copy has none of the policies, so under row security only its owner sees its rows. */
   private RelationIdentity identityOfCopy(Table source, TableName name) {
+    if (name.name().isEmpty()
+        || name.name().getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a table's name must have 1 to " + MAX_NAME_BYTES + " bytes");
+    }
     RelationIdentity identity =
         context.newIdentity(context.creationSchema(name, false), name.name());
     return identity.withProtection(

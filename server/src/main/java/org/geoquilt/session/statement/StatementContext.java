@@ -392,7 +392,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(
-                  this::allTables,
+                  () -> past().map(PastSnapshot::definitionsForDump).orElseGet(this::allTables),
                   services.catalog().sequences(),
                   this::visibleAccounts,
                   this::mayWork)

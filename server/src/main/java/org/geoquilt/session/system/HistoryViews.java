@@ -2,12 +2,17 @@ package org.geoquilt.session.system;
 
 import static org.geoquilt.session.system.SystemView.row;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.History;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.CommitTimes;
+import org.geoquilt.sql.tree.TableName;
 
 /** The tables {@code system.history} and {@code system.snapshots}, which say what can be read. */
 public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
@@ -21,7 +26,7 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
         new SystemView(
             "system",
             "snapshots",
-            "name text, version int8, created_at timestamptz",
+            "name text, version int8, created_at timestamptz, unchanged_tables _text",
             this::snapshots));
   }
 
@@ -38,7 +43,39 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
   }
 
   private Stream<Object[]> snapshots() {
-    return latest.get().history().snapshots().stream()
-        .map(named -> row(named.name(), named.version(), AuditView.micros(named.createdAt())));
+    Snapshot present = latest.get();
+    return present.history().snapshots().stream()
+        .map(
+            named ->
+                row(
+                    named.name(),
+                    named.version(),
+                    AuditView.micros(named.createdAt()),
+                    unchangedTables(new PastSnapshot(present, named.version()))));
+  }
+
+  /**
+   * Returns the tables that have the same name, columns and rows today. A backup reads those only
+   * once.
+   */
+  private static List<String> unchangedTables(PastSnapshot past) {
+    Namespace today = past.present().namespace();
+    List<String> names = new ArrayList<>();
+    for (Table table : past.definitions().tables()) {
+      TableName name = SchemaDump.dumpedName(table, past.definitions().namespace());
+      if (PastSnapshot.isPast(table.id())
+          && table.storesRows()
+          && !past.hasChanged(table)
+          && today
+              .table(table.oid())
+              .filter(
+                  now ->
+                      now.columns().equals(table.columns())
+                          && SchemaDump.dumpedName(now, today).equals(name))
+              .isPresent()) {
+        names.add(name.listed());
+      }
+    }
+    return names;
   }
 }

@@ -1,0 +1,125 @@
+package org.geoquilt.client.backup;
+
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.geoquilt.data.format.ListedName;
+import org.geoquilt.data.format.Quoting;
+
+/**
+ * What a restore takes from a backup.
+ *
+ * @param snapshot the named snapshot to take in place of the present
+ * @param tables the tables and views to take, as typed; all if there are none
+ */
+public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
+  public static final RestoreSelection EVERYTHING =
+      new RestoreSelection(Optional.empty(), List.of());
+
+  private static final Set<String> RELATIONS = Set.of("table", "view", "broken view");
+
+  /**
+   * Returns a manifest of just that. A sequence that the cluster has is left out, unless a chosen
+   * table owns it.
+   */
+  Manifest from(Manifest backup, Set<String> existingSequences) {
+    Manifest whole = snapshot.isEmpty() ? backup : backup.namedSnapshots().get(snapshot.get());
+    if (whole == null) {
+      throw new IllegalArgumentException(
+          "the backup has no snapshot \"%s\"; it has %s"
+              .formatted(snapshot.get(), new TreeSet<>(backup.namedSnapshots().keySet())));
+    } else if (tables.isEmpty()) {
+      return whole;
+    }
+    Set<String> chosen =
+        tables.stream().map(typed -> find(typed, whole)).collect(Collectors.toSet());
+    Set<String> relations = Sets.union(chosen, sequencesOf(chosen, whole, existingSequences));
+    Set<String> schemas =
+        relations.stream()
+            .map(name -> ListedName.parse(name).schemaOrPublic())
+            .collect(Collectors.toSet());
+    Predicate<Manifest.Definition> isNeeded =
+        each ->
+            switch (each.kind()) {
+              case "schema" -> schemas.contains(each.name());
+              case "sequence" ->
+                  relations.contains(each.name())
+                      && (!isOwnership(each) || isOwnedByAny(each, chosen));
+              case "table", "view", "broken view", "comment", "index", "counter", "rights" ->
+                  relations.contains(each.name());
+              default -> false;
+            };
+    return new Manifest(
+        whole.snapshot(),
+        whole.taken(),
+        whole.definitions().stream().filter(isNeeded).toList(),
+        whole.tables().stream().filter(file -> chosen.contains(file.table())).toList(),
+        List.of());
+  }
+
+  /**
+   * Returns the name under which the backup lists a relation. A schema may be typed without quotes.
+   */
+  private static String find(String typed, Manifest backup) {
+    List<String> names =
+        backup.definitions().stream()
+            .filter(each -> RELATIONS.contains(each.kind()))
+            .map(Manifest.Definition::name)
+            .toList();
+    return ListedName.readingsOf(typed).stream()
+        .map(ListedName::text)
+        .filter(names::contains)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the backup has no table or view " + typed));
+  }
+
+  /**
+   * A dump writes a sequence's name in one way: in a literal of a default, or in the clause of an
+   * identity.
+   */
+  private static Set<String> sequencesOf(
+      Set<String> tables, Manifest backup, Set<String> existing) {
+    String definitions =
+        backup.definitions().stream()
+            .filter(each -> each.kind().equals("table") && tables.contains(each.name()))
+            .map(Manifest.Definition::sql)
+            .collect(Collectors.joining(" "));
+    return backup.definitions().stream()
+        .filter(each -> each.kind().equals("sequence"))
+        .filter(
+            each ->
+                isOwnedByAny(each, tables)
+                    || definitions.contains("(SEQUENCE NAME " + dumped(each.name()) + ")")
+                    || (!existing.contains(each.name())
+                        && definitions.contains(Quoting.literal(dumped(each.name())))))
+        .map(Manifest.Definition::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isOwnership(Manifest.Definition ofSequence) {
+    return ofSequence.sql().startsWith("ALTER SEQUENCE");
+  }
+
+  private static boolean isOwnedByAny(Manifest.Definition ofSequence, Set<String> tables) {
+    return isOwnership(ofSequence)
+        && tables.stream()
+            .anyMatch(
+                table ->
+                    Pattern.compile(
+                            Pattern.quote(" OWNED BY " + dumped(table) + ".") + "(\"[^\"]*+\")++$")
+                        .matcher(ofSequence.sql())
+                        .find());
+  }
+
+  /** Returns a listed name as a dump writes it in SQL. */
+  static String dumped(String listed) {
+    ListedName name = ListedName.parse(listed);
+    return name.schema() == null ? Quoting.name(name.name()) : name.sql();
+  }
+}
