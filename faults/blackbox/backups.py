@@ -8,7 +8,7 @@ import shutil
 
 from .clients import Clients
 from .commands import geoquilt, output
-from .policies import look_as_ranger
+from .policies import look_as_ranger, read_records
 from .queries import QUERIES, TABLE_NAMES
 from .rights import Warden
 from .wire import Login
@@ -48,6 +48,8 @@ class Archive:
         spare.atlas = self.clients.atlas
         outcomes = [spare.query(gateway, *QUERIES, *list(spare.atlas)[:10])]
         outcomes += [*spare.audit(gateway), look_as_ranger(spare, gateway)]
+        if outcomes[-1]["result"]:
+            outcomes.append(read_records(spare, gateway))
         draw = random.Random(len(users))
         Warden(spare, draw).probe_all(users[-USERS_TRIED:] + draw.choices(users, k=USERS_TRIED))
         spare.insist(spare.administer(gateway, f"DROP USER IF EXISTS {', '.join(users)}"))

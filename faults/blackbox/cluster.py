@@ -34,6 +34,7 @@ class Cluster:
         self.large = large
         self.launcher = launcher
         self.block_disks = {}
+        self.history = ""  # GEOQUILT_HISTORY for the nodes that start from now on.
         self.private = private
         self.port = port
         self.hosts = {}
@@ -210,6 +211,7 @@ class Cluster:
         return {
             **os.environ,
             **({"_JAVA_OPTIONS": f"-Dgeoquilt.buffers={SMALL_POOL_MIB}"} if self._is_cramped(node) else {}),
+            "GEOQUILT_HISTORY": self.history,
             "LD_PRELOAD": libraries[0],
             "FAKETIME_TIMESTAMP_FILE": str(self.directory / "clocks" / node),
             "FAKETIME_CACHE_DURATION": "1",

@@ -47,6 +47,7 @@ def counts(verdict):
         "transfers": outcomes("transfer"),
         "transactions around a duplicate key": outcomes("registration"),
         "draws from a sequence": outcomes("draw"),
+        "reads of the past": outcomes("recollection"),
         "shares": outcomes("share"),
         "reservations": outcomes("reservation"),
         "entries without a label": outcomes("entry"),

@@ -240,9 +240,29 @@ class Episodes(Sickness, ForeignDisks, Labels, Upgrade):
         # A former replica that has not cleaned up yet may still have the rows.
         if self.clients.query(self.clients.gateways[-1], "census")["error"]:
             self._probe_outage(set(replicas))
+        self._drop_all_tables()
+        self._load_anew()  # History still has the lost tables, and must not stand in the way.
+        self._await("the release of all snapshots", self._release_snapshots)
+        for history in ("10s", "0"):
+            self.cluster.history = history
+            for node in COORDINATORS:
+                self.cluster.start(node)
+            self._heal()
+            self._drop_all_tables()
+            self._await(f"the return of all space with GEOQUILT_HISTORY={history}", lambda: not self.cluster.segment_files())
+            self._load_anew()
+
+    def _release_snapshots(self):
+        names = self._ask("SELECT name FROM system.snapshots")
+        for (name,) in names or []:
+            self._ask(f"CALL system.release_snapshot('{name}')")
+        return names == []
+
+    def _drop_all_tables(self):
         tables = self._await("the tables' names", lambda: self._ask(TABLE_NAMES))
         self._insist(f"DROP TABLE IF EXISTS {table} CASCADE" for (table,) in tables)
-        self._await("the return of all space", lambda: not self.cluster.segment_files())
+
+    def _load_anew(self):
         self._insist([*(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES), VIEW])
         load = self.clients.new_load(FIRST_LOAD, replaces="truncate")
         self._await("loading again", lambda: not self.clients.load(self.clients.gateways[-1], load)["error"])

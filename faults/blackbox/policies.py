@@ -7,7 +7,7 @@ So whatever fails, a ranger sees exactly one row, and has the privilege that goe
 import itertools
 import random
 
-from .unlabelled import Event, Events, Recorder, Violations, answered, commit, violation
+from .unlabelled import Event, Events, Recorder, Violations, answered, commit, create_once, violation
 from .wire import UNDECIDED, Connection, Failure
 
 SETUP = [
@@ -15,7 +15,6 @@ SETUP = [
     "CREATE TABLE eyries (id integer, even integer); INSERT INTO eyries VALUES (0); GRANT SELECT (id, even) ON eyries TO rangers;"
     " ALTER TABLE eyries ENABLE ROW LEVEL SECURITY; CREATE POLICY newest ON eyries TO rangers USING (id = 0)",
 ]
-ALREADY_THERE = ("42710", "42P07")
 NOT_THERE = ("22023", "42P01")
 SIGHT = "SELECT id, has_column_privilege('eyries', 'even', 'select') FROM eyries"
 RECORDS = "SELECT substring(detail FROM 'id = (\\d+)') FROM system.audit WHERE action = 'ALTER POLICY' AND object = 'public.eyries'"
@@ -42,7 +41,7 @@ class Gamekeeper:
 
         self.clients.request("policy", self._gateway(), send, number=number)
         look_as_ranger(self.clients, self._gateway())
-        self.clients.request("records", self._gateway(), _read_records)
+        read_records(self.clients, self._gateway())
 
     def _gateway(self) -> str:
         return self.draw.choice(self.clients.gateways)
@@ -63,13 +62,12 @@ def look_as_ranger(clients: Recorder, gateway: str) -> Event:
     return clients.request("sight", gateway, send)
 
 
+def read_records(clients: Recorder, gateway: str) -> Event:
+    return clients.request("records", gateway, _read_records)
+
+
 def _set_up(connection: Connection) -> None:
-    for sql in SETUP:
-        try:
-            connection.run(sql)
-        except Failure as failure:
-            if failure.code not in ALREADY_THERE:
-                raise
+    create_once(connection, SETUP)
 
 
 def _read_records(connection: Connection) -> list[list[int]]:
@@ -85,7 +83,9 @@ def policy_violations(events: Events) -> Violations:
         recorded_before, committed, recorded_after = reading["result"]
         if not set(committed[-LATEST_AUDITED:]) <= set(recorded_after):
             yield violation("a committed change has its audit record", reading)
-        if not set(recorded_before) <= set(committed) or len(set(recorded_after)) < len(recorded_after):
+        # A backup reads the audit after its snapshot, so it may have records of later changes.
+        has_surplus = not set(recorded_before) <= set(committed) and not reading.get("restored")
+        if has_surplus or len(set(recorded_after)) < len(recorded_after):
             yield violation("an audit record is of one committed change", reading)
 
 

@@ -1,16 +1,18 @@
-"""Spoils a sound record in one small way at a time, to show that the verdicts on accounts, savepoints and sequences notice."""
+"""Spoils a sound record in one small way at a time, to show that the verdicts on accounts, savepoints, sequences and history notice."""
 
 import collections
 import copy
 from collections.abc import Callable
 
 from .accounts import account_violations
+from .past import EXPIRED, history_violations
 from .savepoints import savepoint_violations
 from .sequences import STORING, sequence_violations
 from .unlabelled import Event, Events, answered
 from .wire import CONFLICT, UNAVAILABLE
 
-KINDS = ("transfer", "accounts", "registration", "permits", "draw", "tickets", "finished")
+KINDS = ("transfer", "accounts", "registration", "permits", "draw", "tickets", "finished", "season", "naming", "moment", "recollection",
+         "fault")
 
 
 def _last_rows(events: Events, kind: str) -> list[list[int]]:
@@ -88,6 +90,19 @@ def undone_draw_is_stored(events: Events) -> None:
     _last_rows(events, "tickets").extend([value, draw["number"]] for value in draw["given"])
 
 
+def past_row_is_lost(events: Events) -> None:
+    answered(events["recollection"])[0]["result"][0].pop()
+
+
+def hidden_row_shows_in_the_past(events: Events) -> None:
+    read = next(read for read in answered(events["recollection"]) if not read["as_visitor"])
+    read.update(as_visitor=True, result=read["result"][:1])
+
+
+def named_snapshot_expires(events: Events) -> None:
+    next(read for read in events["recollection"] if read["by_name"])["error"] = [EXPIRED, ""]
+
+
 SPOILERS: dict[Callable[[Events], None], str] = {
     update_is_lost: "no update is lost or doubled",
     key_is_doubled: "every snapshot has each key once",
@@ -102,11 +117,14 @@ SPOILERS: dict[Callable[[Events], None], str] = {
     stored_number_is_given_again: "a sequence gives no number twice",
     sequence_goes_back: "a sequence never goes back",
     undone_draw_is_stored: "a statement stores the numbers that it drew, and no others",
+    past_row_is_lost: "the past reads as it did, under today's rights",
+    hidden_row_shows_in_the_past: "the past reads as it did, under today's rights",
+    named_snapshot_expires: "history is kept",
 }
 
 
 def _broken_promises(events: Events) -> set[str]:
-    verdicts = (account_violations, savepoint_violations, sequence_violations)
+    verdicts = (account_violations, savepoint_violations, sequence_violations, history_violations)
     return {found["promise"] for verdict in verdicts for found in verdict(events)}
 
 

@@ -6,7 +6,9 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol
 
 from .ledger import DOUBTFUL
-from .wire import Connection
+from .wire import Connection, Failure
+
+ALREADY_THERE = ("42710", "42P07")
 
 Event = dict[str, Any]
 Events = dict[str, list[Event]]
@@ -20,6 +22,16 @@ class Recorder(Protocol):
     gateways: list[str]
 
     def request(self, kind: str, gateway: str, send: Callable[[Connection], object], **fields: object) -> Event: ...
+
+
+def create_once(connection: Connection, statements: list[str]) -> None:
+    """Passes over what an earlier attempt has created."""
+    for sql in statements:
+        try:
+            connection.run(sql)
+        except Failure as failure:
+            if failure.code not in ALREADY_THERE:
+                raise
 
 
 def read_numbers(clients: Recorder, kind: str, gateway: str, sql: str) -> Event:

@@ -14,6 +14,7 @@ import re
 from .accounts import account_violations
 from .labels import label_violations
 from .ledger import ledger_violations
+from .past import EXPIRED, history_violations
 from .policies import policy_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
@@ -36,6 +37,9 @@ MORE_ERRORS = {
     "registration": [IN_DOUBT],
     "draw": [IN_DOUBT],
     "policy": [IN_DOUBT, CONFLICT],
+    "season": [IN_DOUBT, CONFLICT, EXPIRED],
+    "naming": [IN_DOUBT, EXPIRED],
+    "recollection": [EXPIRED],
     "refresh": [IN_DOUBT, CONFLICT],
     "save": [IN_DOUBT, CONFLICT],
     "probe": [IN_DOUBT, *DENIALS],
@@ -65,7 +69,7 @@ class Verdict:
         self._check_outages()
         self._check_progress()
         self._check_restarts()
-        self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
+        self.violations += [*ledger_violations(self.events), *rights_violations(self.events), *history_violations(self.events)]
         self.violations += [*label_violations(self.events), *sickness_violations(self.events, timed)]
         for violations in (saving_violations, account_violations, savepoint_violations, sequence_violations, policy_violations):
             self.violations += violations(self.events)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import atlas, fieldwork, streams
 from .accounts import Tellers
 from .console import Console
+from .past import Historian
 from .policies import Gamekeeper
 from .queries import EXCHANGED, FORCED, QUERIES
 from .rights import Warden
@@ -47,7 +48,7 @@ class Workload:
             roles += [self._tracker, self._scanner]
         if clients.questions:
             roles += [self._late_writer, self._field_saver] + [self._fieldworker] * fieldwork.ANALYSTS
-        roles += [self._tellers, self._registrar, self._drawers, self._gamekeeper]
+        roles += [self._tellers, self._registrar, self._drawers, self._gamekeeper, self._historian]
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
     def __enter__(self):
@@ -172,6 +173,9 @@ class Workload:
 
     def _gamekeeper(self, draw):
         self._repeat_once_upgraded(draw, Gamekeeper(self.clients, draw).change_and_look)
+
+    def _historian(self, draw):
+        self._repeat_once_upgraded(draw, Historian(self.clients, draw).change_and_look_back)
 
     def _repeat_once_upgraded(self, draw, step):
         self._await_upgrade()

@@ -1,0 +1,121 @@
+"""History under faults, and the verdict on it.
+
+After each change a client reads two tables, together with the version that it sees. Whatever fails later, that version must give the
+same rows again, by its number and under a snapshot's name. A visitor, whose policy hides the odd ids, must see only the even ones.
+"""
+
+import itertools
+import random
+
+from .unlabelled import Event, Events, Recorder, Violations, answered, create_once, violation
+from .wire import UNDECIDED, Connection
+
+EXPIRED = "72000"
+KEPT_SNAPSHOTS = 2
+FAULTS_THAT_COST_HISTORY = ("fill_disk", "cramp_disk", "jump_clock")
+
+ROWS = "SELECT i, {0}, ST_Point(i * 37 % 340 - 170, (i + {0}) * 11 % 160 - 80) FROM generate_series(1, 400) i"
+SETUP = [
+    "CREATE ROLE visitor",
+    f"CREATE TABLE seasons (id integer PRIMARY KEY, turn integer, geom geometry); INSERT INTO seasons {ROWS.format(0)};"
+    " CREATE TABLE drafts AS TABLE seasons; GRANT SELECT ON seasons TO visitor;"
+    " ALTER TABLE seasons ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON seasons USING (id % 2 = 0)",
+]
+CHANGES = [
+    "UPDATE seasons SET turn = {0}, geom = ST_Point(-ST_X(geom), ST_Y(geom)) WHERE id % 3 = {0} % 3",
+    "DELETE FROM seasons WHERE id % 5 = {0} % 5",
+    f"INSERT INTO seasons {ROWS} ON CONFLICT DO NOTHING",
+    f"TRUNCATE seasons; INSERT INTO seasons {ROWS}",
+    f"DROP TABLE drafts; CREATE TABLE drafts (id, turn, geom) AS {ROWS}",
+    "ALTER TABLE drafts ADD note_{0} integer DEFAULT {0}; INSERT INTO drafts (id, note_{0}) VALUES (0, -1)",
+]
+SUMS = "SELECT id % 2, count(*), md5(string_agg(t::text, ';' ORDER BY t::text)) FROM {} t GROUP BY 1 ORDER BY 1"
+
+
+class Historian:
+    def __init__(self, clients: Recorder, draw: random.Random) -> None:
+        self.clients = clients
+        self.draw = draw
+        self.numbers = itertools.count(1)
+        self.is_set_up = False
+        self.versions: list[int] = []
+        self.named: list[int] = []
+
+    def change_and_look_back(self) -> None:
+        if not self.is_set_up:
+            self.is_set_up = not self.clients.request("season", self._gateway(), _set_up)["error"]
+            return
+        restored = self.draw.choice(self.versions) if self.versions and self.draw.random() < 0.15 else None
+        sql = f"CALL system.restore_table('seasons', {restored})" if restored else self.draw.choice(CHANGES).format(next(self.numbers))
+        change = self._run("season", sql)
+        moment = self.clients.request("moment", self._gateway(), _read_present, restored=None if change["error"] else restored)
+        if not moment["error"]:
+            self.versions.append(moment["result"]["version"])
+            if not self.named or self.draw.random() < 0.1:
+                self._name(self.versions[-1])
+        if self.versions:
+            self._look_back(self.draw.choice(self.versions), by_name=False)
+        if self.named:
+            self._look_back(self.draw.choice(self.named), by_name=True)
+
+    def _name(self, version: int) -> None:
+        """The first snapshot stays to the end."""
+        if version not in self.versions[:-1] and not self._run("naming", f"CALL system.create_snapshot('s{version}', {version})")["error"]:
+            self.named.append(version)
+        if len(self.named) > KEPT_SNAPSHOTS:
+            self._run("naming", f"CALL system.release_snapshot('s{self.named.pop(1)}')")
+
+    def _look_back(self, version: int, by_name: bool) -> None:
+        as_visitor = self.draw.random() < 0.3
+
+        def send(connection: Connection) -> object:
+            connection.run(f"SET geoquilt.as_of = '{'s' if by_name else ''}{version}'")
+            if as_visitor:
+                connection.run("SET ROLE visitor")
+            return _read(connection, ["seasons"] if as_visitor else ["seasons", "drafts"])
+
+        self.clients.request("recollection", self._gateway(), send, version=version, by_name=by_name, as_visitor=as_visitor)
+
+    def _run(self, kind: str, sql: str) -> Event:
+        return self.clients.request(kind, self._gateway(), lambda connection: connection.run(sql), sql=sql)
+
+    def _gateway(self) -> str:
+        return self.draw.choice(self.clients.gateways)
+
+
+def _set_up(connection: Connection) -> None:
+    create_once(connection, SETUP)
+
+
+def _read(connection: Connection, tables: list[str]) -> object:
+    return [connection.run(SUMS.format(table)) for table in tables]
+
+
+def _read_present(connection: Connection) -> object:
+    connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    return {"version": int(connection.run("SELECT version FROM system.snapshot")[0][0]), "rows": _read(connection, ["seasons", "drafts"])}
+
+
+def history_violations(events: Events) -> Violations:
+    rows = {moment["result"]["version"]: moment["result"]["rows"] for moment in answered(events["moment"])}
+    for read in answered(events["recollection"]):
+        then = rows[read["version"]]
+        if read["result"] != ([[sums for sums in then[0] if sums[0] == "0"]] if read["as_visitor"] else then):
+            yield violation("the past reads as it did, under today's rights", read, got=read["result"], then=then)
+    for moment in answered(events["moment"]):
+        if moment["restored"] and moment["result"]["rows"][0] != rows[moment["restored"]][0] and not _follows_doubt(moment, events):
+            yield violation("a restored table has the rows that it had", moment)
+    for event in events["recollection"] + events["season"] + events["naming"]:
+        if event["error"] and event["error"][0] == EXPIRED and (event.get("by_name") or not _may_have_expired(event, events)):
+            yield violation("history is kept", event)
+
+
+def _follows_doubt(moment: Event, events: Events) -> bool:
+    """Whether the change before the restore had no answer, and so may have committed after it."""
+    earlier = [change for change in events["season"] if change["end"] < moment["begin"]][-2]
+    return bool(earlier["error"]) and earlier["error"][0] in UNDECIDED
+
+
+def _may_have_expired(read: Event, events: Events) -> bool:
+    """History gives way to a full disk, and a clock that is a day ahead makes it look old."""
+    return any(fault["name"] in FAULTS_THAT_COST_HISTORY and fault["end"] < read["end"] for fault in events["fault"])
