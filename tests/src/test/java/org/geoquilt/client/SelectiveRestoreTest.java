@@ -119,7 +119,9 @@ class SelectiveRestoreTest {
   @Test
   void testMissingRoleCostsAllPoliciesAndShowsNoRow() throws Exception {
     sql.run("CREATE ROLE ann");
-    assertThat(restore(null, "birds.nests")).filteredOn(remark -> remark.contains("CREATE POLICY")).hasSize(2);
+    assertThat(restore(null, "birds.nests"))
+        .filteredOn(remark -> remark.contains("CREATE POLICY"))
+        .hasSize(2);
     assertThat(seenByAnn()).isEmpty();
     assertThat(sql.failure("TABLE still")).isEqualTo("42P01");
     assertThat(sql.run("SELECT 1 FROM pg_roles WHERE rolname = 'bob'")).isEmpty();

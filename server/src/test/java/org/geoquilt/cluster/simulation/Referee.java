@@ -198,7 +198,10 @@ final class Referee {
         require(copies >= 2, "a copy that was counted on has been thrown away");
       }
     }
-    checkReadable(head, tile -> tile.replicas().stream().map(workers::get).toList());
+    Function<Tile, List<SimulatedWorker>> replicas =
+        tile -> tile.replicas().stream().map(workers::get).toList();
+    checkReadable(head, replicas);
+    SimulatedHistory.someKeptVersions(head).forEach(past -> checkReadable(past, replicas));
   }
 
   /** Some disks still have all of a pinned snapshot. */

@@ -15,10 +15,11 @@ import org.geoquilt.cluster.write.SimulatedCommitters;
  * now and then without one worker that stays up but out of reach, or that can fetch nothing.
  *
  * <p>Each seed then runs again with a feed: more writers, whose small loads share epochs, and who
- * now and then send the same load at once.
+ * now and then send the same load at once. Every third seed runs once more with history.
  */
 final class Run {
   private static final int WRITERS = 2;
+  private static final int SEEDS_A_HISTORY = 3;
   private static final int FEED_WRITERS = 4;
   private static final int LOADS_PER_WRITER = 3;
   private static final long LONGEST_OUTAGE = 5000;
@@ -31,6 +32,7 @@ final class Run {
   private Optional<SimulatedCommitters> committers = Optional.empty();
   private Set<Long> lastValues = Set.of(1L);
   private int writing;
+  private Optional<SimulatedHistory> history;
 
   private Run(long seed, boolean feeds) {
     this.feeds = feeds;
@@ -41,13 +43,17 @@ final class Run {
 
   /** Returns how often each kind of thing happened, or throws an error that names the seed. */
   static Map<String, Long> of(long seed) {
-    Map<String, Long> counts = new TreeMap<>(of(seed, false));
-    of(seed, true).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    Map<String, Long> counts = new TreeMap<>(of(seed, false, false));
+    of(seed, true, false).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    if (seed % SEEDS_A_HISTORY == 0) {
+      of(seed, seed % 2 == 0, true).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    }
     return counts;
   }
 
-  private static Map<String, Long> of(long seed, boolean feeds) {
+  private static Map<String, Long> of(long seed, boolean feeds, boolean keepsHistory) {
     Run run = new Run(seed, feeds);
+    run.history = keepsHistory ? Optional.of(new SimulatedHistory(run.world)) : Optional.empty();
     run.time.spawn(run::start);
     Optional<Throwable> failure = run.time.run();
     if (failure.isPresent()) {
@@ -75,6 +81,7 @@ final class Run {
       time.spawn(controller::compact);
       time.spawn(controller::repair);
     }
+    history.ifPresent(kept -> time.spawn(kept::run));
     time.after(0, new Nemesis(world)::strike);
     Client analyst = newClient();
     while (writing > 0) {

@@ -24,6 +24,7 @@ class SimulationTest {
               "checkpoints",
               "merges in memory",
               "logs trimmed",
+              "changes of history",
               "layouts",
               "layouts shared",
               "epochs of several loads",
