@@ -239,7 +239,7 @@ class TransactionsTest {
   @Test
   void anAlterationAndAConcurrentLoadNeverLoseEachOthersWork() throws SQLException {
     ann.run("CREATE TABLE altered (n int); INSERT INTO altered VALUES (1)");
-    ann.run("BEGIN; ALTER TABLE altered ADD COLUMN m int");
+    ann.run("BEGIN; ALTER TABLE altered ALTER n TYPE bigint");
     bob.run("INSERT INTO altered VALUES (2)");
     assertThat(ann.failure("COMMIT")).isEqualTo("40001");
 
@@ -251,6 +251,16 @@ class TransactionsTest {
     ann.run("ALTER TABLE altered ADD COLUMN m int DEFAULT 7");
     assertThat(bob.failure("COMMIT")).isEqualTo("40001");
     assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7", "2|7");
+
+ann.run("BEGIN; ALTER TABLE altered ADD COLUMN k int DEFAULT 8");
+bob.run("INSERT INTO altered VALUES (3)");
+ann.run("COMMIT");
+assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7|8", "2|7|8", "3|7|8");
+
+ann.run("DELETE FROM altered WHERE n > 1");
+ann.run("BEGIN; ALTER TABLE altered ADD COLUMN u int DEFAULT 9 UNIQUE");
+bob.run("INSERT INTO altered VALUES (4)");
+assertThat(ann.failure("COMMIT")).isEqualTo("23505");
   }
 
   @Test
