@@ -252,15 +252,16 @@ class TransactionsTest {
     assertThat(bob.failure("COMMIT")).isEqualTo("40001");
     assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7", "2|7");
 
-ann.run("BEGIN; ALTER TABLE altered ADD COLUMN k int DEFAULT 8");
-bob.run("INSERT INTO altered VALUES (3)");
-ann.run("COMMIT");
-assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7|8", "2|7|8", "3|7|8");
+    ann.run("BEGIN; ALTER TABLE altered ADD COLUMN k int DEFAULT 8");
+    bob.run("INSERT INTO altered VALUES (3)");
+    ann.run("COMMIT");
+    assertThat(bob.run("SELECT * FROM altered ORDER BY 1"))
+        .containsExactly("1|7|8", "2|7|8", "3|7|8");
 
-ann.run("DELETE FROM altered WHERE n > 1");
-ann.run("BEGIN; ALTER TABLE altered ADD COLUMN u int DEFAULT 9 UNIQUE");
-bob.run("INSERT INTO altered VALUES (4)");
-assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+    ann.run("DELETE FROM altered WHERE n > 1");
+    ann.run("BEGIN; ALTER TABLE altered ADD COLUMN u int DEFAULT 9 UNIQUE");
+    bob.run("INSERT INTO altered VALUES (4)");
+    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
   }
 
   @Test

@@ -140,7 +140,8 @@ public record Manifest(
     labels.stream().map(SavedLabel::label).forEach(backup.putArray("labels")::add);
     ArrayNode loads = backup.putArray("loads");
     labels.forEach(each -> each.writeTo(loads.addObject()));
-    backup.set("audit", JSON.valueToTree(audit));
+    ArrayNode records = backup.putArray("audit");
+    audit.forEach(fields -> fields.forEach(records.addArray()::add));
     ArrayNode snapshots = backup.putArray("snapshots");
     namedSnapshots.forEach(
         (name, each) -> snapshots.addObject().put("name", name).set("backup", each.toJson()));

@@ -361,7 +361,8 @@ public final class LayerCompactor {
         table.synced.stream()
             .filter(
                 layer ->
-                    layer.from() >= Math.max(log.floor(), busyThrough) && layer.through() <= log.version()
+                    layer.from() >= Math.max(log.floor(), busyThrough)
+                        && layer.through() <= log.version()
                         && layer.held(files::coverage).equals(layer))
             .toList();
     boolean purges =

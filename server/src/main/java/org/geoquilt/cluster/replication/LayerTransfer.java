@@ -83,8 +83,7 @@ final class LayerTransfer {
         log,
         gap,
         Maps.toMap(
-            List.of(outputs),
-            output -> store.newMergedPart(log.storage(), output.hasTombstones())),
+            List.of(outputs), output -> store.newMergedPart(log.storage(), output.hasTombstones())),
         false);
   }
 

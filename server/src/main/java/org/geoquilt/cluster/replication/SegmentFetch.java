@@ -148,7 +148,8 @@ final class SegmentFetch {
         peers.open(
             peer,
             SegmentProtocol.EXPORT_LAYER,
-            LayerTransfer.request(store, log, gap, Rewrite.Output.values()).throttledIf(throttled))) {
+            LayerTransfer.request(store, log, gap, Rewrite.Output.values())
+                .throttledIf(throttled))) {
       given =
           LayerTransfer.receive(
               store, log, () -> paced(call.next(), SegmentProtocol.LayerChunk::bytes));
