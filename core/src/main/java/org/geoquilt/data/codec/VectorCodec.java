@@ -6,11 +6,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import org.geoquilt.data.vector.ComputedPoints;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.SharedValues;
 import org.geoquilt.data.vector.Vector;
 
@@ -20,7 +22,7 @@ import org.geoquilt.data.vector.Vector;
  *
  * <pre>
  * vector := LONGS integers nulls | DOUBLES doubles nulls | OBJECTS values | DICTIONARY values ids
- *         | REPEATS values ids
+ *         | REPEATS values ids | POINTS doubles doubles srid
  * nulls  := false | true booleans
  * </pre>
  */
@@ -33,13 +35,18 @@ final class VectorCodec {
   /** A dictionary that stands for a flat vector. */
   private static final int REPEATS = 4;
 
+  private static final int POINTS = 5;
+
   private static final int ROWS_SAMPLED = 64;
+
+  /** Points in runs of this length are smaller as a dictionary than as coordinates. */
+  private static final int LONG_RUN = 8;
 
   private VectorCodec() {}
 
   static void write(Vector vector, ByteSink sink) {
     switch (vector) {
-      case LazyVector lazy -> write(lazy.loaded(), sink);
+      case LazyVector lazy -> writeLazy(lazy, sink);
       case DictionaryVector dictionary -> writeDictionary(dictionary, sink);
       case LongVector longs -> {
         sink.writeUnsigned(LONGS);
@@ -59,6 +66,28 @@ final class VectorCodec {
         ValueCodec.writeAll(objects.values(), sink);
       }
     }
+  }
+
+  private static void writeLazy(LazyVector lazy, ByteSink sink) {
+    PointColumn points = lazy.asPoints();
+    if (points == null || hasLongRuns(points)) {
+      write(lazy.loaded(), sink);
+      return;
+    }
+    sink.writeUnsigned(POINTS);
+    ArrayCodec.writeDoubles(points.x(), sink);
+    ArrayCodec.writeDoubles(points.y(), sink);
+    sink.writeSigned(points.srid());
+  }
+
+  private static boolean hasLongRuns(PointColumn points) {
+    double[] x = points.x();
+    double[] y = points.y();
+    int runs = 0;
+    for (int row = 0; row < x.length; row++) {
+      runs += row == 0 || x[row] != x[row - 1] || y[row] != y[row - 1] ? 1 : 0;
+    }
+    return runs <= x.length / LONG_RUN;
   }
 
   /** So it is once a sort or a window has flattened what a join repeated. */
@@ -129,6 +158,12 @@ final class VectorCodec {
               new ObjectVector(ValueCodec.readAll(source)), ArrayCodec.readInts(source));
       case REPEATS ->
           new ObjectVector(ValueCodec.readAll(source)).take(ArrayCodec.readInts(source)).flat();
+      case POINTS ->
+          new ComputedPoints(
+              new PointColumn(
+                  ArrayCodec.readDoubles(source),
+                  ArrayCodec.readDoubles(source),
+                  (int) source.readSigned()));
       default -> throw new IllegalArgumentException("a vector with tag " + tag);
     };
   }

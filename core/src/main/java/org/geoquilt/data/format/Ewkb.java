@@ -56,6 +56,14 @@ public final class Ewkb {
     return new Ewkb(geometry, geometry.getSRID(), false, order).out.array();
   }
 
+  /** The same as {@link #write(Geometry)}, for a point that has no object. */
+  public static byte[] writePoint(double x, double y, int srid) {
+    int size = 1 + Integer.BYTES + (srid == 0 ? 0 : Integer.BYTES) + 2 * Double.BYTES;
+    ByteBuffer out = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+    putHeader(out, GeometryType.POINT.code(), srid);
+    return out.putDouble(x).putDouble(y).array();
+  }
+
   /** The standard form, which has no SRID. */
   public static byte[] writeIso(Geometry geometry, ByteOrder order) {
     return new Ewkb(geometry, 0, true, order).out.array();
@@ -110,14 +118,16 @@ public final class Ewkb {
   }
 
   private void putHeader(GeometryType kind, int srid) {
+    int flags =
+        iso
+            ? ISO_STEP * ((dimensions.hasZ() ? 1 : 0) + (dimensions.hasM() ? 2 : 0))
+            : (dimensions.hasZ() ? HAS_Z : 0) | (dimensions.hasM() ? HAS_M : 0);
+    putHeader(out, kind.code() + flags, srid);
+  }
+
+  private static void putHeader(ByteBuffer out, int type, int srid) {
     out.put((byte) (out.order() == ByteOrder.LITTLE_ENDIAN ? 1 : 0));
-    if (iso) {
-      out.putInt(
-          kind.code() + ISO_STEP * ((dimensions.hasZ() ? 1 : 0) + (dimensions.hasM() ? 2 : 0)));
-      return;
-    }
-    int flags = (dimensions.hasZ() ? HAS_Z : 0) | (dimensions.hasM() ? HAS_M : 0);
-    out.putInt(kind.code() | flags | (srid == 0 ? 0 : HAS_SRID));
+    out.putInt(type | (srid == 0 ? 0 : HAS_SRID));
     if (srid != 0) {
       out.putInt(srid);
     }

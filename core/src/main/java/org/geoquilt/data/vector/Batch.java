@@ -41,7 +41,8 @@ public record Batch(int size, List<Vector> columns) {
     return new Batch(size, columns);
   }
 
-  private static Vector concat(Type type, int size, List<Batch> batches, int column) {
+  /** Returns one column of batches that have so many rows together, as a flat vector. */
+  public static Vector concat(Type type, int size, List<Batch> batches, int column) {
     Object values =
         switch (type.storage()) {
           case LONG -> new long[size];

@@ -3,7 +3,10 @@ package org.geoquilt.data.vector;
 import java.util.Arrays;
 import org.geoquilt.data.type.Geometries;
 
-/** Points that a function made as coordinates. They become geometries only if somebody looks. */
+/**
+ * Points that a function made, or a node sent, as coordinates. They become geometries only if
+ * somebody looks.
+ */
 public final class ComputedPoints extends LazyVector {
   private final PointColumn points;
 

@@ -19,7 +19,7 @@ public final class HeapSize {
 
   private HeapSize() {}
 
-  /** A batch as if it were flat. Lazy vectors are read. */
+  /** A batch as if it were flat. Stored values are read. */
   public static long of(Batch batch) {
     return of(batch, HeapSize::ofValue);
   }
@@ -43,7 +43,9 @@ public final class HeapSize {
     long bytes = OBJECT_BYTES;
     for (Vector column : batch.columns()) {
       bytes += OBJECT_BYTES;
-      if (column.flat() instanceof ObjectVector objects) {
+      if (column instanceof ComputedPoints) {
+        bytes += (Integer.BYTES + ofShape(1, 1)) * batch.size();
+      } else if (column.flat() instanceof ObjectVector objects) {
         for (Object value : objects.values()) {
           bytes += Integer.BYTES + size.applyAsLong(value);
         }
@@ -58,8 +60,7 @@ public final class HeapSize {
   public static long ofValue(Object value) {
     // A switch on types costs a call for each value, and results are mostly shapes.
     if (value instanceof Geometry shape) {
-      return 3L * OBJECT_BYTES * shape.getNumGeometries()
-          + (long) VERTEX_BYTES * shape.getNumPoints();
+      return ofShape(shape.getNumGeometries(), shape.getNumPoints());
     }
     return switch (value) {
       case null -> 0;
@@ -70,6 +71,10 @@ public final class HeapSize {
       case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(HeapSize::ofValue).sum();
       default -> OBJECT_BYTES;
     };
+  }
+
+  private static long ofShape(int parts, int vertices) {
+    return 3L * OBJECT_BYTES * parts + (long) VERTEX_BYTES * vertices;
   }
 
   /** Of the digits that do not fit in a long. */

@@ -87,12 +87,12 @@ record ShuffleWriter(
     long[] bytes = new long[count];
     long rowCount = 0;
     try (MemoryReservation memory = context.memory().reserve("a shuffle")) {
-      
+
       boolean ended = false;
       while (!ended) {
         ended = held.fill(source, Math.max(Batch.TARGET_ROWS, ROWS_A_PARTITION * count), mostBytes);
         memory.resize(2 * Math.min(mostBytes, held.bytes()));
- Batch rows = held.drain();
+        Batch rows = held.drain();
         append(rows, RowsByCode.of(partitioner.partitionsOf(rows), count), file, bytes);
         sample.ifPresent(keys -> keys.add(rows));
         rowCount += rows.size();

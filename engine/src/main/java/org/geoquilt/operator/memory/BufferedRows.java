@@ -1,5 +1,6 @@
 package org.geoquilt.operator.memory;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -7,12 +8,15 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ComputedPoints;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.SharedValues;
 import org.geoquilt.data.vector.Vector;
 
@@ -36,11 +40,27 @@ public final class BufferedRows {
 
   public void add(Batch batch) {
     if (batch.size() > 0) {
-      Batch flat = batch.flat();
-      batches.add(flat);
-      rows += flat.size();
-      bytes += HeapSize.of(flat);
+      keep(batch.flat());
     }
+  }
+
+  /**
+   * The same, but points that are coordinates stay so. Then {@link #drain} may give them so too.
+   */
+  public void addKeepingPoints(Batch batch) {
+    if (batch.size() > 0) {
+      keep(
+          new Batch(
+              batch.size(),
+              Lists.transform(
+                  batch.columns(), each -> each instanceof ComputedPoints ? each : each.flat())));
+    }
+  }
+
+  private void keep(Batch batch) {
+    batches.add(batch);
+    rows += batch.size();
+    bytes += HeapSize.of(batch);
   }
 
   /** Reads on until the source ends, which gives true, or until one of the limits is reached. */
@@ -98,9 +118,25 @@ public final class BufferedRows {
     return first != null && ValueOrder.equal(type, first, giant) ? first : giant;
   }
 
+  private Batch concatenated() {
+    return new Batch(
+        Math.toIntExact(rows),
+        IntStream.range(0, types.size()).mapToObj(this::concatenated).toList());
+  }
+
+  private Vector concatenated(int column) {
+    List<Vector> parts = Lists.transform(batches, batch -> batch.column(column));
+    return parts.stream()
+        .filter(ComputedPoints.class::isInstance)
+        .findFirst()
+        .map(first -> PointColumn.concat(parts, PointColumn.of(first).srid()))
+        .<Vector>map(ComputedPoints::new)
+        .orElseGet(() -> Batch.concat(types.get(column), (int) rows, batches, column));
+  }
+
   /** Hands over all the rows as one batch, and holds none. For a moment they exist twice. */
   public Batch drain() {
-    Batch all = batches.size() == 1 ? batches.getFirst() : Batch.concat(types, batches);
+    Batch all = batches.size() == 1 ? batches.getFirst() : concatenated();
     batches = new ArrayList<>();
     rows = 0;
     bytes = 0;

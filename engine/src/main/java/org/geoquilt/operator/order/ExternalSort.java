@@ -68,7 +68,7 @@ public final class ExternalSort extends ConcatenatedSource {
   }
 
   private void hold(Batch batch) {
-    held.add(batch);
+    held.addKeepingPoints(order.withFlatKeys(batch));
     if (held.rows() / 2 >= limit) {
       Batch best = sortHeld((int) limit).next();
       held.add(best);
@@ -99,7 +99,7 @@ public final class ExternalSort extends ConcatenatedSource {
     BatchSource sorted = sortHeld(Math.clamp(batchBytes / rowBytes, 1, RUN_BATCH_ROWS));
     for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
       context.checkpoint();
-      runs.append(runCount, batch);
+      runs.append(runCount, batch.flat());
     }
     runCount++;
     memory.close();

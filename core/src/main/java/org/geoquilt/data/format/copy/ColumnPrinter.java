@@ -8,8 +8,8 @@ import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
-import org.locationtech.jts.geom.Point;
 
 /**
  * Prints one column of a batch exactly as {@link TextFormat} or {@link BinaryFormat} would, but the
@@ -22,17 +22,22 @@ public final class ColumnPrinter {
   private final Type type;
   private final boolean binary;
   private final Vector values;
+
+  /** The values, if they are points that are held as coordinates; otherwise null. */
+  private final PointColumn points;
+
   private Object previous;
   private byte[] previousBytes;
 
   public ColumnPrinter(Type type, boolean binary, Vector values) {
     this.type = type;
     this.binary = binary;
-    this.values = values.flat();
+    this.points = PointColumn.of(values);
+    this.values = points == null ? values.flat() : values;
   }
 
   public boolean isNull(int row) {
-    return values.isNull(row);
+    return points == null && values.isNull(row);
   }
 
   /** Appends the value of a row that is not NULL. */
@@ -41,11 +46,11 @@ public final class ColumnPrinter {
     if (!binary && values instanceof LongVector longs && printPlain(longs.values()[row], output)) {
       return;
     }
-    Object value = values.get(row);
-    if (!binary && value instanceof Point point) {
-      output.putHex(Ewkb.write(point));
+    if (points != null) {
+      printPoint(Ewkb.writePoint(points.x()[row], points.y()[row], points.srid()), output);
       return;
     }
+    Object value = values.get(row);
     if (value != previous) {
       previousBytes =
           binary ? BinaryFormat.write(type, value) : TextFormat.print(type, value).getBytes(UTF_8);
@@ -64,6 +69,14 @@ public final class ColumnPrinter {
         column.print(row, output);
         output.setInt(start - Integer.BYTES, output.size() - start);
       }
+    }
+  }
+
+  private void printPoint(byte[] ewkb, OutputBuffer output) {
+    if (binary) {
+      output.put(ewkb);
+    } else {
+      output.putHex(ewkb);
     }
   }
 
