@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,7 +57,7 @@ public final class Members {
       if (!listed) {
         list();
       }
-      List.copyOf(stale).forEach(this::reread);
+      reread(List.copyOf(stale));
       List<Member> current = known.values().stream().sorted(NATURAL_ORDER).toList();
       if (!current.equals(all)) {
         all = current;
@@ -113,7 +114,10 @@ public final class Members {
       watch();
       // Not the one from above: another thread may have read a later one while this one waited.
       Member listedAs = known.get(name);
-      Member fresh = reread(name);
+      if (listedAs == null || stale.contains(name)) {
+        reread(List.of(name));
+      }
+      Member fresh = known.get(name);
       if (!Objects.equals(fresh, listedAs)) {
         all = null;
       }
@@ -150,42 +154,53 @@ public final class Members {
     }
   }
 
-  private Member reread(String name) {
-    stale.remove(name);
+  /** Reads the members together, since a round trip for each of hundreds takes a second. */
+  private void reread(List<String> names) {
+    names.forEach(stale::remove);
     try {
-      Member member = read(name).orElse(null);
-      return known.compute(name, (_, _) -> member);
+      List<String> paths = new ArrayList<>();
+      for (String name : names) {
+        paths.add(CatalogEntries.path(CatalogEntries.MEMBERS, name));
+        paths.add(CatalogEntries.path(CatalogEntries.ALIVE, name));
+      }
+      Iterator<Optional<MetadataStore.Entry>> read = store.readAll(paths).iterator();
+      for (String name : names) {
+        Optional<MetadataStore.Entry> registered = read.next();
+        Optional<MetadataStore.Entry> alive = read.next();
+        Member member = registered.map(entry -> member(name, entry, alive)).orElse(null);
+        known.compute(name, (_, _) -> member);
+      }
     } catch (RuntimeException e) {
-      stale.add(name);
+      stale.addAll(names);
       throw e;
     }
   }
 
-  private Optional<Member> read(String name) {
-    return storedEntry(name)
-        .map(
-            read -> {
-              Registration node = registration(read.value());
-              String path = CatalogEntries.path(CatalogEntries.ALIVE, name);
-              Optional<byte[]> alive = store.read(path).map(MetadataStore.Entry::data);
-              Optional<String> sickness =
-                  alive
-                      .filter(data -> data.length > 0)
-                      .map(
-                          data ->
-                              EntryFormat.decode(path, data, CatalogProto.Sickness.parser())
-                                  .getReason());
-              return new Member(
-                  name,
-                  node.role(),
-                  node.address(),
-                  node.host(),
-                  node.incarnation(),
-                  alive.isPresent() && sickness.isEmpty(),
-                  read.value().getDraining(),
-                  read.revision(),
-                  sickness);
-            });
+  private static Member member(
+      String name, MetadataStore.Entry registered, Optional<MetadataStore.Entry> alive) {
+    CatalogProto.Member stored =
+        EntryFormat.decode(
+            CatalogEntries.path(CatalogEntries.MEMBERS, name),
+            registered.data(),
+            CatalogProto.Member.parser());
+    Registration node = registration(stored);
+    String path = CatalogEntries.path(CatalogEntries.ALIVE, name);
+    Optional<String> sickness =
+        alive
+            .map(MetadataStore.Entry::data)
+            .filter(data -> data.length > 0)
+            .map(data -> EntryFormat.decode(path, data, CatalogProto.Sickness.parser()))
+            .map(CatalogProto.Sickness::getReason);
+    return new Member(
+        name,
+        node.role(),
+        node.address(),
+        node.host(),
+        node.incarnation(),
+        alive.isPresent() && sickness.isEmpty(),
+        stored.getDraining(),
+        registered.revision(),
+        sickness);
   }
 
   private Optional<CatalogEntries.Read<CatalogProto.Member>> storedEntry(String name) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.junit.jupiter.api.Test;
@@ -36,15 +39,37 @@ class MembersTest {
     assertThat(seen.workersUp()).containsExactly("w");
   }
 
+  @Test
+  void testManyMembersAreReadTogether() {
+    Members joining = new Catalog(ensemble.connect()).members();
+    for (int worker = 0; worker < 100; worker++) {
+      joining.join(new Registration("w" + worker, Member.Role.WORKER, "w", "w", 1));
+    }
+    MetadataStore store = ensemble.connect();
+    List<String> requests = new ArrayList<>();
+    Members seen = new Catalog(observed(store, requests::add)).members();
+
+    assertThat(seen.workersUp()).hasSize(100);
+    assertThat(requests).filteredOn(name -> name.startsWith("read")).hasSize(1);
+  }
+
   private MetadataStore interrupted(MetadataStore store) {
+    return observed(
+        store,
+        method -> {
+          if (method.equals("session")) {
+            Optional.ofNullable(meanwhile.poll()).ifPresent(Runnable::run);
+          }
+        });
+  }
+
+  private MetadataStore observed(MetadataStore store, Consumer<String> beforeCall) {
     return (MetadataStore)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {MetadataStore.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("session")) {
-                Optional.ofNullable(meanwhile.poll()).ifPresent(Runnable::run);
-              }
+              beforeCall.accept(method.getName());
               return method.invoke(store, arguments);
             });
   }
