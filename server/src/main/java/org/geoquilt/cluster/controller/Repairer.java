@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.controller;
 
 import com.google.common.collect.Sets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,23 +25,35 @@ import org.geoquilt.tiling.Layout;
  * up no other worker.
  */
 final class Repairer {
+  /**
+   * A feed reaches every worker several times a second. After more workers than this were asked
+   * about new commits, the next commits wait for {@link #REST_PER_WORKER} for each further one.
+   */
+  private static final int WORKERS_WITHOUT_REST = 32;
+
+  private static final Duration REST_PER_WORKER = Duration.ofMillis(5);
+
   private record Observation(Layout layout, List<ChangeLog> logs, List<Member> workers) {}
 
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
   private final BackgroundJobs fetching;
   private final PollInterval pollInterval;
+  private final LongSupplier nanos;
 
   /** The orders that have ended, and have yet to be judged. */
   private final Map<String, List<Replicas.Copy>> ended = new ConcurrentHashMap<>();
 
   private Observation handled = new Observation(Layout.UNPLACED, List.of(), List.of());
+  private long restsUntil;
 
   Repairer(Catalog catalog, WorkerFanOut fanOut, Executor background, LongSupplier nanos) {
     this.catalog = catalog;
     this.fanOut = fanOut;
     fetching = new BackgroundJobs(background);
     pollInterval = new PollInterval(nanos);
+    this.nanos = nanos;
+    restsUntil = nanos.getAsLong();
   }
 
   /**
@@ -57,6 +70,9 @@ final class Repairer {
     } else if (!observed.layout.equals(handled.layout)) {
       RepairPlan.copies(observed.layout, observed.logs, fanOut.reports()).forEach(this::start);
     } else if (!observed.logs.equals(handled.logs)) {
+      if (nanos.getAsLong() - restsUntil < 0) {
+        return;
+      }
       repairNew(observed);
     }
     handled = observed;
@@ -88,8 +104,10 @@ final class Repairer {
         added.stream()
             .map(log -> log.after(known.getOrDefault(log.storage(), 0L)).footprint())
             .reduce(KeyRanges.NONE, KeyRanges::union);
-    RepairPlan.copies(observed.layout, added, fanOut.reportsAt(observed.layout, keys))
-        .forEach(this::start);
+    ReplicaReports reports = fanOut.reportsAt(observed.layout, keys);
+    RepairPlan.copies(observed.layout, added, reports).forEach(this::start);
+    int further = Math.max(0, reports.inventories().size() - WORKERS_WITHOUT_REST);
+    restsUntil = nanos.getAsLong() + further * REST_PER_WORKER.toNanos();
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {

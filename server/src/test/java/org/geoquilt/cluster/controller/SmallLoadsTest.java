@@ -47,7 +47,10 @@ class SmallLoadsTest implements Replicas {
     for (Cell cell : Cell.ROOT.children()) {
       tiles.add(new Tile(cell, 1, tiles.size() < 2 ? NEAR : FAR));
     }
-    Layout layout = new Layout(tiles);
+    place(new Layout(tiles));
+  }
+
+  private void place(Layout layout) {
     for (String name : layout.workers()) {
       catalog.members().join(new Registration(name, Member.Role.WORKER, name, name, 1));
       disks.put(name, new ConcurrentHashMap<>());
@@ -64,6 +67,30 @@ class SmallLoadsTest implements Replicas {
     repairer.step();
     assertThat(called).containsExactlyInAnyOrderElementsOf(NEAR);
     assertThat(disks.get("c")).containsKey(parts.getLast().id());
+  }
+
+  @Test
+  void testManyWorkersAreNotAskedAfterEveryCommit() {
+    List<Tile> tiles = new ArrayList<>();
+    for (Cell quarter : Cell.ROOT.children()) {
+      for (Cell cell : quarter.children()) {
+        int group = tiles.size();
+        tiles.add(new Tile(cell, 1, NEAR.stream().map(name -> name + group).toList()));
+      }
+    }
+    place(new Layout(tiles));
+    Repairer repairer = new Repairer(catalog, fanOut, Runnable::run, () -> nanos);
+    repairer.step();
+    load(1, KeyRanges.ALL, disks.keySet());
+    repairer.step();
+
+    load(1, ONE_TILE, List.of("a0", "b0"));
+    repairer.step();
+    assertThat(called).isEmpty();
+
+    nanos += Duration.ofMillis(250).toNanos();
+    repairer.step();
+    assertThat(disks.get("c0")).containsKey(parts.getLast().id());
   }
 
   @Test
