@@ -23,12 +23,16 @@ public final class Layout {
   public static final Layout UNPLACED = new Layout(List.of(new Tile(Cell.ROOT, 0, List.of())));
 
   private final List<Tile> tiles;
+  private final double weight;
+  private final double rowWeight;
   private final Supplier<ReplicaSetIndex> index =
       Suppliers.memoize(() -> new ReplicaSetIndex(this));
   private final Supplier<List<Shard>> shards = Suppliers.memoize(this::findShards);
 
   public Layout(List<Tile> tiles) {
     this.tiles = List.copyOf(tiles);
+    weight = tiles.stream().mapToDouble(Tile::weight).sum();
+    rowWeight = tiles.stream().mapToDouble(Tile::rowWeight).sum();
     long next = 0;
     for (Tile tile : tiles) {
       if (tile.cell().firstKey() != next) {
@@ -186,11 +190,11 @@ public final class Layout {
   }
 
   public double weight() {
-    return tiles.stream().mapToDouble(Tile::weight).sum();
+    return weight;
   }
 
   public double rowWeight() {
-    return tiles.stream().mapToDouble(Tile::rowWeight).sum();
+    return rowWeight;
   }
 
   /** The weight that workers must fetch to get here from an earlier layout, each copy counted. */

@@ -38,6 +38,12 @@ public enum LayoutDrift {
   private static final double MOST_WEIGHT_ERROR = 0.1;
 
   /**
+   * Weights are compared for runs of this many tiles. Two samples of the same rows differ by a tenth
+   * in single tiles, and new weights make every node read the whole layout again.
+   */
+  private static final int TILES_PER_COMPARISON = 8;
+
+  /**
    * Judges a layout by all the rows that it holds or is about to, and the host of each worker it
    * may use.
    */
@@ -56,14 +62,14 @@ public enum LayoutDrift {
     double tileLimit = MOST_TILE_WEIGHT * TileSplitter.limit(total, workers.size(), minTiles);
     double[] weights = rows.weigh(layout.cells());
     double heaviest = 0;
-    double error = 0;
+    double[] errors = new double[Math.ceilDiv(weights.length, TILES_PER_COMPARISON)];
     for (int position = 0; position < weights.length; position++) {
       Tile tile = layout.tiles().get(position);
       if (weights[position] > tileLimit && rows.divides(tile.cell())) {
         return PLACEMENT;
       }
       heaviest = Math.max(heaviest, weights[position]);
-      error += Math.abs(weights[position] - tile.weight());
+      errors[position / TILES_PER_COMPARISON] += weights[position] - tile.weight();
     }
     double[] loads = loadsOfRegions(layout, weights, groups);
     double mean = Arrays.stream(loads).average().orElseThrow();
@@ -71,6 +77,7 @@ public enum LayoutDrift {
     if (Arrays.stream(loads).anyMatch(load -> load > loadLimit)) {
       return PLACEMENT;
     }
+    double error = Arrays.stream(errors).map(Math::abs).sum();
     return error > MOST_WEIGHT_ERROR * total ? WEIGHTS : NONE;
   }
 

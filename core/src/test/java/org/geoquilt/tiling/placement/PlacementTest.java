@@ -140,6 +140,15 @@ class PlacementTest {
   }
 
   @Test
+  void testSamplingNoiseDoesNotChangeTheWeights() {
+    Layout layout = Clouds.placed(Clouds.square(0, 0, 8, 1e7), 24);
+    Sample drawnAgain = Clouds.square(1e-9, 0, 8, 1e7);
+
+    assertThat(LayoutDrift.of(layout, drawnAgain, Clouds.hosts(24, 1), 0))
+        .isEqualTo(LayoutDrift.NONE);
+  }
+
+  @Test
   void moreOfTheSameRowsOnlyChangesTheWeights() {
     Layout layout = Clouds.placed(SKEWED, 8);
     Sample doubled = Sample.merge(List.of(SKEWED, SKEWED));
