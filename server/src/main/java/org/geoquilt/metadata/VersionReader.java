@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
@@ -28,6 +29,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.storage.layer.Change;
 import org.geoquilt.tiling.Layout;
@@ -38,6 +40,9 @@ import org.geoquilt.tiling.Tile;
  * layout that has not changed is the very same object in the next snapshot.
  */
 final class VersionReader {
+  /** That is under 200 KB, so a coordinator can answer hundreds of workers at once. */
+  private static final int TILE_RUNS_PER_REQUEST = 8;
+
   private final CatalogEntries entries;
   private final Map<Long, Object> decoded = new MapMaker().weakValues().makeMap();
   private volatile CatalogVersion newest;
@@ -254,14 +259,37 @@ final class VersionReader {
   }
 
   private ChunkedEntry<Layout, Tile> layout(long id) {
-    return once(
-        id,
-        () -> {
-          CatalogProto.LayoutIndex index = chunk(id, CatalogProto.LayoutIndex.parser());
-          List<Chunk<Tile>> runs =
-              runs(index.getTileRunsList(), CatalogProto.TileRun.parser(), ChunkMessages::tiles);
-          return new ChunkedEntry<>(id, new Layout(joined(runs)), runs);
-        });
+    return once(id, () -> readLayout(id));
+  }
+
+  private ChunkedEntry<Layout, Tile> readLayout(long id) {
+    CatalogProto.LayoutIndex index = chunk(id, CatalogProto.LayoutIndex.parser());
+    List<Chunk<Tile>> runs = new ArrayList<>();
+    for (List<Long> ids : Lists.partition(index.getTileRunsList(), TILE_RUNS_PER_REQUEST)) {
+      runs.addAll(tileRuns(ids));
+    }
+    return new ChunkedEntry<>(id, new Layout(joined(runs)), runs);
+  }
+
+  /** Reads those that are not decoded yet with one request. */
+  private List<Chunk<Tile>> tileRuns(List<Long> ids) {
+    List<Long> unknown = ids.stream().filter(id -> !decoded.containsKey(id)).toList();
+    List<String> paths =
+        Lists.transform(unknown, id -> CatalogEntries.path(CatalogEntries.CHUNKS, id));
+    List<Optional<MetadataStore.Entry>> read = entries.store().readAll(paths);
+    Map<Long, Chunk<Tile>> fresh = new HashMap<>();
+    for (int at = 0; at < unknown.size(); at++) {
+      long id = unknown.get(at);
+      byte[] data = read.get(at).orElseThrow(VersionReader::forgotten).data();
+      var message = EntryFormat.decode(paths.get(at), data, CatalogProto.TileRun.parser());
+      fresh.put(id, once(id, () -> new Chunk<>(id, ChunkMessages.tiles(message))));
+    }
+    return ids.stream()
+        .map(
+            id ->
+                fresh.computeIfAbsent(
+                    id, _ -> run(id, CatalogProto.TileRun.parser(), ChunkMessages::tiles)))
+        .toList();
   }
 
   private <R, T> List<Chunk<T>> runs(

@@ -71,6 +71,19 @@ class LargeLayoutTest {
   }
 
   @Test
+  void testReadInFewRequests() {
+    MemoryEnsemble ensemble = new MemoryEnsemble();
+    Layout layout = productionSize();
+    install(new Catalog(ensemble.connect()), layout);
+    List<String> calls = new ArrayList<>();
+
+    Layout read = new Catalog(MembersTest.observed(ensemble.connect(), calls::add)).layout();
+
+    assertThat(read.equals(layout)).isTrue();
+    assertThat(calls).filteredOn(name -> name.startsWith("read")).hasSizeLessThan(20);
+  }
+
+  @Test
   void splittingATileRewritesLittleOfIt() {
     MemoryEnsemble ensemble = new MemoryEnsemble();
     Catalog catalog = new Catalog(ensemble.connect());

@@ -63,10 +63,11 @@ class MembersTest {
         });
   }
 
-  private MetadataStore observed(MetadataStore store, Consumer<String> beforeCall) {
+  /** Reports the name of each method that is called. */
+  static MetadataStore observed(MetadataStore store, Consumer<String> beforeCall) {
     return (MetadataStore)
         Proxy.newProxyInstance(
-            getClass().getClassLoader(),
+            MembersTest.class.getClassLoader(),
             new Class<?>[] {MetadataStore.class},
             (_, method, arguments) -> {
               beforeCall.accept(method.getName());
