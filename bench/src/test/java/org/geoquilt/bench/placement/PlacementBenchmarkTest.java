@@ -26,7 +26,10 @@ class PlacementBenchmarkTest {
     PlacementBenchmark.run(new Atlas(0.05, 1), 60, new PrintWriter(out));
     String report = out.toString();
     assertThat(figures(report, "busiest / mean").get(2)).isLessThan(1.05);
-    for (String table : List.of("parcels", "burns", "reserves")) {
+    // Cities are dealt out in pieces on purpose, which cuts a few more of their parcels.
+    List<Double> parcels = figures(report, "parcels that a worker");
+    assertThat(parcels.get(2)).as(report).isLessThan(1.25 * parcels.get(1));
+    for (String table : List.of("burns", "reserves")) {
       List<Double> cut = figures(report, table + " that a worker");
       assertThat(cut.get(2)).as(report).isLessThan(cut.get(1));
     }

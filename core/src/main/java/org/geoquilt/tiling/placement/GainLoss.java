@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -55,13 +56,14 @@ final class GainLoss {
    * Lets every node on a border choose again, as the R*-tree's forced reinsertion does.
    *
    * @param mostLoad no move puts a region above this multiple of the mean load
+   * @param settled the nodes that do not choose, and move only in exchange for another
    */
-  void reinsert(double mostLoad) {
+  void reinsert(double mostLoad, BitSet settled) {
     boolean moved = true;
     for (int pass = 0; pass < PASSES && moved; pass++) {
       moved = false;
       for (int node = 0; node < regionOf.length; node++) {
-        moved |= canLeave(node) && reinsert(node, mostLoad);
+        moved |= !settled.get(node) && canLeave(node) && reinsert(node, mostLoad);
       }
     }
   }

@@ -38,8 +38,8 @@ public enum LayoutDrift {
   private static final double MOST_WEIGHT_ERROR = 0.1;
 
   /**
-   * Weights are compared for runs of this many tiles. Two samples of the same rows differ by a tenth
-   * in single tiles, and new weights make every node read the whole layout again.
+   * Weights are compared for runs of this many tiles. Two samples of the same rows differ by a
+   * tenth in single tiles, and new weights make every node read the whole layout again.
    */
   private static final int TILES_PER_COMPARISON = 8;
 

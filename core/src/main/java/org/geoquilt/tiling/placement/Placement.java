@@ -22,9 +22,10 @@ import org.geoquilt.tiling.sampling.Sample;
  *
  * <p>The workers form {@link MirrorGroups}, and each group holds one region of the map. {@link
  * TileSplitter} makes the tiles. Their regions are then chosen twice. The fresh choice divides the
- * tiles by {@link RStarSplit}, improves that by {@link GainLoss}, and cuts each region into shards.
- * The amended choice keeps the present shards, and moves as few whole ones as it can, by the same
- * gain and loss. It is taken unless it is much worse than the fresh one.
+ * tiles by {@link RStarSplit}, deals out the {@link DenseAreas}, improves that by {@link GainLoss},
+ * and cuts each region into shards. The amended choice keeps the present shards, and moves as few
+ * whole ones as it can, by the same gain and loss. It is taken unless it is much worse than the
+ * fresh one.
  */
 public final class Placement {
   public static final int REPLICAS = 3;
@@ -67,6 +68,7 @@ public final class Placement {
   private final AffinityGraph graph;
   private final double[] storedByTile;
   private final ShardCutter cutter;
+  private final DenseAreas denseAreas;
 
   private Placement(Layout current, MirrorGroups groups, Layout tiles, Sample stored, Sample all) {
     this.current = current;
@@ -75,6 +77,7 @@ public final class Placement {
     graph = TileGraph.of(tiles, all, groups.size());
     storedByTile = stored.weigh(tiles.cells());
     cutter = new ShardCutter(graph, groups.domains().workers().size());
+    denseAreas = new DenseAreas(tiles, graph, all, groups.size());
   }
 
   /**
@@ -122,13 +125,12 @@ public final class Placement {
   }
 
   private Candidate fresh() {
-    int[] all = IntStream.range(0, graph.size()).toArray();
-    int[] divided = graph.numbered(matched(new RStarSplit(graph).divide(all, groups.size())));
+    int[] divided = graph.numbered(matched(denseAreas.divide()));
     CopyCosts costs = copyCosts(singleTiles());
     GainLoss regions =
         new GainLoss(graph, costs, groups, StripedSlices.evened(graph, divided, groups.size()));
     LoadLeveller.level(graph, regions, MOST_LOAD_BY_TILES);
-    regions.reinsert(MOST_LOAD_BY_TILES);
+    regions.reinsert(MOST_LOAD_BY_TILES, new BitSet());
     List<int[]> shards = new ArrayList<>();
     for (int region = 0; region < groups.size(); region++) {
       shards.addAll(cutter.cut(regions.nodesOf(region).toIntArray(), REPLICAS));
@@ -186,11 +188,11 @@ public final class Placement {
     AffinityGraph coarse =
         graph.coarsened(shards).withWeights(groups.workOfMirrors(holders, weights));
     int[] before = holders.stream().mapToInt(groups::holding).toArray();
-    GainLoss regions =
-        new GainLoss(
-            coarse, copyCosts(shards), groups, RegionChanges.apply(coarse, before, groups.size()));
+    BitSet dense = denseAreas.among(shards);
+    int[] changed = RegionChanges.apply(coarse, before, groups.size(), dense);
+    GainLoss regions = new GainLoss(coarse, copyCosts(shards), groups, changed);
     LoadLeveller.level(coarse, regions, MOST_LOAD_BY_SHARDS);
-    regions.reinsert(MOST_LOAD_BY_SHARDS);
+    regions.reinsert(MOST_LOAD_BY_SHARDS, dense);
     return regions;
   }
 

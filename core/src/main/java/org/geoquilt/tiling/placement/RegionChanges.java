@@ -29,13 +29,15 @@ final class RegionChanges {
   private record Carving(IntList shards, double gain) {}
 
   private final AffinityGraph graph;
+  private final BitSet dense;
   private final int[] regionOf;
   private final double[] loads;
   private final int[] sizes;
   private final double meanLoad;
 
-  private RegionChanges(AffinityGraph graph, int[] before, int regions) {
+  private RegionChanges(AffinityGraph graph, int[] before, int regions, BitSet dense) {
     this.graph = graph;
+    this.dense = dense;
     regionOf = new int[before.length];
     loads = new double[regions];
     sizes = new int[regions];
@@ -52,10 +54,11 @@ final class RegionChanges {
    * The region of each shard.
    *
    * @param before the region that each is in, or {@link MirrorGroups#NONE} if that is dissolved
+   * @param dense the shards of the {@link DenseAreas}, of which no new region is carved
    */
-  static int[] apply(AffinityGraph graph, int[] before, int regions) {
+  static int[] apply(AffinityGraph graph, int[] before, int regions, BitSet dense) {
     RegionChanges changes =
-        new RegionChanges(graph, StripedSlices.evened(graph, before, regions), regions);
+        new RegionChanges(graph, StripedSlices.evened(graph, before, regions), regions, dense);
     BitSet existing = new BitSet();
     Arrays.stream(before).filter(region -> region != MirrorGroups.NONE).forEach(existing::set);
     changes.adoptOrphans();
@@ -87,10 +90,14 @@ final class RegionChanges {
 
   private void carve(int region) {
     IntStream.range(0, regionOf.length)
-        .filter(shard -> graph.isMovable(shard) && sizes[regionOf[shard]] > 1)
+        .filter(this::canBeCarved)
         .mapToObj(seed -> grow(seed, region))
         .max(Comparator.comparingDouble(Carving::gain))
         .ifPresent(best -> best.shards.forEach((int shard) -> assign(shard, region)));
+  }
+
+  private boolean canBeCarved(int shard) {
+    return graph.isMovable(shard) && !dense.get(shard) && sizes[regionOf[shard]] > 1;
   }
 
   /** Tries a region around one shard, and leaves everything as it was. */
@@ -112,11 +119,7 @@ final class RegionChanges {
       next =
           frontier
               .intStream()
-              .filter(
-                  other ->
-                      regionOf[other] != region
-                          && graph.isMovable(other)
-                          && sizes[regionOf[other]] > 1)
+              .filter(other -> regionOf[other] != region && canBeCarved(other))
               .boxed()
               .max(
                   Comparator.comparingDouble(

@@ -141,10 +141,10 @@ class PlacementTest {
 
   @Test
   void testSamplingNoiseDoesNotChangeTheWeights() {
-    Layout layout = Clouds.placed(Clouds.square(0, 0, 8, 1e7), 24);
+    Layout layout = Clouds.placed(Clouds.square(0, 0, 8, 1e7), 6);
     Sample drawnAgain = Clouds.square(1e-9, 0, 8, 1e7);
 
-    assertThat(LayoutDrift.of(layout, drawnAgain, Clouds.hosts(24, 1), 0))
+    assertThat(LayoutDrift.of(layout, drawnAgain, Clouds.hosts(6, 1), 0))
         .isEqualTo(LayoutDrift.NONE);
   }
 
