@@ -34,15 +34,22 @@ final class HilbertCurve {
 
   private HilbertCurve() {}
 
+  /** It has no loop, into which the build would weave a checkpoint. */
   static long position(int column, int row) {
-    long position = 0;
-    int entry = 0;
-    for (int shift = Grid.SPATIAL_LEVELS - STRIDE; shift >= 0; shift -= STRIDE) {
-      int bits = (column >> shift & STRIDE_MASK) << STRIDE | (row >> shift & STRIDE_MASK);
-      entry = FORWARD[bits << 2 | (entry & 3)];
-      position = position << (2 * STRIDE) | entry >> 2;
-    }
-    return position;
+    long state = nineLevels(0, column >> 18, row >> 18);
+    state = nineLevels(state, column >> 9, row >> 9);
+    return nineLevels(state, column, row) >> 2;
+  }
+
+  private static long nineLevels(long state, int column, int row) {
+    long first = stride(state, column >> (2 * STRIDE), row >> (2 * STRIDE));
+    return stride(stride(first, column >> STRIDE, row >> STRIDE), column, row);
+  }
+
+  /** A state is the position so far, followed by the two bits of the orientation. */
+  private static long stride(long state, int column, int row) {
+    int bits = (column & STRIDE_MASK) << STRIDE | (row & STRIDE_MASK);
+    return (state & ~3L) << (2 * STRIDE) | FORWARD[bits << 2 | (int) (state & 3)];
   }
 
   /** The inverse of {@link #position}: the column in the high half, the row in the low. */

@@ -23,8 +23,7 @@ public final class PresentRows {
   private int aheadFrom;
   private int aheadTo;
 
-  private long homeKey;
-  private long rowId;
+  
 
   /** For points: the next range, and the row after those of the present one. */
   private int nextRange;
@@ -50,18 +49,12 @@ public final class PresentRows {
         skipAbsentShapes();
       }
     }
-    if (row >= segment.rows()) {
-      return false;
-    }
-    if (row >= aheadTo) {
-      readAhead();
-    }
-    homeKey = homeKeys[row - aheadFrom];
-    rowId = rowIds[row - aheadFrom];
-    return true;
-  }
+    return row < segment.rows(); }
 
-  private void readAhead() {
+  /** Returns the row's place in the arrays. Keys are read only when asked for, since a point's is computed. */
+ private int place() { if (row >= aheadTo) { readAhead(); } return row - aheadFrom; }
+
+private void readAhead() {
     aheadFrom = row;
     aheadTo = row + Math.min(AHEAD, segment.rows() - row);
     segment.fields().number(SegmentFields.HOME_KEY).copy(aheadFrom, aheadTo, homeKeys, 0);
@@ -118,10 +111,10 @@ public final class PresentRows {
   }
 
   public long homeKey() {
-    return homeKey;
+    return homeKeys[place()];
   }
 
   public long rowId() {
-    return rowId;
+    return rowIds[place()];
   }
 }

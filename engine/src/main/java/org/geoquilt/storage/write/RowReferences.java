@@ -57,7 +57,12 @@ record RowReferences(
 
       @Override
       public void copy(int from, int to, long[] values, int at) {
-        order.entries.copy(from, to, values, at);
+        long first = order.firstIfConsecutive(from, to);
+ if (first != MergeOrder.MIXED) {
+   bySource[(int) (first >>> Integer.SIZE)].copy((int) first, (int) first + to - from, values, at);
+   return;
+ }
+ order.entries.copy(from, to, values, at);
         resolve(bySource, values, at, at + to - from);
       }
     };
@@ -74,10 +79,7 @@ record RowReferences(
     Spans spans = Spans.of(bySource.length, entries, from, to);
     int[] firsts = spans.firsts;
     int[] ends = spans.ends;
-    if (bySource.length == 1 && ends[0] - firsts[0] == to - from) {
-      bySource[0].copy(firsts[0], ends[0], entries, from);
-      return;
-    }
+    
     long spanned = spans.rows();
     if (spanned > MOST_ROWS_READ_FOR_EACH * (to - from)) {
       for (int i = from; i < to; i++) {

@@ -43,12 +43,16 @@ public final class SegmentMerger {
     boolean keeps(Source source, int row, Source ofTombstone, int tombstone);
   }
 
-  private final List<Source> sources;
+  /** A source that has given so many rows in a row probably has a long stretch to itself. */
+ private static final int WINS_BEFORE_GALLOPING = 64;
+
+private final List<Source> sources;
   private final PresentRows[] cursors;
   private final int firstTombstones;
   private final Selection selection;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
+ private long seenRows;
 
   /** A merge that can be written once. The tombstones may be any segments that name rows by id. */
   public SegmentMerger(List<Source> rows, List<Source> tombstones, Selection selection) {
@@ -121,16 +125,19 @@ public final class SegmentMerger {
       throws IOException {
     try (ScratchFile file = new ScratchFile(scratch);
         Arena arena = Arena.ofConfined()) {
-      RowReferences rows = select(new SpillStream(file), arena, pause);
+      RowReferences rows = select(new MergeOrderWriter(new SpillStream(file)), arena, pause);
       SegmentWriter.write(part, schema, coverage, rows, new BlockOutput(out, pause));
     }
   }
 
-  private RowReferences select(SpillStream order, Arena arena, Runnable pause) {
-    int selected = 0;
-    for (long seen = 1; !queue.isEmpty(); seen++) {
+  private RowReferences select(MergeOrderWriter order, Arena arena, Runnable pause) { int leader = -1; int wins = 0;
+    while (!queue.isEmpty()) { countRow(pause);
       int source = queue.firstInt();
-      PresentRows cursor = cursors[source];
+      wins = source == leader ? wins + 1 : 0;
+ leader = source;
+ if (wins == WINS_BEFORE_GALLOPING && source < firstTombstones) { gallop(source, order, pause); continue; }
+ int selected = order.rows();
+ PresentRows cursor = cursors[source];
       long rowId = cursor.rowId();
       int row = cursor.row();
       long entry = RowReferences.entry(source, row);
@@ -150,21 +157,31 @@ public final class SegmentMerger {
           || !selection.keeps(sources.get(source), row, ofTombstone, tombstone)) {
         otherCopies.remove(selected);
       } else {
-        order.writeLong(entry);
-        selected = Math.incrementExact(selected);
-      }
-      if (seen % Numbers.CHUNK == 0) {
-        pause.run();
-      }
-    }
-    order.finish();
-    MergeOrder ordering = new MergeOrder(selected, order.reader(arena, 1)::copyLongs);
+        order.add(entry); } }
     List<SegmentFields> fields =
         sources.stream().limit(firstTombstones).map(Source::fields).toList();
-    return new RowReferences(fields, ordering, otherCopies);
+    return new RowReferences(fields, order.finish(arena), otherCopies);
   }
 
-  /** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */
+  /**
+   * Takes the first source's rows up to the next key of any other source, without reading their
+   * keys. No copy or tombstone can name one of them, since it would have the same key.
+   */
+  private void gallop(int source, MergeOrderWriter order, Runnable pause) {
+    queue.dequeueInt();
+    PresentRows cursor = cursors[source];
+    SegmentFile file = cursor.segment();
+    int end = queue.isEmpty() ? file.rows() : file.firstRowFrom(cursors[queue.firstInt()].homeKey());
+    while (cursor.row() < end) {
+      countRow(pause); if (selection.keeps(sources.get(source), cursor.row(), null, 0)) { order.add(RowReferences.entry(source, cursor.row())); }
+      if (!advance(source)) { return; }
+    }
+    queue.enqueue(source);
+  }
+
+  private void countRow(Runnable pause) { if (++seenRows % Numbers.CHUNK == 0) { pause.run(); } }
+
+/** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */
   private long joinCopy(long entry, int source, int selected) {
     PresentRows copy = cursors[source];
     if (copy.segment().form(copy.row()) != SpatialForm.GIANT) {

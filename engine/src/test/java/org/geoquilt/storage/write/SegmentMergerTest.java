@@ -1,0 +1,80 @@
+package org.geoquilt.storage.write;
+
+import java.util.function.LongPredicate;
+import org.geoquilt.storage.format.Blobs;
+import java.nio.charset.StandardCharsets;
+import org.geoquilt.geometry.KeyRanges;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.format.SegmentFile;
+import java.util.stream.IntStream;
+import java.io.ByteArrayOutputStream;
+import org.geoquilt.storage.disk.Volume;
+import java.util.List;
+import org.geoquilt.storage.format.SegmentFields;
+import org.geoquilt.data.type.Geometries;
+import java.util.Arrays;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import java.lang.foreign.MemorySegment;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.storage.SegmentSchema;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Vector;
+
+class SegmentMergerTest {
+  private static final List<Column> COLUMNS = List.of(new Column("note", Type.TEXT), new Column("geom", Type.GEOMETRY));
+  private static final int ROWS = 30_000;
+
+  @TempDir private Path directory;
+
+  /** The stretch is how many neighbouring rows lie in one source. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 7000})
+  void testEachRowThatIsNotDeletedComesOnce(int stretch) throws IOException {
+    LongPredicate isDeleted = id -> id % 4999 == 0;
+    List<SegmentFile> sources =
+        List.of(
+            segment(id -> id / stretch % 2 == 0),
+            segment(id -> id / stretch % 2 == 1),
+            segment(id -> id % 6007 == 0));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentMerger.write(PartIdentity.outsideAnyCluster(1), KeyRanges.ALL, sources, List.of(segment(isDeleted)), scratch(), out, () -> {});
+    assertThat(rows(open(out))).isEqualTo(rows(segment(isDeleted.negate()))).contains("12 note 12");
+  }
+
+  private Volume scratch() {
+    return Volume.of(directory);
+  }
+
+  private SegmentFile segment(LongPredicate takes) {
+    long[] ids = LongStream.range(0, ROWS).filter(takes).toArray();
+    List<Object[]> rows =
+        Arrays.stream(ids).mapToObj(id -> new Object[] {"note " + id, Geometries.point(id / 1000.0, 0, 0)}).toList();
+    SegmentSchema schema = SegmentSchema.of(COLUMNS);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try (PartSorter sorter = new PartSorter(1, schema, scratch(), (_, _) -> {})) {
+      sorter.append(Batch.ofRows(schema.types(), rows), ids);
+      sorter.finish();
+      sorter.writeSegment(KeyRanges.ALL, out);
+    }
+    return open(out);
+  }
+
+  private static SegmentFile open(ByteArrayOutputStream out) {
+    return new SegmentFile(MemorySegment.ofArray(out.toByteArray()), "test");
+  }
+
+  private static List<String> rows(SegmentFile file) {
+    Blobs notes = file.fields().blob(SegmentFields.objects(0));
+    return IntStream.range(0, file.rows())
+        .mapToObj(row -> file.rowId(row) + " " + StandardCharsets.UTF_8.decode(notes.get(row).asByteBuffer()))
+        .toList();
+  }
+}
