@@ -294,7 +294,7 @@ class ToolsTest {
   void testQgisReportsEditsThatLostARace() throws Exception {
     assertThat(qgisSaving("same_row", "same_row_and_more_edits", "same_new_key", "failed_read"))
         .contains(
-            "same_row saved saved [(1, 'x'), (2, 'b')]",
+            "same_row saved saved [(1, 'x and theirs'), (2, 'b')]",
             "same_row_and_more_edits False failed [(1, 'theirs'), (2, 'b')]",
             "same_new_key failed [(1, 'a'), (2, 'b'), (3, 'theirs')]",
             "failed_read failed [(1, 'a'), (2, 'b')]");

@@ -118,7 +118,7 @@ class CommitAnswersTest {
 
   @Test
   void testCommitFailsAgainUntilClientKnowsOfLoss() throws SQLException {
-    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+    try (SqlClient bob = new SqlClient(CLUSTER.connect()).ignoringLocks()) {
       ann.run("BEGIN; DELETE FROM incoming");
       bob.run("UPDATE incoming SET id = 8");
     }

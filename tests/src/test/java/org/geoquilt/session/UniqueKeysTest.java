@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +27,7 @@ class UniqueKeysTest {
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
     ann.run(
         """
         DROP TABLE IF EXISTS owners, typed;
@@ -124,7 +125,8 @@ class UniqueKeysTest {
       ann.run("INSERT INTO owners VALUES (%d, 'owner %<d')".formatted(id));
     }
     ann.run("COMMIT");
-    assertThat(CLUSTER.catalog().latest().listedParts()).hasSizeLessThanOrEqualTo(2);
+    assertThat(CLUSTER.catalog().latest().logs().stream().flatMap(ChangeLog::listedParts))
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @ParameterizedTest

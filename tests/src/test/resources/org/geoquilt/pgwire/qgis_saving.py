@@ -1,6 +1,7 @@
 """QGIS without a screen saves edits beside refusals and other editors. Each scene prints what QGIS reported and what is stored."""
 import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import psycopg
@@ -75,9 +76,12 @@ def other_row() -> list[Any]:
 
 def same_row() -> list[Any]:
     editor = Editor(grouped=True)
+    other.execute("SET geoquilt.lock_takeover_timeout = '1h'")
     editor.rename(1, "x")
-    other.execute("UPDATE wells SET name = 'theirs' WHERE id = 1")
-    first = editor.save()
+    with ThreadPoolExecutor() as threads:
+        waiting = threads.submit(other.execute, "UPDATE wells SET name = name || ' and theirs' WHERE id = 1")
+        first = editor.save()
+        waiting.result()
     editor.errors.clear()
     editor.layer.startEditing()
     return [first, editor.save(), stored()]
@@ -93,6 +97,7 @@ def failed_read() -> list[Any]:
 def same_row_and_more_edits() -> list[Any]:
     editor = Editor(grouped=True)
     editor.rename(1, "x")
+    other.execute("SET geoquilt.lock_takeover_timeout = 0")
     other.execute("UPDATE wells SET name = 'theirs' WHERE id = 1")
     editor.redraw()
     return [editor.add(3, "c"), editor.save(), stored()]

@@ -23,8 +23,6 @@ public final class PresentRows {
   private int aheadFrom;
   private int aheadTo;
 
-  
-
   /** For points: the next range, and the row after those of the present one. */
   private int nextRange;
 
@@ -49,12 +47,21 @@ public final class PresentRows {
         skipAbsentShapes();
       }
     }
-    return row < segment.rows(); }
+    return row < segment.rows();
+  }
 
-  /** Returns the row's place in the arrays. Keys are read only when asked for, since a point's is computed. */
- private int place() { if (row >= aheadTo) { readAhead(); } return row - aheadFrom; }
+  /**
+   * Returns the row's place in the arrays. Keys are read only when asked for, since a point's is
+   * computed.
+   */
+  private int place() {
+    if (row >= aheadTo) {
+      readAhead();
+    }
+    return row - aheadFrom;
+  }
 
-private void readAhead() {
+  private void readAhead() {
     aheadFrom = row;
     aheadTo = row + Math.min(AHEAD, segment.rows() - row);
     segment.fields().number(SegmentFields.HOME_KEY).copy(aheadFrom, aheadTo, homeKeys, 0);

@@ -1,15 +1,15 @@
 package org.geoquilt.storage.write;
 
-import java.lang.foreign.Arena;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.Arena;
 import org.geoquilt.storage.format.Numbers;
+
 /**
  * Spills the entries of a {@link MergeOrder} as a merge chooses them. It notes the chunks that are
  * consecutive rows of one source, since those need not be read back for each field.
  */
 final class MergeOrderWriter {
   private final SpillStream entries;
-  
 
   /** For each chunk, its first entry if the others follow that one, or else MIXED. */
   private final LongArrayList chunks = new LongArrayList();
@@ -17,7 +17,8 @@ final class MergeOrderWriter {
   private int rows;
   private long last;
 
-  MergeOrderWriter(SpillStream entries) { this.entries = entries;
+  MergeOrderWriter(SpillStream entries) {
+    this.entries = entries;
   }
 
   int rows() {
@@ -33,7 +34,6 @@ final class MergeOrderWriter {
     }
     last = entry;
     rows = Math.incrementExact(rows);
-    
   }
 
   MergeOrder finish(Arena arena) {

@@ -58,11 +58,12 @@ record RowReferences(
       @Override
       public void copy(int from, int to, long[] values, int at) {
         long first = order.firstIfConsecutive(from, to);
- if (first != MergeOrder.MIXED) {
-   bySource[(int) (first >>> Integer.SIZE)].copy((int) first, (int) first + to - from, values, at);
-   return;
- }
- order.entries.copy(from, to, values, at);
+        if (first != MergeOrder.MIXED) {
+          bySource[(int) (first >>> Integer.SIZE)].copy(
+              (int) first, (int) first + to - from, values, at);
+          return;
+        }
+        order.entries.copy(from, to, values, at);
         resolve(bySource, values, at, at + to - from);
       }
     };
@@ -79,7 +80,7 @@ record RowReferences(
     Spans spans = Spans.of(bySource.length, entries, from, to);
     int[] firsts = spans.firsts;
     int[] ends = spans.ends;
-    
+
     long spanned = spans.rows();
     if (spanned > MOST_ROWS_READ_FOR_EACH * (to - from)) {
       for (int i = from; i < to; i++) {

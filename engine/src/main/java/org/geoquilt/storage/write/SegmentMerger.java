@@ -44,15 +44,15 @@ public final class SegmentMerger {
   }
 
   /** A source that has given so many rows in a row probably has a long stretch to itself. */
- private static final int WINS_BEFORE_GALLOPING = 64;
+  private static final int WINS_BEFORE_GALLOPING = 64;
 
-private final List<Source> sources;
+  private final List<Source> sources;
   private final PresentRows[] cursors;
   private final int firstTombstones;
   private final Selection selection;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
- private long seenRows;
+  private long seenRows;
 
   /** A merge that can be written once. The tombstones may be any segments that name rows by id. */
   public SegmentMerger(List<Source> rows, List<Source> tombstones, Selection selection) {
@@ -130,14 +130,20 @@ private final List<Source> sources;
     }
   }
 
-  private RowReferences select(MergeOrderWriter order, Arena arena, Runnable pause) { int leader = -1; int wins = 0;
-    while (!queue.isEmpty()) { countRow(pause);
+  private RowReferences select(MergeOrderWriter order, Arena arena, Runnable pause) {
+    int leader = -1;
+    int wins = 0;
+    while (!queue.isEmpty()) {
+      countRow(pause);
       int source = queue.firstInt();
       wins = source == leader ? wins + 1 : 0;
- leader = source;
- if (wins == WINS_BEFORE_GALLOPING && source < firstTombstones) { gallop(source, order, pause); continue; }
- int selected = order.rows();
- PresentRows cursor = cursors[source];
+      leader = source;
+      if (wins == WINS_BEFORE_GALLOPING && source < firstTombstones) {
+        gallop(source, order, pause);
+        continue;
+      }
+      int selected = order.rows();
+      PresentRows cursor = cursors[source];
       long rowId = cursor.rowId();
       int row = cursor.row();
       long entry = RowReferences.entry(source, row);
@@ -157,7 +163,9 @@ private final List<Source> sources;
           || !selection.keeps(sources.get(source), row, ofTombstone, tombstone)) {
         otherCopies.remove(selected);
       } else {
-        order.add(entry); } }
+        order.add(entry);
+      }
+    }
     List<SegmentFields> fields =
         sources.stream().limit(firstTombstones).map(Source::fields).toList();
     return new RowReferences(fields, order.finish(arena), otherCopies);
@@ -171,17 +179,27 @@ private final List<Source> sources;
     queue.dequeueInt();
     PresentRows cursor = cursors[source];
     SegmentFile file = cursor.segment();
-    int end = queue.isEmpty() ? file.rows() : file.firstRowFrom(cursors[queue.firstInt()].homeKey());
+    int end =
+        queue.isEmpty() ? file.rows() : file.firstRowFrom(cursors[queue.firstInt()].homeKey());
     while (cursor.row() < end) {
-      countRow(pause); if (selection.keeps(sources.get(source), cursor.row(), null, 0)) { order.add(RowReferences.entry(source, cursor.row())); }
-      if (!advance(source)) { return; }
+      countRow(pause);
+      if (selection.keeps(sources.get(source), cursor.row(), null, 0)) {
+        order.add(RowReferences.entry(source, cursor.row()));
+      }
+      if (!advance(source)) {
+        return;
+      }
     }
     queue.enqueue(source);
   }
 
-  private void countRow(Runnable pause) { if (++seenRows % Numbers.CHUNK == 0) { pause.run(); } }
+  private void countRow(Runnable pause) {
+    if (++seenRows % Numbers.CHUNK == 0) {
+      pause.run();
+    }
+  }
 
-/** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */
+  /** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */
   private long joinCopy(long entry, int source, int selected) {
     PresentRows copy = cursors[source];
     if (copy.segment().form(copy.row()) != SpatialForm.GIANT) {
