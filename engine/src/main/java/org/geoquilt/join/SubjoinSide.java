@@ -48,7 +48,15 @@ final class SubjoinSide implements SideIndex {
    *
    * @param factorized null if each row has one output, so that they are in the order of the slots
    */
-  private record Lists(int firstSlot, FactorizedRows factorized, Batch outputs) {}
+  private record Lists(int firstSlot, FactorizedRows factorized, Batch outputs) {
+    /** Pairs each probe with the list of its key, which is its slot less the first. */
+    Iterator<CandidatePairs> expand(int[] probes, int[] keys) {
+      if (factorized == null) {
+        return Iterators.singletonIterator(new CandidatePairs(probes, outputs, keys));
+      }
+      return Iterators.transform(factorized.expand(keys), some -> new CandidatePairs(RowNumbers.take(probes, some.positions()), outputs, some.members()));
+    }
+  }
 
   private final FilteredSegmentIndex geometries;
   private final SubjoinRows subjoin;
@@ -170,21 +178,20 @@ final class SubjoinSide implements SideIndex {
   private boolean cacheLists(BatchSource joined) {
     long before = memory.bytes();
     IntArrayList origins = new IntArrayList();
-    List<Batch> batches = new ArrayList<>();
+    SubjoinOutput output = new SubjoinOutput(types);
     for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
       origins.addElements(origins.size(), origins(batch));
-      Batch output = Batch.concat(types, List.of(outputs.apply(batch)));
-      if (!memory.tryResize(memory.bytes() + 2 * (HeapSize.of(output) + 8L * output.size()))) {
-        memory.resize(before);
+      output.add(outputs.apply(batch)); if (!memory.tryResize(before + 2 * (output.heapBytes() + 8L * origins.size()))) {
+memory.resize(before);
         markUncached(origins.toIntArray());
         return false;
       }
-      batches.add(output);
+      
     }
     if (!origins.isEmpty()) {
       addLists(
           origins.toIntArray(),
-          batches.size() == 1 ? batches.getFirst() : Batch.concat(types, batches));
+          output.finish());
     }
     return true;
   }
@@ -226,17 +233,19 @@ final class SubjoinSide implements SideIndex {
 
   @Override
   public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
-    ensureKnown(rows);
+    int[] slots = new int[rows.length];
+    if (!findSlots(rows, slots)) {
+      ensureKnown(rows);
+      findSlots(rows, slots);
+    }
     List<Iterator<CandidatePairs>> expansions = new ArrayList<>();
     int[] counts = new int[cached.size()];
-    int[] slots = new int[rows.length];
-    for (int i = 0; i < rows.length; i++) {
-      slots[i] = place(rows[i]);
-      if (slots[i] > 0) {
-        counts[listsOfSlot.getInt(slots[i])]++;
+    for (int slot : slots) {
+      if (slot > 0) {
+        counts[listsOfSlot.getInt(slot)]++;
       }
     }
-    for (int which = 0; which < counts.length; which++) {
+for (int which = 0; which < counts.length; which++) {
       if (counts[which] > 0) {
         expansions.add(expand(which, counts[which], left, slots));
       }
@@ -258,17 +267,21 @@ final class SubjoinSide implements SideIndex {
       keys[kept] = slots[i] - lists.firstSlot;
       kept += Integer.compareUnsigned(keys[kept], end - lists.firstSlot) < 0 ? 1 : 0;
     }
-    if (lists.factorized == null) {
-      return Iterators.singletonIterator(new CandidatePairs(probes, lists.outputs, keys));
-    }
-    return Iterators.transform(
-        lists.factorized.expand(keys),
-        some ->
-            new CandidatePairs(
-                RowNumbers.take(probes, some.positions()), lists.outputs, some.members()));
+    return lists.expand(probes, keys);
   }
 
-  private Iterator<CandidatePairs> expandUncached(int[] left, int[] rows) {
+  /** Writes what is known of each row, and returns false if that is nothing for some row. */
+  private boolean findSlots(int[] rows, int[] slots) {
+    for (int i = 0; i < rows.length; i++) {
+      slots[i] = place(rows[i]);
+      if (slots[i] == UNKNOWN) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+private Iterator<CandidatePairs> expandUncached(int[] left, int[] rows) {
     int[] uncached =
         Arrays.stream(rows).filter(row -> place(row) == UNCACHED).sorted().distinct().toArray();
     FactorizedRows finders = new FactorizedRows(slotsAmong(uncached, rows), uncached.length);

@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.scan.SegmentScan;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -136,10 +137,7 @@ public final class JoinIndexLookup {
     }
     return Iterators.transform(
         find(),
-        found ->
-            found.keep(
-                pair -> {
-                  Box box = crossing[found.probes()[pair]];
+        found -> hasOnlyReferencePoints(found.side()) && keys.contains(found.side().scan().segment.coverage()) ? found : found.keep( pair -> { Box box = crossing[found.probes()[pair]];
                   return box == null || keys.contains(owner(found, pair, box));
                 }));
   }
@@ -148,11 +146,16 @@ public final class JoinIndexLookup {
   public Iterator<Matches> findOrdinaryOwnedBy(KeyRanges keys) {
     return Iterators.transform(
         findOwnedBy(keys),
-        found ->
-            found.keep(
-                pair ->
-                    hasReferencePoint(
+        found -> hasOnlyReferencePoints(found.side()) ? found : found.keep( pair -> hasReferencePoint(
                         found.side().geometries(), found.probes()[pair], found.rows()[pair])));
+  }
+
+  /** Whether every pair with this side has a reference point, and so lies in its segment's coverage. */
+  private boolean hasOnlyReferencePoints(SideIndex side) {
+    SegmentScan shapes = side.scan();
+    return !shapes.segment.onlyPoints()
+        && shapes.table.derived(shapes.segment).giants().isEmpty()
+        && probes.table.derived(probes.segment).giants().isEmpty();
   }
 
   private long owner(Matches found, int pair, Box probeBox) {

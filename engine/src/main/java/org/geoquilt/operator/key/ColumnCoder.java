@@ -9,7 +9,9 @@ import org.geoquilt.data.vector.Vector;
 
 /** Codes one column, in whatever kinds of vector it arrives. */
 public final class ColumnCoder {
-  private final ValueCoder values;
+  private static final int MOST_ROWS_AN_ENTRY = 8;
+
+private final ValueCoder values;
 
   /** One for each depth at which dictionaries are nested. */
   private final List<DictionaryMemo> memos = new ArrayList<>();
@@ -25,6 +27,10 @@ public final class ColumnCoder {
   private int[] encode(Vector vector, int depth) {
     if (vector instanceof LazyVector lazy) {
       return encode(lazy.loaded(), depth);
+    }
+    // Following each id costs less than keeping a memo of entries that have few rows each.
+    if (vector instanceof DictionaryVector(DictionaryVector entries, int[] ids) && ids.length <= MOST_ROWS_AN_ENTRY * (long) entries.size()) {
+      return encode(entries.take(ids), depth);
     }
     if (vector instanceof DictionaryVector dictionary) {
       if (depth == memos.size()) {
