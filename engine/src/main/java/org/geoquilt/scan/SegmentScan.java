@@ -308,15 +308,16 @@ public sealed class SegmentScan permits SecondaryScan {
       while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
         int from = unread.first();
         int to = from + Math.min(unread.firstEnd() - from, mostRows);
-        if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
-          int end = to;
-          for (to = from; to < end && shapeBytes <= MOST_BYTES; to++) {
-            shapeBytes += segment.shapeBytes(to);
-          }
-        }
         int count = selectPacked(from, to);
+        if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
+          int passed = count;
+          for (count = 0; count < passed && shapeBytes <= MOST_BYTES; count++) {
+            shapeBytes += segment.shapeBytes(selected[count]);
+          }
+          to = count < passed ? selected[count] : to;
+        }
         rows.addElements(rows.size(), selected, 0, count);
-        unread.dropBefore(to);
+unread.dropBefore(to);
       }
       return keepResidual(rows.toIntArray());
     }

@@ -106,6 +106,9 @@ final class ValueRanges {
   }
 
   ValueRanges intersection(ValueRanges other) {
+    if (size() == 1 && other.size() == 1) {
+      return between(Math.max(low(0), other.low(0)), Math.min(high(0), other.high(0)));
+    }
     return complement().union(other.complement()).complement();
   }
 

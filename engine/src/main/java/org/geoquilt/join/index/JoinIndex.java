@@ -41,7 +41,10 @@ public final class JoinIndex extends DerivedDataCache.Index {
 
   static final int FEW_POINTS = 1 << 15;
 
-  private static final int UNSEEN = 0;
+  /** Indexing so many scattered points takes a few milliseconds. */
+private static final int SMALL_SEGMENT_POINTS = 1 << 10;
+
+private static final int UNSEEN = 0;
   private static final int UNAVAILABLE = -1;
 
   /** Which pairs an index has. */
@@ -73,12 +76,13 @@ public final class JoinIndex extends DerivedDataCache.Index {
   private final int[] accounts;
 
   /**
-   * Beside a feed's segment a block is built at its first use. That costs less than testing it
-   * directly, since a block that lacks one index is tested with the whole side.
+   * Beside a small segment a block is built at its first use. That costs less than testing it
+   * directly, since a block that lacks one index is tested with the whole side. A late load is not
+   * that small, so a query that wants few of its rows does not wait for its blocks.
    */
   private final boolean buildsAtOnce;
 
-  private volatile SpilledIndexBlocks spilled;
+private volatile SpilledIndexBlocks spilled;
 
   /** Whether a query has used it, or the one whose place it took. */
   volatile boolean asked;
@@ -91,8 +95,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
     this.cache = cache;
     blockShift = blockShiftOf(probes);
     buildsAtOnce =
-        probes.ownRows() < (probes.onlyPoints() ? FEW_POINTS : FEW_SHAPES)
-            || shapes.ownRows() < FEW_SHAPES;
+        isSmall(probes) || isSmall(shapes);
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     summaries = new IndexSummaries(this, accounts.length, cache);
@@ -100,6 +103,11 @@ public final class JoinIndex extends DerivedDataCache.Index {
     candidates =
         CandidateBlocks.of(probes, blockShift, byHomes ? shapes.coverage() : KeyRanges.ALL, shapes);
     clearBlocks();
+  }
+
+  /** Whether the blocks of a segment's indexes are built at their first use. */
+  public static boolean isSmall(Segment segment) {
+    return segment.ownRows() < (segment.onlyPoints() ? SMALL_SEGMENT_POINTS : FEW_SHAPES);
   }
 
   static int blockShiftOf(Segment probes) {

@@ -13,8 +13,7 @@ import org.geoquilt.storage.Segment;
 
 /**
  * The lineage of a merged segment's rows: the source from which each came, and its number there. A
- * row that several sources have came from just one of them. A giant has no origin, since its
- * fragments may have come from several.
+ * row that several sources have came from just one of them. A giant has an origin only if it has the same fragments there.
  */
 final class RowOrigins {
   static final int NONE = -1;
@@ -27,10 +26,14 @@ final class RowOrigins {
   private final Segment merged;
   private final List<Segment> sources;
 
+/** For each source, the keys that either it or the merged segment covers, but not both. */
+private final KeyRanges[] coveredByOne;
+
   RowOrigins(Segment merged, List<Segment> sources, Runnable checkpoint) {
     this.merged = merged;
     this.sources = sources;
-    sourceOfRow = new int[merged.rows()];
+    coveredByOne = sources.stream().map(Segment::coverage).map(own -> own.minus(merged.coverage()).union(merged.coverage().minus(own))).toArray(KeyRanges[]::new);
+sourceOfRow = new int[merged.rows()];
     rowInSource = new int[merged.rows()];
     int[] next = new int[sources.size()];
     long[] nextIds = new long[sources.size()];
@@ -46,9 +49,9 @@ final class RowOrigins {
         rowInSource[row] = next[source]++;
         nextIds[source] = idAt(source, next[source]);
       }
-      sourceOfRow[row] =
-          !merged.onlyPoints() && merged.form(row) == SpatialForm.GIANT ? NONE : source;
-    }
+      boolean isGiant = !merged.onlyPoints() && merged.form(row) == SpatialForm.GIANT;
+sourceOfRow[row] = source != NONE && isGiant && reaches(row, coveredByOne[source]) ? NONE : source;
+}
   }
 
   /** Beyond the source's end it returns a number that is no row's id. */
@@ -76,13 +79,11 @@ final class RowOrigins {
    */
   Optional<int[][]> destinations() {
     int[][] destinations = new int[sources.size()][];
-    KeyRanges[] coveredByOne = new KeyRanges[sources.size()];
+    
     for (int source = 0; source < sources.size(); source++) {
       destinations[source] = new int[sources.get(source).rows()];
       Arrays.fill(destinations[source], NONE);
-      KeyRanges own = sources.get(source).coverage();
-      coveredByOne[source] = own.minus(merged.coverage()).union(merged.coverage().minus(own));
-    }
+      }
     for (int row = 0; row < merged.rows(); row++) {
       Checkpoint.poll();
       int source = sourceOfRow[row];
@@ -95,8 +96,10 @@ final class RowOrigins {
   }
 
   private boolean reaches(int row, KeyRanges keys) {
-    return !keys.isEmpty()
-        && merged.form(row) != SpatialForm.PLACELESS
-        && keys.intersects(SegmentIndex.box(merged, row));
+    return !keys.isEmpty() && switch (merged.form(row)) {
+      case PLACELESS -> false;
+      case POINT, ORDINARY -> keys.intersects(SegmentIndex.box(merged, row));
+      case GIANT -> keys.intersects(merged.footprint(row));
+    };
   }
 }

@@ -73,7 +73,7 @@ final class RuntimeFilter implements BlockFilter {
     BitSet unmatched = (BitSet) groups.clone();
     unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));
     if (indexes != null) {
-      clearMatching(indexes, runs, unmatched, scan instanceof SecondaryScan);
+      clearMatching(indexes, runs, unmatched, scan);
     } else {
       for (SideIndex side : join.side().indexes()) {
         if (!(side.geometries() instanceof FilteredSegmentIndex stored)
@@ -94,9 +94,11 @@ final class RuntimeFilter implements BlockFilter {
    * Clears the groups that may have a match. Each split costs a few operations on bits of blocks.
    */
   private void clearMatching(
-      List<IndexedSplit> indexes, PackedRTree runs, BitSet groups, boolean isChunk) {
+      List<IndexedSplit> indexes, PackedRTree runs, BitSet groups, SegmentScan scan) {
     // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
-    int few = isChunk ? groups.cardinality() / FEW_GROUPS : 0;
+    int few = scan instanceof SecondaryScan ? groups.cardinality() / FEW_GROUPS : 0;
+    // Indexing a small segment costs less than gathering the side's boxes.
+    few = context.takesFastPath(JoinIndex.isSmall(scan.segment)) ? Integer.MAX_VALUE : few;
     BitSet open = blocksOf(groups);
     for (IndexedSplit split : indexes) {
       NearRows near = nearRows(split.side());

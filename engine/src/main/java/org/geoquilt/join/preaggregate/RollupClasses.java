@@ -34,7 +34,7 @@ final class RollupClasses {
         JoinIndexBlock block = slots.block(index++);
         int list = block.listOf(offset);
         for (int entry = block.start(list); entry < block.start(list + 1); entry++) {
-          int code = codes.stableCodeOf(block.shape(entry));
+          int code = codes.of(block.shape(entry));
           if (code == ShapeCodes.DEAD) {
             continue;
           }
