@@ -1,5 +1,8 @@
 package org.geoquilt.operator.aggregate;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -19,6 +22,25 @@ public interface Accumulator {
   /** The same as {@link #add}, for an accumulator that can gain from runs of one group. */
   default void addRuns(GroupRuns runs, List<Vector> arguments) {
     add(runs.groupOfRow(), arguments);
+  }
+
+  /** The same as adding each row as often as its weight says, which is at least once. */
+  default void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    Batch values = new Batch(groups.length, arguments);
+    int row = 0;
+    long done = 0;
+    while (row < groups.length) {
+      IntArrayList rows = new IntArrayList(Batch.TARGET_ROWS);
+      while (row < groups.length && rows.size() < Batch.TARGET_ROWS) {
+        rows.add(row);
+        if (++done == weights[row]) {
+          done = 0;
+          row++;
+        }
+      }
+      int[] repeated = rows.toIntArray();
+      add(RowNumbers.take(groups, repeated), values.take(repeated).columns());
+    }
   }
 
   /** Adds states that {@link #states} made. */

@@ -50,6 +50,15 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
+  public void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    if (weighted) {
+      Accumulator.super.addWeighted(groups, arguments, weights);
+    } else {
+      merge(groups, List.of(new LongVector(weights)));
+    }
+  }
+
+  @Override
   public void merge(int[] groups, List<Vector> states) {
     long[] more = ((LongVector) states.getFirst().flat()).values();
     for (int row = 0; row < groups.length; row++) {

@@ -41,6 +41,11 @@ final class DerivedAccumulator implements Accumulator {
   }
 
   @Override
+  public void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    parts.forEach(part -> part.addWeighted(groups, arguments, weights));
+  }
+
+  @Override
   public void merge(int[] groups, List<Vector> states) {
     mergeEach(parts, groups, states);
   }

@@ -47,6 +47,20 @@ final class IntegerSum extends LongAccumulator {
   }
 
   @Override
+  public void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    long[] terms = ((LongVector) arguments.getFirst().flat()).values();
+    for (int row = 0; row < groups.length; row++) {
+      long term = squares ? terms[row] * terms[row] : terms[row];
+      long product = term * weights[row];
+      if (Math.multiplyHigh(term, weights[row]) != product >> (Long.SIZE - 1)) {
+        carries.add(groups[row], BigDecimal.valueOf(term).multiply(BigDecimal.valueOf(weights[row])));
+        product = 0;
+      }
+      add(groups[row], product);
+    }
+  }
+
+  @Override
   public void addRuns(GroupRuns runs, List<Vector> arguments) {
     if (result == Type.NUMERIC) {
       add(runs.groupOfRow(), arguments);

@@ -20,24 +20,7 @@ record PreAggregatedInput(Accumulator inner, boolean merges) implements Accumula
     if (merges) {
       inner.merge(groups, rest);
     } else {
-      repeat(groups, new Batch(groups.length, rest), ((LongVector) arguments.getFirst()).values());
-    }
-  }
-
-  private void repeat(int[] groups, Batch values, long[] weights) {
-    int row = 0;
-    long done = 0;
-    while (row < groups.length) {
-      IntArrayList rows = new IntArrayList(Batch.TARGET_ROWS);
-      while (row < groups.length && rows.size() < Batch.TARGET_ROWS) {
-        rows.add(row);
-        if (++done == weights[row]) {
-          done = 0;
-          row++;
-        }
-      }
-      int[] repeated = rows.toIntArray();
-      inner.add(RowNumbers.take(groups, repeated), values.take(repeated).columns());
+      inner.addWeighted(groups, rest, ((LongVector) arguments.getFirst()).values());
     }
   }
 
