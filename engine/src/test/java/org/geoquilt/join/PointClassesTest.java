@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.geometry.Box;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
@@ -115,19 +116,21 @@ class PointClassesTest {
           .orElseThrow();
     }
 
+    private Expr window(Expr points) {
+      Expr shape = new Expr.Constant(random.nextBoolean() ? area() : area().getEnvelope(), Type.GEOMETRY);
+      return switch (random.nextInt(4)) {
+        case 0 -> call("&&", shape, points);
+        case 1 -> call("st_dwithin", shape, points, new Expr.Constant(Box.of(area()).margin() / 8, Type.DOUBLE));
+        default -> call(pick(PREDICATES), shape, points);
+      };
+    }
+
     /** A star or a chain from the points, with filters, a window and residual conditions. */
     private Plan joins() {
       Plan plan = sometimesFiltered(tables.getFirst().scan());
       if (random.nextInt(3) == 0) {
-        Geometry window = random.nextBoolean() ? area() : area().getEnvelope();
-        plan =
-            new Filter(
-                plan,
-                call(
-                    pick(PREDICATES),
-                    new Expr.Constant(window, Type.GEOMETRY),
-                    column(plan, GEOMETRY)));
-      }
+        plan = new Filter(plan, window(column(plan, GEOMETRY)));
+}
       for (RandomTable table : tables.subList(1, random.nextInt(2, 4))) {
         int width = plan.types().size();
         Expr condition =

@@ -150,7 +150,7 @@ final class SplitReader implements AutoCloseable {
     return join.plan.probesWith(geometry)
             && isOrderedByPoints(split, geometry)
             && context.takesFastPath(true)
-        ? WindowFilter.of(join, split)
+        ? WindowFilter.of(join, split, context::checkpoint)
         : null;
   }
 

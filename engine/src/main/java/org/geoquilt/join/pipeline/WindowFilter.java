@@ -1,5 +1,6 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.join.pipeline.WindowRegion.Overlap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.geoquilt.geometry.Box;
@@ -24,7 +25,7 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * Keeps exactly the stored points that match a <em>window</em>: a broadcast side of one shape, such
- * as a map's viewport or a drawn polygon. Boxes of rows that lie wholly inside or outside are
+ * as a map's viewport, a drawn polygon or a radius. Boxes of rows that lie wholly inside or outside are
  * decided unread.
  */
 final class WindowFilter implements RowFilter {
@@ -35,48 +36,31 @@ final class WindowFilter implements RowFilter {
 
   private final Segment segment;
   private final PackedRTree runs;
-  private final PreparedShape shape;
-  private final Where where;
+  private final SegmentScan scan;
+private final WindowRegion region;
 
-  /** Null unless the points that match are just those in this closed box. */
-  private final Box rectangle;
-
-  /** The wanted rows of the block in hand that no box has decided. */
+/** The wanted rows of the block in hand that no box has decided. */
   private final IntArrayList undecided = new IntArrayList();
 
-  private WindowFilter(Segment segment, BatchIndex window, Where where) {
-    this.segment = segment;
-    this.where = where;
+  private WindowFilter(SegmentScan scan, WindowRegion region) {
+    this.scan = scan;
+    this.region = region;
+    segment = scan.segment;
     runs = SegmentIndex.of(segment).runs;
-    shape = window.shape(0);
-    Geometry geometry = (Geometry) window.geometry(new int[1]).get(0);
-    rectangle = where == Where.ANYWHERE && geometry.isRectangle() ? Box.of(geometry) : null;
   }
 
-  /** Returns null unless the join drops those of the scan's points that miss one window. */
-  static WindowFilter of(SpatialJoinOperator join, SegmentScan scan) {
-    if (!join.plan.needsMatch()
+/** Returns null unless the join drops those of the scan's points that miss one window. */
+  static WindowFilter of(SpatialJoinOperator join, SegmentScan scan, Runnable checkpoint) { if (!join.plan.needsMatch()
         || !(join.plan.side() instanceof JoinSide.BroadcastSide)
         || scan instanceof SecondaryScan
         || !join.isLocalForPoints(scan.segment)) {
       return null;
     }
-    LookupSource side = join.side();
-    Where where = side.refinement().wherePointMustBeInArea(true);
-    return where != null
-            && where != Where.BOUNDARY
-            && side.pages().equals(SidePages.NONE)
-            && side.srids().accepts(scan.segment.srids())
-            && side.indexes().getFirst().geometries() instanceof BatchIndex window
-            && window.size() == 1
-            && !window.reach(0).isEmpty()
-            && window.shape(0) != null
-            && window.shape(0).isArea()
-        ? new WindowFilter(scan.segment, window, where)
-        : null;
+    WindowRegion region = WindowRegion.of(join, scan.segment, checkpoint);
+    return region == null ? null : new WindowFilter(scan, region);
   }
 
-  @Override
+@Override
   public void narrow(int block, long[] wanted) {
     int first = block * BlockRows.SIZE;
     undecided.clear();
@@ -99,9 +83,10 @@ final class WindowFilter implements RowFilter {
       return;
     }
     Box box = boxOfRuns(first / Segment.RUN_ROWS + from * RUNS_A_WORD, words * RUNS_A_WORD);
-    if (box.isEmpty() || (rectangle != null ? !rectangle.intersects(box) : shape.misses(box))) {
-      Arrays.fill(wanted, from, from + words, 0);
-    } else if (rectangle != null ? rectangle.contains(box) : shape.encloses(box)) {
+    Overlap overlap = box.isEmpty() ? Overlap.NONE : region.overlap(box);
+if (overlap == Overlap.NONE) {
+Arrays.fill(wanted, from, from + words, 0);
+    } else if (overlap == Overlap.ALL) {
       return;
     } else if (words == 1) {
       leaveUndecided(first, from, wanted);
@@ -125,19 +110,8 @@ final class WindowFilter implements RowFilter {
   }
 
   private void keepMatching(int[] rows, int first, long[] wanted) {
-    double[] x = new double[rows.length];
-    double[] y = new double[rows.length];
-    segment.readPoints(rows, x, y);
-    if (rectangle != null) {
-      for (int i = 0; i < rows.length; i++) {
-        wanted[(rows[i] - first) / Long.SIZE] |=
-            (rectangle.contains(x[i], y[i]) ? 1L : 0L) << rows[i];
-      }
-      return;
-    }
-    IntArrayList found = new IntArrayList(rows.length);
-    new PointTree(x, y).findIn(shape, where, found);
-    for (int i = 0; i < found.size(); i++) {
+    IntArrayList found = region.select(scan.geometry(rows));
+for (int i = 0; i < found.size(); i++) {
       int row = rows[found.getInt(i)];
       wanted[(row - first) / Long.SIZE] |= 1L << row;
     }

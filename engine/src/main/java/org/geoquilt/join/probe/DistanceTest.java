@@ -76,6 +76,24 @@ public record DistanceTest(DistanceFunction function, boolean strict) {
         : measure(shape, x, y, limit);
   }
 
+  /** For all the points in one box, and a whole shape in another. Only bounds are compared. */
+  public Verdict decideAll(IndexedShape shape, Box shapeBox, Box points, double limit) {
+    double x = (points.minX() + points.maxX()) / 2;
+    double y = (points.minY() + points.maxY()) / 2;
+    double far = metric().greatestGap(limit);
+    double radius = metric().radius(points) * (1 + 1e-6);
+    radius += 2 * metric().error(far + radius, shapeBox.union(points));
+    double gap = shape.gapToEdges(x, y, far + 2 * radius);
+    if (gap + radius < metric().leastGap(limit)) {
+      return Verdict.NEARER;
+    }
+    IndexedShape.Side side = gap > radius ? shape.sideOf(x, y) : IndexedShape.Side.UNKNOWN;
+    if (side == IndexedShape.Side.INSIDE && holds(0, limit)) {
+      return Verdict.NEARER;
+    }
+    return side == IndexedShape.Side.OUTSIDE && gap - radius > far ? Verdict.FARTHER : Verdict.TOO_CLOSE_TO_CALL;
+  }
+
   /** The second is whole. */
   public Verdict decide(IndexedShape shape, IndexedShape other, double limit) {
     Verdict verdict = shape.compare(other, metric(), limit);

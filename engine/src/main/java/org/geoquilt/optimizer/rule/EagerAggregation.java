@@ -186,7 +186,7 @@ public final class EagerAggregation {
   /** Whether the edge keeps the points in one shape, which a scan can select exactly. */
   private static boolean isWindow(JoinEdge edge) {
     return edge.needsMatch()
-        && edge.predicate().reach() == SpatialPredicate.Reach.INTERSECTION
+        && edge.probe().distance() == null
         && edge.side() instanceof JoinSide.BroadcastSide side
         && ProjectionChain.of(side.rows()).input() instanceof Values values
         && values.rows().size() == 1;
