@@ -1,15 +1,16 @@
 package org.geoquilt.join;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.DictionaryVector;
-import org.geoquilt.data.vector.RowNumbers;
-import java.util.Objects;
+
 import java.util.ArrayList;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.HeapSize;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.ColumnCoder;
 
 /**
@@ -46,7 +47,8 @@ final class SubjoinOutput {
   }
 
   long heapBytes() {
-    return batchBytes + Stream.of(coders).filter(Objects::nonNull).mapToLong(ColumnCoder::bytes).sum();
+    return batchBytes
+        + Stream.of(coders).filter(Objects::nonNull).mapToLong(ColumnCoder::bytes).sum();
   }
 
   /** Returns all the rows, of which there is at least one. */

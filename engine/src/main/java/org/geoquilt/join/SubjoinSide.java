@@ -11,7 +11,6 @@ import java.util.function.IntConsumer;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.FactorizedRows;
@@ -54,7 +53,11 @@ final class SubjoinSide implements SideIndex {
       if (factorized == null) {
         return Iterators.singletonIterator(new CandidatePairs(probes, outputs, keys));
       }
-      return Iterators.transform(factorized.expand(keys), some -> new CandidatePairs(RowNumbers.take(probes, some.positions()), outputs, some.members()));
+      return Iterators.transform(
+          factorized.expand(keys),
+          some ->
+              new CandidatePairs(
+                  RowNumbers.take(probes, some.positions()), outputs, some.members()));
     }
   }
 
@@ -181,17 +184,15 @@ final class SubjoinSide implements SideIndex {
     SubjoinOutput output = new SubjoinOutput(types);
     for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
       origins.addElements(origins.size(), origins(batch));
-      output.add(outputs.apply(batch)); if (!memory.tryResize(before + 2 * (output.heapBytes() + 8L * origins.size()))) {
-memory.resize(before);
+      output.add(outputs.apply(batch));
+      if (!memory.tryResize(before + 2 * (output.heapBytes() + 8L * origins.size()))) {
+        memory.resize(before);
         markUncached(origins.toIntArray());
         return false;
       }
-      
     }
     if (!origins.isEmpty()) {
-      addLists(
-          origins.toIntArray(),
-          output.finish());
+      addLists(origins.toIntArray(), output.finish());
     }
     return true;
   }
@@ -245,7 +246,7 @@ memory.resize(before);
         counts[listsOfSlot.getInt(slot)]++;
       }
     }
-for (int which = 0; which < counts.length; which++) {
+    for (int which = 0; which < counts.length; which++) {
       if (counts[which] > 0) {
         expansions.add(expand(which, counts[which], left, slots));
       }
@@ -281,7 +282,7 @@ for (int which = 0; which < counts.length; which++) {
     return true;
   }
 
-private Iterator<CandidatePairs> expandUncached(int[] left, int[] rows) {
+  private Iterator<CandidatePairs> expandUncached(int[] left, int[] rows) {
     int[] uncached =
         Arrays.stream(rows).filter(row -> place(row) == UNCACHED).sorted().distinct().toArray();
     FactorizedRows finders = new FactorizedRows(slotsAmong(uncached, rows), uncached.length);

@@ -20,6 +20,7 @@ import org.geoquilt.optimizer.holistic.HolisticRewrites;
 import org.geoquilt.optimizer.joinorder.JoinReorderer;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.CoordinateWindow;
+import org.geoquilt.optimizer.rule.DisjunctionFilters;
 import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
 import org.geoquilt.optimizer.rule.JoinedValuesFilter;
@@ -59,7 +60,8 @@ public final class Optimizer {
         new CoordinateWindow(estimates)
             .rewrite(
                 JoinedValuesFilter.apply(
-                    TransitiveFilters.apply(PredicatePushdown.apply(logical))));
+                    TransitiveFilters.apply(
+                        DisjunctionFilters.apply(PredicatePushdown.apply(logical)))));
     Plan filtered =
         new ImpliedConditions(estimates).rewrite(new NearestRows(estimates).rewrite(pushed));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);

@@ -317,7 +317,7 @@ public sealed class SegmentScan permits SecondaryScan {
           to = count < passed ? selected[count] : to;
         }
         rows.addElements(rows.size(), selected, 0, count);
-unread.dropBefore(to);
+        unread.dropBefore(to);
       }
       return keepResidual(rows.toIntArray());
     }

@@ -162,6 +162,12 @@ public final class StoredColumn extends LazyVector {
   }
 
   @Override
+  public boolean hasDictionary() {
+    PackedColumn packed = column == Scan.ROW_ID ? null : segment.packed(column);
+    return packed != null && packed.dictionary() != null;
+  }
+
+  @Override
   public boolean isPoints() {
     return isTiled()
         ? segment.onlyPoints()

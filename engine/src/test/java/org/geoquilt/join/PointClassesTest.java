@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.geometry.Box;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
@@ -17,6 +16,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.optimizer.distribution.ScatteredCluster.FastPaths;
@@ -117,10 +117,16 @@ class PointClassesTest {
     }
 
     private Expr window(Expr points) {
-      Expr shape = new Expr.Constant(random.nextBoolean() ? area() : area().getEnvelope(), Type.GEOMETRY);
+      Expr shape =
+          new Expr.Constant(random.nextBoolean() ? area() : area().getEnvelope(), Type.GEOMETRY);
       return switch (random.nextInt(4)) {
         case 0 -> call("&&", shape, points);
-        case 1 -> call("st_dwithin", shape, points, new Expr.Constant(Box.of(area()).margin() / 8, Type.DOUBLE));
+        case 1 ->
+            call(
+                "st_dwithin",
+                shape,
+                points,
+                new Expr.Constant(Box.of(area()).margin() / 8, Type.DOUBLE));
         default -> call(pick(PREDICATES), shape, points);
       };
     }
@@ -130,7 +136,7 @@ class PointClassesTest {
       Plan plan = sometimesFiltered(tables.getFirst().scan());
       if (random.nextInt(3) == 0) {
         plan = new Filter(plan, window(column(plan, GEOMETRY)));
-}
+      }
       for (RandomTable table : tables.subList(1, random.nextInt(2, 4))) {
         int width = plan.types().size();
         Expr condition =

@@ -19,6 +19,11 @@ public abstract non-sealed class LazyVector implements Vector {
     return false;
   }
 
+  /** Whether the values are stored as ids in a dictionary, and so are read as one. */
+  public boolean hasDictionary() {
+    return false;
+  }
+
   /** Whether these are points that are held as coordinates. */
   public boolean isPoints() {
     return false;

@@ -95,6 +95,12 @@ public final class DictionaryEvaluator extends Evaluator {
 
   private Vector read(Batch batch, int[] rows) {
     Vector values = column.evaluate(batch, rows);
+    // A join's rows point into a batch that is new each time, but its stored dictionary lasts.
+    while (values instanceof DictionaryVector(Vector entries, int[] ids)
+        && (entries instanceof DictionaryVector
+            || (entries instanceof LazyVector stored && stored.hasDictionary()))) {
+      values = entries.take(ids);
+    }
     return values instanceof LazyVector lazy && !lazy.isPoints() ? lazy.unboxed() : values;
   }
 

@@ -42,9 +42,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
   static final int FEW_POINTS = 1 << 15;
 
   /** Indexing so many scattered points takes a few milliseconds. */
-private static final int SMALL_SEGMENT_POINTS = 1 << 10;
+  private static final int SMALL_SEGMENT_POINTS = 1 << 10;
 
-private static final int UNSEEN = 0;
+  private static final int UNSEEN = 0;
   private static final int UNAVAILABLE = -1;
 
   /** Which pairs an index has. */
@@ -82,7 +82,7 @@ private static final int UNSEEN = 0;
    */
   private final boolean buildsAtOnce;
 
-private volatile SpilledIndexBlocks spilled;
+  private volatile SpilledIndexBlocks spilled;
 
   /** Whether a query has used it, or the one whose place it took. */
   volatile boolean asked;
@@ -94,8 +94,7 @@ private volatile SpilledIndexBlocks spilled;
     this.kind = kind;
     this.cache = cache;
     blockShift = blockShiftOf(probes);
-    buildsAtOnce =
-        isSmall(probes) || isSmall(shapes);
+    buildsAtOnce = isSmall(probes) || isSmall(shapes);
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     summaries = new IndexSummaries(this, accounts.length, cache);

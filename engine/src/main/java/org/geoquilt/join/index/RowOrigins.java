@@ -13,7 +13,8 @@ import org.geoquilt.storage.Segment;
 
 /**
  * The lineage of a merged segment's rows: the source from which each came, and its number there. A
- * row that several sources have came from just one of them. A giant has an origin only if it has the same fragments there.
+ * row that several sources have came from just one of them. A giant has an origin only if it has
+ * the same fragments there.
  */
 final class RowOrigins {
   static final int NONE = -1;
@@ -26,14 +27,18 @@ final class RowOrigins {
   private final Segment merged;
   private final List<Segment> sources;
 
-/** For each source, the keys that either it or the merged segment covers, but not both. */
-private final KeyRanges[] coveredByOne;
+  /** For each source, the keys that either it or the merged segment covers, but not both. */
+  private final KeyRanges[] coveredByOne;
 
   RowOrigins(Segment merged, List<Segment> sources, Runnable checkpoint) {
     this.merged = merged;
     this.sources = sources;
-    coveredByOne = sources.stream().map(Segment::coverage).map(own -> own.minus(merged.coverage()).union(merged.coverage().minus(own))).toArray(KeyRanges[]::new);
-sourceOfRow = new int[merged.rows()];
+    coveredByOne =
+        sources.stream()
+            .map(Segment::coverage)
+            .map(own -> own.minus(merged.coverage()).union(merged.coverage().minus(own)))
+            .toArray(KeyRanges[]::new);
+    sourceOfRow = new int[merged.rows()];
     rowInSource = new int[merged.rows()];
     int[] next = new int[sources.size()];
     long[] nextIds = new long[sources.size()];
@@ -50,8 +55,9 @@ sourceOfRow = new int[merged.rows()];
         nextIds[source] = idAt(source, next[source]);
       }
       boolean isGiant = !merged.onlyPoints() && merged.form(row) == SpatialForm.GIANT;
-sourceOfRow[row] = source != NONE && isGiant && reaches(row, coveredByOne[source]) ? NONE : source;
-}
+      sourceOfRow[row] =
+          source != NONE && isGiant && reaches(row, coveredByOne[source]) ? NONE : source;
+    }
   }
 
   /** Beyond the source's end it returns a number that is no row's id. */
@@ -79,11 +85,11 @@ sourceOfRow[row] = source != NONE && isGiant && reaches(row, coveredByOne[source
    */
   Optional<int[][]> destinations() {
     int[][] destinations = new int[sources.size()][];
-    
+
     for (int source = 0; source < sources.size(); source++) {
       destinations[source] = new int[sources.get(source).rows()];
       Arrays.fill(destinations[source], NONE);
-      }
+    }
     for (int row = 0; row < merged.rows(); row++) {
       Checkpoint.poll();
       int source = sourceOfRow[row];
@@ -96,10 +102,11 @@ sourceOfRow[row] = source != NONE && isGiant && reaches(row, coveredByOne[source
   }
 
   private boolean reaches(int row, KeyRanges keys) {
-    return !keys.isEmpty() && switch (merged.form(row)) {
-      case PLACELESS -> false;
-      case POINT, ORDINARY -> keys.intersects(SegmentIndex.box(merged, row));
-      case GIANT -> keys.intersects(merged.footprint(row));
-    };
+    return !keys.isEmpty()
+        && switch (merged.form(row)) {
+          case PLACELESS -> false;
+          case POINT, ORDINARY -> keys.intersects(SegmentIndex.box(merged, row));
+          case GIANT -> keys.intersects(merged.footprint(row));
+        };
   }
 }

@@ -1,18 +1,12 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.join.pipeline.WindowRegion.Overlap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.geometry.PointTree;
-import org.geoquilt.geometry.PointTree.Where;
-import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.join.SpatialJoinOperator;
-import org.geoquilt.join.probe.BatchIndex;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.probe.SidePages;
+import org.geoquilt.join.pipeline.WindowRegion.Overlap;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.RowBitmaps;
@@ -21,12 +15,11 @@ import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
-import org.locationtech.jts.geom.Geometry;
 
 /**
  * Keeps exactly the stored points that match a <em>window</em>: a broadcast side of one shape, such
- * as a map's viewport, a drawn polygon or a radius. Boxes of rows that lie wholly inside or outside are
- * decided unread.
+ * as a map's viewport, a drawn polygon or a radius. Boxes of rows that lie wholly inside or outside
+ * are decided unread.
  */
 final class WindowFilter implements RowFilter {
   private static final int RUNS_A_WORD = Long.SIZE / Segment.RUN_ROWS;
@@ -37,9 +30,9 @@ final class WindowFilter implements RowFilter {
   private final Segment segment;
   private final PackedRTree runs;
   private final SegmentScan scan;
-private final WindowRegion region;
+  private final WindowRegion region;
 
-/** The wanted rows of the block in hand that no box has decided. */
+  /** The wanted rows of the block in hand that no box has decided. */
   private final IntArrayList undecided = new IntArrayList();
 
   private WindowFilter(SegmentScan scan, WindowRegion region) {
@@ -49,8 +42,9 @@ private final WindowRegion region;
     runs = SegmentIndex.of(segment).runs;
   }
 
-/** Returns null unless the join drops those of the scan's points that miss one window. */
-  static WindowFilter of(SpatialJoinOperator join, SegmentScan scan, Runnable checkpoint) { if (!join.plan.needsMatch()
+  /** Returns null unless the join drops those of the scan's points that miss one window. */
+  static WindowFilter of(SpatialJoinOperator join, SegmentScan scan, Runnable checkpoint) {
+    if (!join.plan.needsMatch()
         || !(join.plan.side() instanceof JoinSide.BroadcastSide)
         || scan instanceof SecondaryScan
         || !join.isLocalForPoints(scan.segment)) {
@@ -60,7 +54,7 @@ private final WindowRegion region;
     return region == null ? null : new WindowFilter(scan, region);
   }
 
-@Override
+  @Override
   public void narrow(int block, long[] wanted) {
     int first = block * BlockRows.SIZE;
     undecided.clear();
@@ -84,8 +78,8 @@ private final WindowRegion region;
     }
     Box box = boxOfRuns(first / Segment.RUN_ROWS + from * RUNS_A_WORD, words * RUNS_A_WORD);
     Overlap overlap = box.isEmpty() ? Overlap.NONE : region.overlap(box);
-if (overlap == Overlap.NONE) {
-Arrays.fill(wanted, from, from + words, 0);
+    if (overlap == Overlap.NONE) {
+      Arrays.fill(wanted, from, from + words, 0);
     } else if (overlap == Overlap.ALL) {
       return;
     } else if (words == 1) {
@@ -111,7 +105,7 @@ Arrays.fill(wanted, from, from + words, 0);
 
   private void keepMatching(int[] rows, int first, long[] wanted) {
     IntArrayList found = region.select(scan.geometry(rows));
-for (int i = 0; i < found.size(); i++) {
+    for (int i = 0; i < found.size(); i++) {
       int row = rows[found.getInt(i)];
       wanted[(row - first) / Long.SIZE] |= 1L << row;
     }

@@ -1,20 +1,21 @@
 package org.geoquilt.join.pipeline;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.geometry.PointTree.Where;
-import org.geoquilt.geometry.IndexedShape;
-import org.geoquilt.join.probe.PointProbes;
-import org.geoquilt.join.SpatialJoinOperator;
-import org.geoquilt.geometry.Box;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.geoquilt.join.probe.DistanceTest;
-import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.DistanceTest;
 import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.PointProbes;
+import org.geoquilt.join.probe.PointSearch;
+import org.geoquilt.join.probe.SidePages;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
-import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.join.probe.SidePages;
-import org.geoquilt.join.probe.PointSearch;
+import org.locationtech.jts.geom.Geometry;
 
 /** The places that match a join's one broadcast shape, as a {@link WindowFilter} tests them. */
 sealed interface WindowRegion {
@@ -42,8 +43,12 @@ sealed interface WindowRegion {
     }
     Geometry shape = (Geometry) window.geometry(new int[1]).get(0);
     return switch (join.plan.predicate().reach()) {
-      case INTERSECTION -> ofArea(shape, window.shape(0), side.refinement().wherePointMustBeInArea(true));
-      case BOXES -> Double.isFinite(Box.of(shape).margin()) ? new Rectangle(Box.of(shape).inSinglePrecision(), true) : null;
+      case INTERSECTION ->
+          ofArea(shape, window.shape(0), side.refinement().wherePointMustBeInArea(true));
+      case BOXES ->
+          Double.isFinite(Box.of(shape).margin())
+              ? new Rectangle(Box.of(shape).inSinglePrecision(), true)
+              : null;
       case PLANAR, GEODESIC -> {
         DistanceTest test = DistanceTest.of(join.plan.predicate());
         yield test != null
@@ -60,7 +65,9 @@ sealed interface WindowRegion {
     if (where == null || where == Where.BOUNDARY || prepared == null || !prepared.isArea()) {
       return null;
     }
-    return where == Where.ANYWHERE && shape.isRectangle() ? new Rectangle(Box.of(shape), false) : new Area(prepared, where);
+    return where == Where.ANYWHERE && shape.isRectangle()
+        ? new Rectangle(Box.of(shape), false)
+        : new Area(prepared, where);
   }
 
   /**
@@ -74,7 +81,9 @@ sealed interface WindowRegion {
       if (bounds.contains(box)) {
         return Overlap.ALL;
       }
-      return bounds.intersects(roundsPoints ? box.inSinglePrecision() : box) ? Overlap.UNKNOWN : Overlap.NONE;
+      return bounds.intersects(roundsPoints ? box.inSinglePrecision() : box)
+          ? Overlap.UNKNOWN
+          : Overlap.NONE;
     }
 
     @Override
@@ -114,7 +123,8 @@ sealed interface WindowRegion {
   }
 
   /** All within a distance of a shape. The join's own search tests the points near the limit. */
-  record Vicinity(BatchIndex window, DistanceTest test, LookupSource side, Runnable checkpoint) implements WindowRegion {
+  record Vicinity(BatchIndex window, DistanceTest test, LookupSource side, Runnable checkpoint)
+      implements WindowRegion {
     @Override
     public Overlap overlap(Box box) {
       if (!window.reach(0).intersects(box)) {

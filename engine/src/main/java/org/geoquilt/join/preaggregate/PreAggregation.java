@@ -36,12 +36,12 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   private static final int MOST_DELETED_ROWS = 256;
 
   /** Nor does a block with more lists, such as a feed's. Few of its rows share a total. */
-private static final int MOST_LISTS = BlockRows.SIZE / 4;
+  private static final int MOST_LISTS = BlockRows.SIZE / 4;
 
   /** So few rows of a block are quicker to join one by one, together with those of other blocks. */
   private static final int FEW_ROWS = 24;
 
-/** In place of a column, for totals that only count. */
+  /** In place of a column, for totals that only count. */
   private static final int NO_COLUMN = Integer.MIN_VALUE;
 
   /**
@@ -203,7 +203,8 @@ private static final int MOST_LISTS = BlockRows.SIZE / 4;
     int first = block * BlockRows.SIZE;
     int end = first + Math.min(BlockRows.SIZE, scan.segment.rows() - first);
     if (index == null
-        || !context.takesFastPath(scan.deleted.countIn(first, end) <= MOST_DELETED_ROWS && slots.bound() <= MOST_LISTS)) {
+        || !context.takesFastPath(
+            scan.deleted.countIn(first, end) <= MOST_DELETED_ROWS && slots.bound() <= MOST_LISTS)) {
       return false;
     }
     int[] deleted = scan.deleted.rowsIn(first, end);

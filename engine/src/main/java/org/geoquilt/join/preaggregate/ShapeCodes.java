@@ -1,9 +1,8 @@
 package org.geoquilt.join.preaggregate;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.geoquilt.storage.Segment;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;
@@ -12,10 +11,12 @@ import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.storage.Segment;
 
 /**
  * Dictionary encoding of one segment of a join's side, for one task. Two rows with the same code
- * give the join the same outputs. The reverse need not hold, so if the outputs have many values, each row has a code of its own.
+ * give the join the same outputs. The reverse need not hold, so if the outputs have many values,
+ * each row has a code of its own.
  */
 public final class ShapeCodes {
   /** The code of a row that is deleted, or is known to give no output. */
@@ -32,7 +33,6 @@ public final class ShapeCodes {
   final boolean anyMatchDecides;
 
   private final FilteredSegmentIndex side;
-  
 
   /** Whether the rows have no subjoin, and the join keeps every pair that the index has of them. */
   private final boolean standsAlone;
@@ -40,15 +40,17 @@ public final class ShapeCodes {
   /** The columns that the outputs read, whose tuples are the codes; null if no code is shared. */
   private final PackedTuples columns;
 
-  /** One more than each row's tuple, in chunks that are read when first needed. Tasks share them. */
+  /**
+   * One more than each row's tuple, in chunks that are read when first needed. Tasks share them.
+   */
   private final AtomicReferenceArray<char[]> chunks;
 
   /** In the cache, the tuples of these columns of the table. */
   private record TuplesKey(List<Integer> columns) {}
 
-public ShapeCodes(JoinEdge edge, FilteredSegmentIndex side, TaskContext context) {
+  public ShapeCodes(JoinEdge edge, FilteredSegmentIndex side, TaskContext context) {
     this.side = side;
-    
+
     JoinSide.IndexedSide indexed = (JoinSide.IndexedSide) edge.side();
     // Otherwise the join drops some of the index's pairs, and only the row's number can tell which.
     boolean hasOwnPairs =
@@ -63,13 +65,20 @@ public ShapeCodes(JoinEdge edge, FilteredSegmentIndex side, TaskContext context)
     boolean shares = standsAlone && indexed.outputs().stream().allMatch(Determinism::canMove);
     Segment segment = side.scan.segment;
     columns = shares ? PackedTuples.of(indexed.scan(), wanted, segment, MOST_SHARED_CODES) : null;
-    chunks = columns == null || columns.bound == 1 ? null : context.memory().cache().value(segment,
-        new TuplesKey(wanted.stream().map(indexed.scan().columns()::get).toList()),
-        () -> new AtomicReferenceArray<>(Math.ceilDiv(segment.rows(), CHUNK_ROWS)),
-        _ -> (long) Character.BYTES * segment.rows());
+    chunks =
+        columns == null || columns.bound == 1
+            ? null
+            : context
+                .memory()
+                .cache()
+                .value(
+                    segment,
+                    new TuplesKey(wanted.stream().map(indexed.scan().columns()::get).toList()),
+                    () -> new AtomicReferenceArray<>(Math.ceilDiv(segment.rows(), CHUNK_ROWS)),
+                    _ -> (long) Character.BYTES * segment.rows());
   }
 
-LiveRows live() {
+  LiveRows live() {
     return side.live;
   }
 

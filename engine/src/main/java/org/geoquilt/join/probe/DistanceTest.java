@@ -91,7 +91,9 @@ public record DistanceTest(DistanceFunction function, boolean strict) {
     if (side == IndexedShape.Side.INSIDE && holds(0, limit)) {
       return Verdict.NEARER;
     }
-    return side == IndexedShape.Side.OUTSIDE && gap - radius > far ? Verdict.FARTHER : Verdict.TOO_CLOSE_TO_CALL;
+    return side == IndexedShape.Side.OUTSIDE && gap - radius > far
+        ? Verdict.FARTHER
+        : Verdict.TOO_CLOSE_TO_CALL;
   }
 
   /** The second is whole. */

@@ -1,6 +1,5 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.scan.SegmentScan;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.geoquilt.join.index.ReferencePoint;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
 import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
@@ -137,20 +137,33 @@ public final class JoinIndexLookup {
     }
     return Iterators.transform(
         find(),
-        found -> hasOnlyReferencePoints(found.side()) && keys.contains(found.side().scan().segment.coverage()) ? found : found.keep( pair -> { Box box = crossing[found.probes()[pair]];
-                  return box == null || keys.contains(owner(found, pair, box));
-                }));
+        found ->
+            hasOnlyReferencePoints(found.side())
+                    && keys.contains(found.side().scan().segment.coverage())
+                ? found
+                : found.keep(
+                    pair -> {
+                      Box box = crossing[found.probes()[pair]];
+                      return box == null || keys.contains(owner(found, pair, box));
+                    }));
   }
 
   /** Like {@link #findOwnedBy}, but without the pairs that have no reference point. */
   public Iterator<Matches> findOrdinaryOwnedBy(KeyRanges keys) {
     return Iterators.transform(
         findOwnedBy(keys),
-        found -> hasOnlyReferencePoints(found.side()) ? found : found.keep( pair -> hasReferencePoint(
-                        found.side().geometries(), found.probes()[pair], found.rows()[pair])));
+        found ->
+            hasOnlyReferencePoints(found.side())
+                ? found
+                : found.keep(
+                    pair ->
+                        hasReferencePoint(
+                            found.side().geometries(), found.probes()[pair], found.rows()[pair])));
   }
 
-  /** Whether every pair with this side has a reference point, and so lies in its segment's coverage. */
+  /**
+   * Whether every pair with this side has a reference point, and so lies in its segment's coverage.
+   */
   private boolean hasOnlyReferencePoints(SideIndex side) {
     SegmentScan shapes = side.scan();
     return !shapes.segment.onlyPoints()

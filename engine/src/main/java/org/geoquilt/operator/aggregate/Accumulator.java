@@ -1,12 +1,12 @@
 package org.geoquilt.operator.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.data.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
 /** One aggregate function's running values, for groups that are numbered from 0. */

@@ -53,7 +53,8 @@ final class IntegerSum extends LongAccumulator {
       long term = squares ? terms[row] * terms[row] : terms[row];
       long product = term * weights[row];
       if (Math.multiplyHigh(term, weights[row]) != product >> (Long.SIZE - 1)) {
-        carries.add(groups[row], BigDecimal.valueOf(term).multiply(BigDecimal.valueOf(weights[row])));
+        carries.add(
+            groups[row], BigDecimal.valueOf(term).multiply(BigDecimal.valueOf(weights[row])));
         product = 0;
       }
       add(groups[row], product);

@@ -1,11 +1,8 @@
 package org.geoquilt.operator.aggregate;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.PreAggregate;
 

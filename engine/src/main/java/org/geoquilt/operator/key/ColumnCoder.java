@@ -11,7 +11,7 @@ import org.geoquilt.data.vector.Vector;
 public final class ColumnCoder {
   private static final int MOST_ROWS_AN_ENTRY = 8;
 
-private final ValueCoder values;
+  private final ValueCoder values;
 
   /** One for each depth at which dictionaries are nested. */
   private final List<DictionaryMemo> memos = new ArrayList<>();
@@ -29,7 +29,8 @@ private final ValueCoder values;
       return encode(lazy.loaded(), depth);
     }
     // Following each id costs less than keeping a memo of entries that have few rows each.
-    if (vector instanceof DictionaryVector(DictionaryVector entries, int[] ids) && ids.length <= MOST_ROWS_AN_ENTRY * (long) entries.size()) {
+    if (vector instanceof DictionaryVector(DictionaryVector entries, int[] ids)
+        && ids.length <= MOST_ROWS_AN_ENTRY * (long) entries.size()) {
       return encode(entries.take(ids), depth);
     }
     if (vector instanceof DictionaryVector dictionary) {

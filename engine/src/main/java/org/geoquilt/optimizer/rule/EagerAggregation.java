@@ -23,7 +23,6 @@ import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 

@@ -1,11 +1,13 @@
 package org.geoquilt.operator.aggregate;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.math.BigDecimal;
-import org.geoquilt.data.vector.LongVector;
 import java.util.List;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
+import org.junit.jupiter.api.Test;
 
 class IntegerSumTest {
   @Test
@@ -18,7 +20,8 @@ class IntegerSumTest {
     sum.addWeighted(RowNumbers.range(0, terms.length), List.of(new LongVector(terms)), weights);
 
     for (int group = 0; group < terms.length; group++) {
-      assertThat(sum.results(group, group + 1).get(0)).isEqualTo(BigDecimal.valueOf(terms[group]).multiply(BigDecimal.valueOf(weights[group])));
+      assertThat(sum.results(group, group + 1).get(0))
+          .isEqualTo(BigDecimal.valueOf(terms[group]).multiply(BigDecimal.valueOf(weights[group])));
     }
   }
 }
