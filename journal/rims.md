@@ -62,3 +62,19 @@ Each query tested every pair across a border again, put each giant's fragments t
 
 **Not built:** giving a join of shapes one view with the rims in it, so that a crossing shape needs no probe at all. That would save the last 15 to 25%. But a late load of burns replaces every rim,
 and with it the indexes between the rim and the worker's large segments. Kept apart, only the small indexes between rims are built again.
+
+## Rims of a real size, and loads
+
+On 60 machines `reburns` still made 368 tasks. Sixty workers in one process, with only the burns and reserves of scale 0.15, showed why: a burn has 2 kB, so one neighbour's rim was often over the limit of 4 MiB, and was never copied.
+The limits are now 24 MiB for a copy, and a sixteenth of the heap for all.
+
+At that size, copying a rim again after each load would cost more than it saves. So a rim is now extended: the worker fetches only what was inserted since the whole copy, whose segments and indexes stay.
+The last four extensions are kept for snapshots that are a moment old. A deletion still has the rim copied anew, since a neighbour may have dropped or archived the tombstone together with its row.
+
+| tasks of `reburns` on 60 workers | before | after |
+|---|--:|--:|
+| warm | 266 to 303 | 64 to 75 |
+| the first query after a load of 300 burns | 1,051 | 967 to 1,027 |
+| the second | 429 | 71 to 110 |
+
+The first query after such a load still asks everybody, and takes two to three times the CPU. Sending a load's rows to the holders of rims, before its commit, would mend that.

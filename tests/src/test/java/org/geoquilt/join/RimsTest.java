@@ -101,6 +101,30 @@ class RimsTest {
     }
   }
 
+  /** An insertion extends the copies, and a deletion has them made anew. */
+  @Test
+  void testInsertionsExtendTheCopies() throws SQLException {
+    try (SqlClient earlier = new SqlClient(cluster.connect())) {
+      for (int round = 0; round < 7; round++) {
+        warmUp();
+        List<String> before = expected();
+        earlier.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+        assertThat(answers(earlier)).isEqualTo(before);
+
+        insert("ponds", ponds, 40);
+        if (round == 5) {
+          analyst.run("DELETE FROM ponds WHERE id % 100 = 0");
+          ponds.removeIf(pond -> pond.id % 100 == 0);
+        }
+
+        warmUp();
+        assertThat(answers(analyst)).isEqualTo(expected());
+        assertThat(answers(earlier)).isEqualTo(before);
+        earlier.run("COMMIT");
+      }
+    }
+  }
+
   private void insert(String table, List<Row> model, int count) throws SQLException {
     List<Row> rows = new ArrayList<>();
     while (rows.size() < count) {

@@ -25,19 +25,23 @@ import org.slf4j.LoggerFactory;
 public record RimFetch(SegmentStore store, PeerRoutes peers) {
   private static final Logger LOG = LoggerFactory.getLogger(RimFetch.class);
 
-  /** Returns nothing if the peer fails, lacks all the keys, or has more bytes there. */
-  public Optional<Rim> copy(String peer, ChangeLog log, KeyRanges keys, long mostBytes) {
+  /**
+   * Copies the changes after a version. Returns nothing if the peer fails, lacks all the keys, or
+   * has more bytes there.
+   */
+  public Optional<Rim> copy(
+      String peer, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
     var request =
         LayerTransfer.request(
             store,
             log,
-            new LayerMap.Gap(keys, log.floor(), log.version()),
+            new LayerMap.Gap(keys, after, log.version()),
             Rewrite.Output.ROWS,
             Rewrite.Output.TOMBSTONES);
     try (var call = peers.open(peer, SegmentProtocol.EXPORT_LAYER, request)) {
       return Optional.ofNullable(call.next())
           .flatMap(SegmentProtocol.LayerChunk::layer)
-          .filter(layer -> layer.from() == log.floor() && layer.through() == log.version())
+          .filter(layer -> layer.from() == after && layer.through() == log.version())
           .flatMap(layer -> receive(layer, call::next, mostBytes));
     } catch (RpcException | SqlException e) {
       LOG.info("could not copy a rim of table {} from {}: {}", log.storage(), peer, e.getMessage());
@@ -66,6 +70,7 @@ public record RimFetch(SegmentStore store, PeerRoutes peers) {
           .add(new SegmentFile(MemorySegment.ofArray(bytes.toByteArray()), "a rim"));
     }
     return Optional.of(
-        new Rim(layer.keys(), layer.through(), layer.through(), rows, tombstones, size));
+        new Rim(
+            layer.keys(), layer.keys(), layer.through(), layer.through(), rows, tombstones, size));
   }
 }

@@ -1,6 +1,6 @@
 package org.geoquilt.cluster.worker;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,10 +27,13 @@ import org.geoquilt.tiling.ReplicaSet;
  */
 public final class RimCache {
   /** How often {@link #refresh} is to be called. */
-  public static final Duration REFRESH_PAUSE = Duration.ofMillis(500);
+  public static final Duration REFRESH_PAUSE = Duration.ofMillis(200);
 
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
-  private static final long MOST_BYTES_OF_A_COPY = 4 << 20;
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MOST_BYTES_OF_A_COPY = 24 << 20;
+
+  /** Insertions of more than this, and a quarter of their copy, have the rim copied anew. */
+  private static final long SMALL_BYTES = 64 << 10;
 
   /** Few ranges also take in the keys between those that were asked for, which come next. */
   private static final int RANGES_OF_A_COPY = 64;
@@ -44,7 +47,7 @@ public final class RimCache {
 
   /** Where copies come from. */
   public interface Source {
-    Optional<Rim> copy(String peer, ChangeLog log, KeyRanges keys, long mostBytes);
+    Optional<Rim> copy(String peer, ChangeLog log, long after, KeyRanges keys, long mostBytes);
   }
 
   /** Logs that agree in these differ only by changes and pending parts. */
@@ -75,7 +78,7 @@ public final class RimCache {
     own.rows().forEach(old -> rows.add(new Split(old.segment(), old.ranges(), 0, old.hidden())));
     List<Split> tombstones = new ArrayList<>(own.tombstones());
     table.usedAt = System.nanoTime();
-    for (Rim rim : table.current()) {
+    for (Rim rim : table.at(log.version())) {
       KeyRanges keys = rim.keysOf(log).minus(held);
       if (!keys.isEmpty()) {
         addSplits(rim.rows(), keys, rows);
@@ -115,9 +118,49 @@ public final class RimCache {
   }
 
   private void refresh(TableRims table, Source source) {
+    KeyRanges missed = table.takeWanted();
+    if (missed.isEmpty()) {
+      // This keeps the copies checked against changes that the worker may soon forget.
+      table.catchUp();
+      return;
+    }
+    ChangeLog log = table.log;
     KeyRanges kept =
-        table.current().stream().map(Rim::keys).reduce(KeyRanges.NONE, KeyRanges::union);
-    KeyRanges wanted = table.takeWanted().minus(kept);
+        table.at(Long.MAX_VALUE).stream().map(Rim::keys).reduce(KeyRanges.NONE, KeyRanges::union);
+    for (Map.Entry<RimVersions, Rim> copy : table.wholeCopies().entrySet()) {
+      if (copy.getValue().undeleted().intersects(missed.minus(kept))) {
+        kept = kept.union(addInsertions(table, copy.getKey(), copy.getValue(), source));
+      }
+    }
+    copyWhole(table, log, missed.minus(kept), source);
+  }
+
+  /** Returns the keys that need no new copy. */
+  private KeyRanges addInsertions(TableRims table, RimVersions versions, Rim whole, Source source) {
+    ChangeLog log = table.log;
+    List<ReplicaSet> sets = List.copyOf(directory.layout().replicaSets(whole.undeleted()));
+    if (log.version() <= whole.copied()) {
+      return whole.undeleted();
+    } else if (log.version() > whole.checked() || sets.size() != 1) {
+      return KeyRanges.NONE;
+    }
+    Optional<Rim> inserted =
+        copy(
+            source,
+            sets.getFirst(),
+            log,
+            whole.copied(),
+            whole.undeleted(),
+            whole.bytes() / 4 + SMALL_BYTES);
+    inserted.ifPresent(rows -> table.extend(versions, rows));
+    return inserted.map(Rim::keys).orElse(KeyRanges.NONE);
+  }
+
+  private void copyWhole(TableRims table, ChangeLog log, KeyRanges wanted, Source source) {
+    KeyRanges kept =
+        table.wholeCopies().values().stream()
+            .map(Rim::undeleted)
+            .reduce(KeyRanges.NONE, KeyRanges::union);
     if (wanted.isEmpty()) {
       return;
     }
@@ -125,31 +168,30 @@ public final class RimCache {
       if (set.keys().intersects(wanted)) {
         // One copy replaces the earlier one of that neighbour, so that a table has few.
         KeyRanges keys = wanted.union(kept).intersection(set.keys()).coarsen(RANGES_OF_A_COPY);
-        copy(source, set, table.log, keys.intersection(set.keys()))
+        copy(source, set, log, log.floor(), keys.intersection(set.keys()), MOST_BYTES_OF_A_COPY)
             .ifPresentOrElse(table::add, () -> table.rest(wanted.intersection(set.keys())));
       }
     }
   }
 
-  private Optional<Rim> copy(Source source, ReplicaSet set, ChangeLog log, KeyRanges keys) {
+  private Optional<Rim> copy(
+      Source source, ReplicaSet set, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
     List<String> live = set.replicas().stream().filter(directory.liveWorkers()::contains).toList();
-    long room = Math.min(MOST_BYTES_OF_A_COPY, MOST_BYTES - bytes());
+    long room = Math.min(mostBytes, MOST_BYTES - bytes());
     return live.isEmpty() || room <= 0
         ? Optional.empty()
-        : source.copy(live.get(ThreadLocalRandom.current().nextInt(live.size())), log, keys, room);
+        : source.copy(
+            live.get(ThreadLocalRandom.current().nextInt(live.size())), log, after, keys, room);
   }
 
   /** The size of all copies. */
   public long bytes() {
-    return tables.values().stream()
-        .flatMap(table -> table.current().stream())
-        .mapToLong(Rim::bytes)
-        .sum();
+    return tables.values().stream().mapToLong(TableRims::bytes).sum();
   }
 
   /** One table's copies, whose keys are disjoint, and the keys that its tasks have missed. */
   private final class TableRims {
-    private final List<Rim> rims = new ArrayList<>();
+    private final List<RimVersions> rims = new ArrayList<>();
     private KeyRanges missedOnce = KeyRanges.NONE;
     private KeyRanges wanted = KeyRanges.NONE;
     private KeyRanges resting = KeyRanges.NONE;
@@ -164,18 +206,31 @@ public final class RimCache {
       this.log = log;
     }
 
-    /** The copies, checked against every change that the worker has heard of. */
-    synchronized List<Rim> current() {
-      rims.replaceAll(rim -> rim.after(layers.changesAfter(log.storage(), rim.checked())));
-      return List.copyOf(rims);
+    /** Checks the copies against every change that the worker has heard of. */
+    synchronized void catchUp() {
+      rims.forEach(
+          each -> each.update(rim -> rim.after(layers.changesAfter(log.storage(), rim.checked()))));
+    }
+
+    synchronized List<Rim> at(long version) {
+      catchUp();
+      return rims.stream().flatMap(each -> each.at(version).stream()).toList();
+    }
+
+    synchronized Map<RimVersions, Rim> wholeCopies() {
+      return Maps.toMap(rims, RimVersions::whole);
+    }
+
+    synchronized long bytes() {
+      return rims.stream().mapToLong(RimVersions::bytes).sum();
     }
 
     synchronized void noteMiss(ChangeLog at, KeyRanges keys) {
       log = at.version() >= log.version() ? at : log;
       // The worker has forgotten or missed a change that these would have to be checked against.
-      current().stream()
+      at(Long.MAX_VALUE).stream()
           .filter(rim -> rim.checked() < at.version())
-          .forEach(rim -> remove(rim.keys()));
+          .forEach(rim -> remove(rim.undeleted()));
       wanted = wanted.union(missedOnce.intersection(keys)).coarsen(REMEMBERED_RANGES);
       missedOnce = missedOnce.union(keys).coarsen(REMEMBERED_RANGES);
     }
@@ -194,17 +249,16 @@ public final class RimCache {
 
     synchronized void add(Rim rim) {
       remove(rim.keys());
-      rims.add(rim);
+      rims.add(new RimVersions(rim));
+    }
+
+    synchronized void extend(RimVersions versions, Rim inserted) {
+      versions.extend(inserted);
     }
 
     synchronized void remove(KeyRanges keys) {
-      rims.replaceAll(rim -> rim.without(keys));
-      for (Rim rim : rims) {
-        if (rim.keys().isEmpty()) {
-          Iterables.concat(rim.rows(), rim.tombstones()).forEach(SegmentFile::markClosed);
-        }
-      }
-      rims.removeIf(rim -> rim.keys().isEmpty());
+      rims.forEach(each -> each.update(rim -> rim.without(keys)));
+      rims.removeIf(RimVersions::closeIfUseless);
     }
   }
 }
