@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import java.util.SplittableRandom;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
@@ -31,6 +33,19 @@ class AreaRelationTest {
       }
     }
     assertThat(AreaRelation.values()).allMatch(relation -> seen.count(relation) > 200);
+  }
+
+  @Test
+  void testCrossingAtDefectProvesNothing() {
+    PreparedShape upright = prepared("LINESTRING(1 -1,1 3)");
+    assertThat(AreaRelation.of(upright, prepared("POLYGON((0 0,2 2,2 0,0 2,0 0))")))
+        .isEqualTo(AreaRelation.UNKNOWN);
+    assertThat(AreaRelation.of(upright, prepared("POLYGON((2 0,0 0,2 0,3 0,3 1,2 0))")))
+        .isEqualTo(AreaRelation.UNKNOWN);
+  }
+
+  private static PreparedShape prepared(String text) {
+    return PreparedShape.of((Geometry) TextFormat.parse(Type.GEOMETRY, text));
   }
 
   private static AreaRelation check(Geometry small, Geometry area, AreaRelation relation) {

@@ -17,6 +17,7 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.PackedColumn;
@@ -27,6 +28,9 @@ import org.geoquilt.storage.Segment;
  * join looks behind it, and so decodes no geometry.
  */
 public final class StoredColumn extends LazyVector {
+  /** More than any shape takes that has too few vertices to be a giant, and has no Z or M. */
+  private static final long LARGE_SHAPE_BYTES = 3L * Double.BYTES * Presence.ORDINARY_VERTICES;
+
   public final StoredTable table;
   public final Segment segment;
 
@@ -272,19 +276,30 @@ public final class StoredColumn extends LazyVector {
     return new LongVector(ids, nulls);
   }
 
-  /** Decodes each shape once, however often a join has repeated it. */
+  private boolean isGiant(int row) {
+    return segment.form(row) == SpatialForm.GIANT;
+  }
+
+  /**
+   * Decodes each shape once, however often a join has repeated it. A large shape that could not be
+   * cut into fragments is the same object in every batch, as a giant is, so that functions keep its
+   * index.
+   */
   private Vector loadShapes(IntFunction<Object> giant) {
     DistinctRows distinct = DistinctRows.of(rows);
     int[] ordinary = distinct.values().clone();
     IntArrayList giants = new IntArrayList();
     for (int i = 0; i < ordinary.length; i++) {
-      if (segment.form(ordinary[i]) == SpatialForm.GIANT) {
+      if (isGiant(ordinary[i]) || segment.shapeBytes(ordinary[i]) > LARGE_SHAPE_BYTES) {
         giants.add(i);
         ordinary[i] = -1;
       }
     }
     Object[] shapes = ((ObjectVector) segment.read(column, ordinary).flat()).values();
-    giants.forEach(i -> shapes[i] = giant.apply(distinct.values()[i]));
+    for (int i : giants.toIntArray()) {
+      int row = distinct.values()[i];
+      shapes[i] = isGiant(row) ? giant.apply(row) : table.whole(segment, row);
+    }
     return new DictionaryVector(new ObjectVector(shapes), distinct.positions());
   }
 }

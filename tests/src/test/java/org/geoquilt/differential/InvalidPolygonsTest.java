@@ -66,7 +66,9 @@ class InvalidPolygonsTest {
   @MethodSource("seeds")
   void testJoinsAgreeWithNestedLoops(long seed) throws SQLException {
     RandomGenerator random = new SplittableRandom(seed);
-    AwkwardShapes shapes = new AwkwardShapes(random);
+    boolean inDegrees = seed % 2 == 1;
+    AwkwardShapes shapes =
+        inDegrees ? new AwkwardShapes(random, 0, 0.5, true) : new AwkwardShapes(random);
     create("broken", 35, () -> sometimesGiant(shapes.invalid(), random));
     create("spots", 200, shapes::point);
     create("sound", 25, () -> sometimesGiant(shapes.shape(), random));
@@ -79,6 +81,9 @@ class InvalidPolygonsTest {
     Predicates.TOPOLOGICAL.forEach(name -> conditions.add("ST_" + name + "(a.g, b.g)"));
     conditions.add("ST_DWithin(a.g, b.g, " + 1.3 * shapes.unit() + ")");
     conditions.add("a.g && b.g");
+    if (inDegrees) {
+      conditions.add("ST_DWithin(a.g::geography, b.g::geography, 20000)");
+    }
     for (String other : TABLES) {
       for (String condition : conditions) {
         client.run("SET geoquilt.gather_rows = " + (random.nextBoolean() ? 0 : 1 << 18));
@@ -86,6 +91,7 @@ class InvalidPolygonsTest {
       }
       checkNearest(other);
     }
+    checkOverlays();
   }
 
   private static void checkJoin(String other, String condition) throws SQLException {
@@ -108,6 +114,28 @@ class InvalidPolygonsTest {
           .as("lost by %s", sql)
           .isEmpty();
       assertThat(found).as("added by %s", sql).isEmpty();
+    }
+  }
+
+  /** An overlay may refuse an invalid shape, and must then refuse it in both forms. */
+  private static void checkOverlays() throws SQLException {
+    String query =
+        "SELECT ST_Intersection(a.g, b.g), ST_Difference(b.g, a.g) FROM %s a, sound b WHERE (a.id, b.id) = (%s)";
+    for (String pair :
+        client.run(
+            "SELECT a.id || ', ' || b.id FROM broken a JOIN sound b ON a.g && b.g WHERE ST_NPoints(a.g) > 1024 ORDER BY 1")) {
+      assertThat(outcome(query.formatted("broken", pair)))
+          .as(pair)
+          .isEqualTo(outcome(query.formatted(computed("broken"), pair)));
+    }
+  }
+
+  private static List<String> outcome(String query) {
+    try {
+      return client.run(query);
+    } catch (SQLException refused) {
+      assertThat(refused.getMessage()).contains("cannot work with an invalid");
+      return List.of();
     }
   }
 

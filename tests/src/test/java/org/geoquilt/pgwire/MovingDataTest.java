@@ -29,6 +29,7 @@ class MovingDataTest {
       SELECT conname, contype FROM pg_constraint WHERE conrelid = 'field.sites'::regclass ORDER BY 1;
       SELECT indexname FROM pg_indexes WHERE tablename IN ('sites', 'visits') ORDER BY 1;
       SELECT obj_description('busy'::regclass), has_sequence_privilege('warden', 'tickets', 'USAGE');
+      INSERT INTO presets DEFAULT VALUES RETURNING *;
       SET client_min_messages = warning; SET ROLE warden; SELECT id FROM visits;
       """;
 
@@ -159,9 +160,9 @@ class MovingDataTest {
         CREATE SCHEMA field;
         IMPORT FOREIGN SCHEMA field FROM SERVER far INTO field;
         IMPORT FOREIGN SCHEMA public LIMIT TO (visits) FROM SERVER far INTO public;
-        INSERT INTO field.sites (id, "Full name") VALUES (7, 'new'), (8, 'gone');
-        UPDATE visits SET who = 'guest' WHERE id = 8;
-        DELETE FROM field.sites WHERE id = 8"""
+        INSERT INTO field.sites (id, "Full name") VALUES (7, 'new');
+        UPDATE visits SET who = 'guest' WHERE id = 7;
+        DELETE FROM visits WHERE id = 8"""
             .formatted(cluster.port(1), TestCluster.PASSWORD));
     String questions =
         """
@@ -170,7 +171,7 @@ class MovingDataTest {
     assertThat(sql(postgis, questions))
         .isEqualTo(sql(geoquilt, questions))
         .contains("7|new|", "guest")
-        .doesNotContain("gone");
+        .doesNotContain("8|105|");
   }
 
   private void assertSameContents() {

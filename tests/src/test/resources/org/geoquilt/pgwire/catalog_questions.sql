@@ -16,6 +16,7 @@ SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod), d.description
 SELECT "postgres"."field"."sites".id FROM "postgres"."field"."sites" ORDER BY 1;
 
 -- DBeaver
+SELECT word, catcode FROM pg_catalog.pg_get_keywords() WHERE word = ANY ('{ilike,limit,time}'::text[]) ORDER BY 1;
 SELECT nspname, description FROM (SELECT n.*, d.description FROM pg_catalog.pg_namespace n LEFT JOIN pg_catalog.pg_description d ON d.objoid = n.oid AND d.objsubid = 0 AND d.classoid = 'pg_namespace'::regclass) s WHERE nspname IN ('public', 'field') ORDER BY 1;
 SELECT c.relname, c.relkind, pg_catalog.pg_get_expr(c.relpartbound, c.oid), pg_catalog.pg_get_partkeydef(c.oid) FROM pg_catalog.pg_class c WHERE c.relnamespace = 'field'::regnamespace AND c.relkind NOT IN ('i', 'I', 'c') ORDER BY 1;
 SELECT a.attname, pg_catalog.pg_get_expr(v.adbin, v.adrelid, true) IS NULL, d.objid::regclass FROM pg_catalog.pg_attribute a LEFT JOIN pg_catalog.pg_attrdef v ON v.adrelid = a.attrelid AND v.adnum = a.attnum LEFT JOIN pg_depend d ON d.refobjid = a.attrelid AND d.refobjsubid = a.attnum AND d.deptype = 'i' AND d.classid = d.refclassid WHERE a.attrelid = 'visits'::regclass AND a.attnum > 0 ORDER BY a.attnum;

@@ -20,6 +20,7 @@ CREATE TABLE visits (
   ticket int DEFAULT nextval('tickets'),
   site int, who text, day date, stay interval, code uuid, photo bytea, flag boolean, style xml,
   place geography(Point), local geometry(Point, 900914));
+CREATE TABLE presets (code char(3) DEFAULT 'abc', origin geometry DEFAULT 'POINT(1 1)');
 CREATE UNIQUE INDEX one_a_day ON visits (site, day);
 INSERT INTO field.sites ("Full name", area, seen, tags, facts, geom) VALUES
   (E'tab\tand é', 2.5, '2026-04-02 10:00:00.123+02', '{a,"b c",NULL}', '{"k": [1, 2]}', ST_MakeEnvelope(0, 0, 0.5, 1, 4326)),
@@ -32,7 +33,7 @@ CREATE VIEW visited AS
   SELECT s.id, s."Full name", count(*) AS visits, ST_Centroid(s.geom)::geometry(Point, 4326) AS centre
   FROM field.sites s JOIN visits ON s.geom && visits.place::geometry AND ST_Intersects(s.geom, place::geometry) GROUP BY 1, 2, 4;
 CREATE VIEW busy AS SELECT * FROM visited WHERE visits > 0;
-CREATE VIEW tagged AS SELECT id FROM field.sites WHERE tags && ARRAY['a'] AND "Full name" ~ 'tab';
+CREATE VIEW tagged AS SELECT postgres.field.sites.id FROM postgres.field.sites WHERE tags && ARRAY['a'] AND "Full name" ~ 'tab';
 CREATE VIEW located AS SELECT id, round(ST_X(ST_Transform(local, 4326))::numeric, 6) AS longitude FROM visits;
 CREATE VIEW by_key (site, name, twins) AS
   SELECT a.id, a."Full name", count(*) FROM field.sites a JOIN field.sites b ON a.geom = b.geom AND a.id = b.id GROUP BY a.id;

@@ -1,6 +1,8 @@
 package org.geoquilt.data.format;
 
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Where PostgreSQL lets a keyword serve as a name without quotes. */
 public final class Keywords {
@@ -46,6 +48,15 @@ public final class Keywords {
           current_user localtime localtimestamp session_user user""");
 
   private Keywords() {}
+
+  /** Returns each keyword that is not free, with its category as {@code pg_get_keywords} has it. */
+  public static Map<String, String> categories() {
+    Map<String, String> all = new TreeMap<>();
+    RESERVED.forEach(word -> all.put(word, "R"));
+    FUNCTION_ONLY.forEach(word -> all.put(word, "T"));
+    COLUMN_ONLY.forEach(word -> all.put(word, "C"));
+    return all;
+  }
 
   public static boolean mayNameColumn(String word) {
     return !RESERVED.contains(word) && !FUNCTION_ONLY.contains(word);

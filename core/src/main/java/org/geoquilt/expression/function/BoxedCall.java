@@ -83,7 +83,7 @@ public final class BoxedCall extends Evaluator {
           SqlState.DATETIME_OVERFLOW, "date/time field value out of range", e.getMessage(), e);
     } catch (RuntimeException | StackOverflowError e) {
       // The row that failed is still loaded.
-      if (!row.shapes().isEmpty() && GeometryErrors.isFromLibrary(e)) {
+      if (GeometryErrors.isFromLibrary(e) && !row.shapes().isEmpty()) {
         throw GeometryErrors.explain(call.function(), row.shapes(), e);
       }
       if (e instanceof IllegalArgumentException) {

@@ -27,6 +27,7 @@ public enum RecordFields {
   INSCRIBED_CIRCLE("st_maximuminscribedcircle", "center", "nearest", "radius"),
   VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
   PAIR("json_each_text jsonb_each_text", "key", "value"),
+  KEYWORD("pg_get_keywords", "word", "catcode"),
   OPTION("pg_options_to_table", "option_name", "option_value"),
   NUMBERED("information_schema._pg_expandarray", "x", "n");
 

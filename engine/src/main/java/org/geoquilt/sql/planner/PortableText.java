@@ -83,18 +83,20 @@ public record PortableText(NameEnvironment session) {
   }
 
   private String qualify(List<Token> query, int from, int to) {
+    List<TableReference> references = new TableReferences(query).all();
+    Set<Integer> databases = databaseNames(query, references);
     Set<Integer> tables =
-        new TableReferences(query)
-            .all().stream()
-                .filter(
-                    table -> !table.name().isQualified() && !table.name().name().startsWith("pg_"))
-                .map(table -> nameAt(query, table))
-                .collect(Collectors.toSet());
+        references.stream()
+            .filter(table -> !table.name().isQualified() && !table.name().name().startsWith("pg_"))
+            .map(table -> nameAt(query, table))
+            .collect(Collectors.toSet());
     Set<Integer> operators = spatialOperators(query);
     List<Token> qualified = new ArrayList<>();
     for (int at = from; at < to; at++) {
       Token token = query.get(at);
-      if (operators.contains(at)) {
+      if (databases.contains(at) || databases.contains(at - 1)) {
+        continue;
+      } else if (operators.contains(at)) {
         qualified.addAll(Lexer.tokens("OPERATOR(" + PREFIX + token.text() + ")"));
         continue;
       } else if (tables.contains(at) || isOfExtension(query, at)) {
@@ -103,6 +105,23 @@ public record PortableText(NameEnvironment session) {
       qualified.add(token);
     }
     return Token.written(qualified);
+  }
+
+  /** Finds them before tables and columns. A dump may be restored under another name. */
+  private static Set<Integer> databaseNames(List<Token> query, List<TableReference> tables) {
+    Set<Integer> positions = new HashSet<>();
+    for (TableReference table : tables) {
+      int first = nameAt(query, table) - 4;
+      if (first >= table.start() && query.get(first + 1).is(".")) {
+        positions.add(first);
+      }
+    }
+    for (int at = 0; at + 5 < query.size(); at++) {
+      if (query.get(at + 1).is(".") && query.get(at + 3).is(".") && query.get(at + 5).is(".")) {
+        positions.add(at);
+      }
+    }
+    return positions;
   }
 
   private static int nameAt(List<Token> query, TableReference table) {

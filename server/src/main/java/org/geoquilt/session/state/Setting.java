@@ -144,7 +144,7 @@ public record Setting(
   private static final Pattern IGNORED =
       Pattern.compile(
           "(enable|jit|max_parallel|min_parallel|parallel|log|lc)_\\w+|\\w+_(mem|cost|timeout)|jit"
-              + "|synchronous_commit|synchronize_seqscans|row_security|xmloption"
+              + "|synchronous_commit|synchronize_seqscans|quote_all_identifiers|row_security|xmloption"
               + "|escape_string_warning|default_(tablespace|table_access_method)|.+\\..+");
 
   private static Setting free(String name, String initial, String values) {

@@ -134,10 +134,12 @@ record PgConstraints(SystemCatalog database) {
   }
 
   /** As PostgreSQL would, since tools tell a literal from an expression by its form. */
-  private static String shown(List<Token> tokens, Column column) {
+  static String shown(List<Token> tokens, Column column) {
     Token first = tokens.getFirst();
     if (tokens.size() == 1 && first.kind() == Token.Kind.STRING) {
-      return Quoting.literal(first.text()) + "::" + column.type().sqlName();
+      return Quoting.literal(first.text())
+          + "::"
+          + CatalogType.format(new Column("", column.type()));
     }
     if (tokens.size() == 1 && first.text().startsWith("current_")) {
       return first.text().toUpperCase(Locale.ROOT);

@@ -15,6 +15,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.planner.PortableText;
 import org.geoquilt.sql.tree.TableName;
 
@@ -73,12 +74,12 @@ record PgRelation(
         rules.stream().map(rule -> qualified(rule, qualify)).toList());
   }
 
-  private static TableRule qualified(TableRule rule, UnaryOperator<String> qualify) {
+  private TableRule qualified(TableRule rule, UnaryOperator<String> qualify) {
     return switch (rule) {
       case TableRule.Check check ->
           new TableRule.Check(check.name(), qualify.apply(check.condition()));
       case TableRule.Default value ->
-          new TableRule.Default(value.column(), qualify.apply(value.value()));
+          new TableRule.Default(value.column(), qualify.apply(withType(value)));
       case TableRule.Generated value ->
           new TableRule.Generated(value.column(), qualify.apply(value.value()));
       case TableRule.PlainIndex index -> {
@@ -97,6 +98,12 @@ record PgRelation(
       }
       default -> rule;
     };
+  }
+
+  /** A lone literal is shown with a cast to its column's type, which may need a schema too. */
+  private String withType(TableRule.Default value) {
+    Column column = columns.get(Column.positions(columns, List.of(value.column())).getFirst());
+    return PgConstraints.shown(Lexer.tokens(value.value()), column);
   }
 
   Stream<Attribute> attributes() {

@@ -1,15 +1,26 @@
 package org.geoquilt.expression.function.text;
 
 import java.util.Objects;
+import org.geoquilt.data.format.Keywords;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 
-/** Functions that take apart the values in PostgreSQL's catalogs. */
+/**
+ * Functions that tools call in their queries of PostgreSQL's catalogs, and that need no session.
+ */
 public final class CatalogValueFunctions {
   private CatalogValueFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
+    registry
+        .defineSet("pg_get_keywords")
+        .returns(
+            Type.RECORD_ARRAY,
+            _ ->
+                Keywords.categories().entrySet().stream()
+                    .map(each -> RecordFields.KEYWORD.of(each.getKey(), each.getValue()))
+                    .toList());
     registry
         .define("subscript", Type.NAME, Type.INTEGER)
         .returns(Type.CHAR, row -> characterAt(row.text(0), (int) row.integer(1)));
