@@ -48,7 +48,10 @@ public final class SegmentMerger {
 
   private final List<Source> sources;
   private final PresentRows[] cursors;
-  private final int firstTombstones;
+  /** The home key at each cursor that is in the queue. */
+ private final long[] keys;
+
+private final int firstTombstones;
   private final Selection selection;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
@@ -63,9 +66,8 @@ public final class SegmentMerger {
         sources.stream()
             .map(source -> new PresentRows(source.file(), source.keys()))
             .toArray(PresentRows[]::new);
-    for (int source = 0; source < cursors.length; source++) {
-      if (advance(source)) {
-        queue.enqueue(source);
+    keys = new long[cursors.length];
+ for (int source = 0; source < cursors.length; source++) { if (advance(source)) { enqueue(source);
       }
     }
   }
@@ -180,7 +182,7 @@ public final class SegmentMerger {
     PresentRows cursor = cursors[source];
     SegmentFile file = cursor.segment();
     int end =
-        queue.isEmpty() ? file.rows() : file.firstRowFrom(cursors[queue.firstInt()].homeKey());
+        queue.isEmpty() ? file.rows() : file.firstRowFrom(keys[queue.firstInt()]);
     while (cursor.row() < end) {
       countRow(pause);
       if (selection.keeps(sources.get(source), cursor.row(), null, 0)) {
@@ -189,9 +191,9 @@ public final class SegmentMerger {
       if (!advance(source)) {
         return;
       }
-    }
-    queue.enqueue(source);
-  }
+    } enqueue(source); }
+
+ private void enqueue(int source) { keys[source] = cursors[source].homeKey(); queue.enqueue(source); }
 
   private void countRow(Runnable pause) {
     if (++seenRows % Numbers.CHUNK == 0) {
@@ -222,7 +224,7 @@ public final class SegmentMerger {
   }
 
   private void advanceFirst() {
-    if (advance(queue.firstInt())) {
+    int source = queue.firstInt(); if (advance(source)) { keys[source] = cursors[source].homeKey();
       queue.changed();
     } else {
       queue.dequeueInt();
@@ -230,7 +232,7 @@ public final class SegmentMerger {
   }
 
   private int compare(int left, int right) {
-    int byKey = Long.compare(cursors[left].homeKey(), cursors[right].homeKey());
+    int byKey = Long.compare(keys[left], keys[right]);
     if (byKey != 0) {
       return byKey;
     }
