@@ -22,7 +22,7 @@ class TransactionsTest {
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
     ann.run(
         """
         DROP TABLE IF EXISTS plots, copies;

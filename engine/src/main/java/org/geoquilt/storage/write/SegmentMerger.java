@@ -48,10 +48,11 @@ public final class SegmentMerger {
 
   private final List<Source> sources;
   private final PresentRows[] cursors;
-  /** The home key at each cursor that is in the queue. */
- private final long[] keys;
 
-private final int firstTombstones;
+  /** The home key at each cursor that is in the queue. */
+  private final long[] keys;
+
+  private final int firstTombstones;
   private final Selection selection;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
@@ -67,7 +68,9 @@ private final int firstTombstones;
             .map(source -> new PresentRows(source.file(), source.keys()))
             .toArray(PresentRows[]::new);
     keys = new long[cursors.length];
- for (int source = 0; source < cursors.length; source++) { if (advance(source)) { enqueue(source);
+    for (int source = 0; source < cursors.length; source++) {
+      if (advance(source)) {
+        enqueue(source);
       }
     }
   }
@@ -181,8 +184,7 @@ private final int firstTombstones;
     queue.dequeueInt();
     PresentRows cursor = cursors[source];
     SegmentFile file = cursor.segment();
-    int end =
-        queue.isEmpty() ? file.rows() : file.firstRowFrom(keys[queue.firstInt()]);
+    int end = queue.isEmpty() ? file.rows() : file.firstRowFrom(keys[queue.firstInt()]);
     while (cursor.row() < end) {
       countRow(pause);
       if (selection.keeps(sources.get(source), cursor.row(), null, 0)) {
@@ -191,9 +193,14 @@ private final int firstTombstones;
       if (!advance(source)) {
         return;
       }
-    } enqueue(source); }
+    }
+    enqueue(source);
+  }
 
- private void enqueue(int source) { keys[source] = cursors[source].homeKey(); queue.enqueue(source); }
+  private void enqueue(int source) {
+    keys[source] = cursors[source].homeKey();
+    queue.enqueue(source);
+  }
 
   private void countRow(Runnable pause) {
     if (++seenRows % Numbers.CHUNK == 0) {
@@ -224,7 +231,9 @@ private final int firstTombstones;
   }
 
   private void advanceFirst() {
-    int source = queue.firstInt(); if (advance(source)) { keys[source] = cursors[source].homeKey();
+    int source = queue.firstInt();
+    if (advance(source)) {
+      keys[source] = cursors[source].homeKey();
       queue.changed();
     } else {
       queue.dequeueInt();

@@ -8,5 +8,8 @@ public enum LockOutcome {
   GRANTED_AFTER_CHANGE,
 
   /** The request is queued, and must be repeated. */
-  WAITING
+  WAITING,
+
+  /** The server could not be reached, and the next request will go to another. */
+  UNANSWERED
 }

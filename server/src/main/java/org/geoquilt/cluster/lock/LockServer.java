@@ -2,7 +2,7 @@ package org.geoquilt.cluster.lock;
 
 /**
  * The {@link LockTable} of one gateway, as seen from any. Both calls return within a bounded time,
- * and neither fails: a server that cannot be reached counts as having granted the locks.
+ * and neither fails.
  */
 public interface LockServer {
   LockOutcome acquire(LockRequest request);

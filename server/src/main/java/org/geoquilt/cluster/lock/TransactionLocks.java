@@ -27,7 +27,8 @@ public final class TransactionLocks implements AutoCloseable {
   }
 
   /**
-   * Waits for the locks, and returns whether the items are unchanged since that version.
+   * Waits for the locks, and returns whether the items are known to be unchanged since that
+   * version. They are not if the server is lost.
    *
    * @param checkpoint called while it waits; it throws to stop waiting
    */
@@ -38,11 +39,13 @@ public final class TransactionLocks implements AutoCloseable {
     Runnable withdraw = savepoint();
     LockRequest request =
         new LockRequest(id, steps++, items, version, true, TimeUnit.NANOSECONDS.convert(takeover));
-    LockOutcome outcome = send(request);
+    LockServer server = currentServer.get();
+    asked.add(server);
+    LockOutcome outcome = server.acquire(request);
     try {
       while (outcome == LockOutcome.WAITING) {
         checkpoint.run();
-        outcome = send(request);
+        outcome = server.acquire(request);
       }
     } catch (RuntimeException stopped) {
       withdraw.run();
@@ -59,14 +62,10 @@ public final class TransactionLocks implements AutoCloseable {
   public void offer(long[] items) {
     if (items.length > 0) {
       offers++;
-      LockOutcome _ = send(new LockRequest(id, steps++, items, 0, false, 0));
+      LockServer server = currentServer.get();
+      asked.add(server);
+      LockOutcome _ = server.acquire(new LockRequest(id, steps++, items, 0, false, 0));
     }
-  }
-
-  private LockOutcome send(LockRequest request) {
-    LockServer server = currentServer.get();
-    asked.add(server);
-    return server.acquire(request);
   }
 
   /** Returns what releases all the locks that are taken from now on. */

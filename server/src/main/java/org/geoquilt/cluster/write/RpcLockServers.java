@@ -72,7 +72,7 @@ final class RpcLockServers {
           ? all.poll(request, () -> true)
           : all.call(gateway.get(), ACQUIRE, new Acquire(all.locator.self(), request))
               .map(Answer::outcome)
-              .orElse(LockOutcome.GRANTED);
+              .orElse(LockOutcome.UNANSWERED);
     }
 
     @Override
