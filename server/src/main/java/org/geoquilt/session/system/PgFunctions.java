@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import com.google.common.collect.Streams;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.google.common.base.Joiner;
@@ -36,10 +37,8 @@ record PgFunctions(SystemCatalog database) {
             protrftypes _oid=null, proparallel char=u, prosupport text=-
             """,
             () ->
-                Stream.concat(
-                    Stream.of(
-                        builtIn(PgTypes.POSTGIS_VERSION_OID, "postgis_version", TableName.PUBLIC),
-                        builtIn(PgTypes.ARRAY_RECV_OID, "array_recv", Schema.PG_CATALOG)),
+                Streams.concat(Stream.<Object[]>of(builtIn(PgTypes.POSTGIS_VERSION_OID, "postgis_version", TableName.PUBLIC)),
+ PgTypes.receivers().entrySet().stream().map(each -> builtIn(each.getKey(), each.getValue(), Schema.PG_CATALOG)),
                     all().map(this::describe))),
         new SystemView(
             Schema.PG_CATALOG,

@@ -1,5 +1,7 @@
 package org.geoquilt.session.system;
 
+import java.util.Map;
+import java.util.TreeMap;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
@@ -16,7 +18,10 @@ record PgTypes(SystemCatalog database) {
   static final long C_COLLATION_OID = 950;
 
   /** Npgsql knows an array type by this function. */
-  static final long ARRAY_RECV_OID = 2400;
+  private static final long ARRAY_RECV_OID = 2400;
+
+ /** PostgreSQL leaves this range of OIDs free. */
+ private static final long FIRST_RECEIVER_OID = 9000;
 
   List<SystemView> views() {
     return List.of(
@@ -48,8 +53,25 @@ record PgTypes(SystemCatalog database) {
     return isOfExtension(type) ? TableName.PUBLIC : Schema.PG_CATALOG;
   }
 
+  private static boolean isArray(Type type) {
+    return type.element() != null && type != Type.INT2VECTOR;
+  }
+
+  private static long receiverOid(Type type) {
+    return isArray(type) ? ARRAY_RECV_OID : FIRST_RECEIVER_OID + CatalogType.ALL.indexOf(type);
+  }
+
+  /** Returns the name of each function in {@code typreceive}, by its OID. */
+  static Map<Long, String> receivers() {
+    Map<Long, String> names = new TreeMap<>();
+    for (Type type : CatalogType.ALL) {
+      names.put(receiverOid(type), isArray(type) ? "array_recv" : CatalogType.name(type) + "recv");
+    }
+    return names;
+  }
+
   private Object[] type(Type type) {
-    boolean isArray = type.element() != null && type != Type.INT2VECTOR;
+    
     Type scalar = type.element() == null ? type : type.element();
     return row(
         type.oid(),
@@ -62,8 +84,8 @@ record PgTypes(SystemCatalog database) {
         scalar.isSpatial() ? ":" : ",",
         type.element() == null ? 0 : scalar.oid(),
         CatalogType.arrayOid(type),
-        isArray ? "array_in" : CatalogType.name(type) + "in",
-        isArray ? ARRAY_RECV_OID : 0);
+        isArray(type) ? "array_in" : CatalogType.name(type) + "in",
+        receiverOid(type));
   }
 
   private static String category(Type type) {
