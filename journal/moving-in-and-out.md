@@ -37,3 +37,32 @@ asyncpg's query for types has a correlated `WITH RECURSIVE` in a `CASE` branch f
 There are no domains, so the branch is never taken: such a subquery is now refused only for a row that needs its value.
 
 Npgsql, dbt's adapter, DBeaver, Metabase and Grafana were not run. Their questions are written in our own words in `catalog_questions.sql`, and the answers are compared with PostGIS's.
+
+## Times beside PostGIS
+
+The table had a bigint, a text, a date and a point. Three workers and a coordinator ran on four cores of a very busy machine, and so did PostGIS 3.3, by turns.
+Each way ran five times. These are the range of the last three in seconds, with the client's start, and their median of the servers' CPU seconds.
+
+| way | rows | Geoquilt | its CPU | PostGIS | its CPU |
+|---|--:|--:|--:|--:|--:|
+| COPY out, text | 500,000 | 0.52 to 0.64 | 1.18 | 0.41 to 0.58 | 0.42 |
+| COPY out, binary | 500,000 | 0.56 to 0.60 | 0.92 | 0.45 to 0.50 | 0.31 |
+| COPY in, text | 500,000 | 1.72 to 2.22 | 7.67 | 1.06 to 1.22 | 0.88 |
+| COPY in, binary | 500,000 | 1.25 to 1.62 | 2.77 | 0.53 to 0.58 | 0.45 |
+| pg_dump | 500,000 | 1.49 to 1.90 | 2.56 | 0.67 to 0.83 | 0.51 |
+| restore | 500,000 | 1.02 to 1.15 | 1.61 | 1.01 to 1.05 | 0.96 |
+| postgres_fdw | 500,000 | 3.03 to 3.14 | 1.21 | 2.95 to 3.07 | 2.94 |
+| COPY out, text | 1,000 | 0.09 to 0.10 | 0.05 | 0.06 to 0.07 | 0.02 |
+| COPY out, binary | 1,000 | 0.08 to 0.10 | 0.05 | 0.07 to 0.07 | 0.03 |
+| COPY in, text | 1,000 | 0.14 to 0.21 | 0.23 | 0.07 to 0.08 | 0.02 |
+| COPY in, binary | 1,000 | 0.15 to 0.21 | 0.20 | 0.07 to 0.08 | 0.02 |
+| pg_dump | 1,000 | 0.72 to 0.82 | 1.11 | 0.14 to 0.15 | 0.08 |
+| restore | 1,000 | 0.16 to 0.20 | 0.23 | 0.07 to 0.07 | 0.03 |
+| postgres_fdw | 1,000 | 0.10 to 0.11 | 0.04 | 0.09 to 0.10 | 0.05 |
+
+PostGIS kept one copy without an index. Geoquilt sorted the rows and kept three, and its CPU includes compiling and moving tiles in a cluster that was a minute old:
+the restore is the same text `COPY` a little later, at a fifth of the CPU. For `postgres_fdw`, PostGIS's CPU includes the reading side, and Geoquilt's does not.
+
+The widest gap is the fixed cost of `pg_dump`, about 0.6 s for its 80 queries of the catalogs. It was left alone.
+
+Ten of PostgreSQL's regression scripts that touch these features gave 589 equal answers and one different: `pg_database` lists no database `postgres`.

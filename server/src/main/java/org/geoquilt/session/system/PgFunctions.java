@@ -1,10 +1,10 @@
 package org.geoquilt.session.system;
 
-import com.google.common.collect.Streams;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -37,8 +37,11 @@ record PgFunctions(SystemCatalog database) {
             protrftypes _oid=null, proparallel char=u, prosupport text=-
             """,
             () ->
-                Streams.concat(Stream.<Object[]>of(builtIn(PgTypes.POSTGIS_VERSION_OID, "postgis_version", TableName.PUBLIC)),
- PgTypes.receivers().entrySet().stream().map(each -> builtIn(each.getKey(), each.getValue(), Schema.PG_CATALOG)),
+                Streams.concat(
+                    Stream.<Object[]>of(
+                        builtIn(PgTypes.POSTGIS_VERSION_OID, "postgis_version", TableName.PUBLIC)),
+                    PgTypes.receivers().entrySet().stream()
+                        .map(each -> builtIn(each.getKey(), each.getValue(), Schema.PG_CATALOG)),
                     all().map(this::describe))),
         new SystemView(
             Schema.PG_CATALOG,

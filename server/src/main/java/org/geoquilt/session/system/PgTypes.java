@@ -1,10 +1,10 @@
 package org.geoquilt.session.system;
 
-import java.util.Map;
-import java.util.TreeMap;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.data.type.Type;
@@ -20,8 +20,8 @@ record PgTypes(SystemCatalog database) {
   /** Npgsql knows an array type by this function. */
   private static final long ARRAY_RECV_OID = 2400;
 
- /** PostgreSQL leaves this range of OIDs free. */
- private static final long FIRST_RECEIVER_OID = 9000;
+  /** PostgreSQL leaves this range of OIDs free. */
+  private static final long FIRST_RECEIVER_OID = 9000;
 
   List<SystemView> views() {
     return List.of(
@@ -71,7 +71,7 @@ record PgTypes(SystemCatalog database) {
   }
 
   private Object[] type(Type type) {
-    
+
     Type scalar = type.element() == null ? type : type.element();
     return row(
         type.oid(),
