@@ -106,7 +106,10 @@ public final class PeerMonitor {
     unreached.forEach(worker -> lastDenounced.put(worker, System.nanoTime()));
   }
 
-  /** The workers that this node has itself found silent or dead, though they are listed as up. */
+  /**
+   * The workers that this node has itself found silent or dead, and those that it knows to be down
+   * while they have tiles. Workers do not read the list of members, so a gateway must tell them.
+   */
   public Set<String> unreached() {
     CachedHealth cached = latest;
     return peers.isEmpty() || (cached != null && cached.unreached.isEmpty())
@@ -185,10 +188,10 @@ public final class PeerMonitor {
     health.lagging().keySet().forEach(this::watch);
     health.isolated().forEach(this::watch);
     lastDenounced.values().removeIf(then -> now - then > HEARSAY_NANOS);
-    return new CachedHealth(
-        health.isolating(lastDenounced.keySet()),
-        Set.copyOf(Sets.filter(suspects, worker -> peer(worker).isUnreached())),
-        now);
+    Set<String> unreached = new HashSet<>(Sets.difference(peers.keySet(), live));
+    unreached.removeIf(worker -> !directory.layout().workers().contains(worker));
+    unreached.addAll(Sets.filter(suspects, worker -> peer(worker).isUnreached()));
+    return new CachedHealth(health.isolating(lastDenounced.keySet()), Set.copyOf(unreached), now);
   }
 
   private PeerState peer(String worker) {

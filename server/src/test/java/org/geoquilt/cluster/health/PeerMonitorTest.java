@@ -1,0 +1,44 @@
+package org.geoquilt.cluster.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.junit.jupiter.api.Test;
+
+class PeerMonitorTest {
+  private record FixedDirectory(Layout layout, Set<String> liveWorkers)
+      implements ClusterDirectory {
+    @Override
+    public Layout refreshLayout() {
+      return layout;
+    }
+
+    @Override
+    public Layout layoutAt(long version) {
+      return layout;
+    }
+
+    @Override
+    public Set<String> liveGateways() {
+      return Set.of();
+    }
+  }
+
+  @Test
+  void testDownWorkerIsNamedWhileItHasTiles() {
+    Layout layout = new Layout(List.of(new Tile(Cell.ROOT, 1, List.of("up", "down"))));
+    try (RpcClient rpc = new RpcClient(_ -> Optional.empty(), Optional.empty())) {
+      PeerMonitor peers =
+          new PeerMonitor(rpc, new FixedDirectory(layout, Set.of("up")), () -> WorkerLoad.NONE);
+      List.of("up", "down", "removed").forEach(worker -> peers.sent(worker, 1));
+
+      assertThat(peers.unreached()).containsExactly("down");
+    }
+  }
+}
