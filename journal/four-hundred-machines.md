@@ -11,3 +11,6 @@ One machine of 32 cores cannot hold 400 production shares, so only a cluster of 
 6. How much of Peak does the cluster carry, also when a server is destroyed and repaired, the leader is lost, or a zone is cut off?
 7. What grows with the cluster in the catalog, the membership and the controller?
 8. Is each question of Fieldwork answered within 90 s, and half of them within 9?
+
+The first run was held back by one hot region, and by commits that read all members again. Neither shows below a few hundred workers, and both hid the rest.
+So a second run asks questions 2 to 6 again, on the same rows, after the mends.
