@@ -4,12 +4,14 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.TableSegments;
@@ -38,6 +40,7 @@ public final class RimCache {
   /** Few ranges also take in the keys between those that were asked for, which come next. */
   private static final int RANGES_OF_A_COPY = 64;
 
+  private static final int ATTEMPTS = 2;
   private static final int REMEMBERED_RANGES = 1024;
 
   /** After a copy has failed, or was too large, its keys are left alone for up to this long. */
@@ -59,11 +62,13 @@ public final class RimCache {
 
   private final LayerStore layers;
   private final ClusterDirectory directory;
+  private final PeerMonitor peers;
   private final Map<History, TableRims> tables = new ConcurrentHashMap<>();
 
-  RimCache(LayerStore layers, ClusterDirectory directory) {
+  RimCache(LayerStore layers, Dispatcher dispatcher) {
     this.layers = layers;
-    this.directory = directory;
+    this.directory = dispatcher.directory();
+    this.peers = dispatcher.peers();
   }
 
   /** Adds to the worker's own view of a log the copies that are true of it. */
@@ -176,12 +181,14 @@ public final class RimCache {
 
   private Optional<Rim> copy(
       Source source, ReplicaSet set, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
-    List<String> live = set.replicas().stream().filter(directory.liveWorkers()::contains).toList();
+    List<String> mirrors = new ArrayList<>(set.replicas());
+    Collections.shuffle(mirrors);
     long room = Math.min(mostBytes, MOST_BYTES - bytes());
-    return live.isEmpty() || room <= 0
-        ? Optional.empty()
-        : source.copy(
-            live.get(ThreadLocalRandom.current().nextInt(live.size())), log, after, keys, room);
+    return mirrors.stream()
+        .filter(mirror -> room > 0 && peers.health().isHealthy(mirror))
+        .limit(ATTEMPTS)
+        .flatMap(mirror -> source.copy(mirror, log, after, keys, room).stream())
+        .findFirst();
   }
 
   /** The size of all copies. */

@@ -76,11 +76,11 @@ public final class TaskService {
       MemoryBudget memory,
       int cores) {
     this.store = store;
-    this.rims = new RimCache(store.layers(), directory);
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores, memory);
     this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
+    this.rims = new RimCache(store.layers(), dispatcher);
     noteStoredBytes();
   }
 
@@ -218,7 +218,7 @@ public final class TaskService {
             environment.store.newRefs(),
             environment.store.equals(store)
                 ? rims
-                : new RimCache(environment.store.layers(), dispatcher.directory()),
+                : new RimCache(environment.store.layers(), dispatcher),
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =
