@@ -69,6 +69,7 @@ public final class Gateway {
             besideFirstServer,
             ZooKeeperStore.USUAL_TIMEOUT,
             options.certificates());
+    store.reconnectPromptly();
     node.connect(store, _ -> {});
     store.useReadIndex(ReadIndex.start(node)::read);
     Membership membership = new Membership(node);

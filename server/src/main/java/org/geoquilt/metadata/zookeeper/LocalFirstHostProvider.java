@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,11 @@ final class LocalFirstHostProvider implements HostProvider {
   /** A server that the {@link ServerWatchdog} found silent is passed over for so long. */
   private static final Duration AVOIDANCE = Duration.ofSeconds(5);
 
+  /** For about as long as an election may take, a prompt client tries again after this pause. */
+  private static final Duration PROMPT = Duration.ofSeconds(3);
+
+  private static final Duration PROMPT_PAUSE = Duration.ofMillis(30);
+
   private static final int KNOCK_MILLIS = 200;
 
   private final List<InetSocketAddress> servers;
@@ -29,6 +35,7 @@ final class LocalFirstHostProvider implements HostProvider {
   private int current;
   private boolean searching;
   private boolean wasConnected;
+  private boolean isPrompt;
   private long searchBegan;
   private Set<InetSocketAddress> silent = Set.of();
   private long foundSilentAt;
@@ -48,7 +55,36 @@ final class LocalFirstHostProvider implements HostProvider {
   @Override
   public InetSocketAddress next(long spinDelay) {
     InetSocketAddress server = advance();
-    return isWorthAKnock() && ServerWatchdog.isSilent(server, KNOCK_MILLIS) ? advance() : server;
+    if (isWorthAKnock() && ServerWatchdog.isSilent(server, KNOCK_MILLIS)) {
+      server = advance();
+    }
+    if (isInAHurry()) {
+      shortenClientsPause();
+    }
+    return server;
+  }
+
+  /** From now on, the first attempts after a lost connection follow each other closely. */
+  synchronized void bePrompt() {
+    isPrompt = true;
+  }
+
+  /** Must be called before each new client, which does not pause until it has been connected. */
+  synchronized void beginSession() {
+    wasConnected = false;
+  }
+
+  private synchronized boolean isInAHurry() {
+    return isPrompt && wasConnected && System.nanoTime() - searchBegan < PROMPT.toNanos();
+  }
+
+  /**
+   * The client's next step is to sleep for up to a second, which no setting changes. It swallows an
+   * interrupt of that sleep, and goes on. EmbeddedZooKeeperTest checks that it still does.
+   */
+  private static void shortenClientsPause() {
+    Uninterruptibles.sleepUninterruptibly(PROMPT_PAUSE);
+    Thread.currentThread().interrupt();
   }
 
   /** A lost connection suggests an election, and that a silent leader. */

@@ -95,6 +95,11 @@ public final class ZooKeeperStore implements MetadataStore {
     handle();
   }
 
+  /** For a node whose clients wait for the catalog. Hundreds of workers should not all hurry. */
+  public void reconnectPromptly() {
+    choice.bePrompt();
+  }
+
   private synchronized ZooKeeperHandle handle() {
     if (closed) {
       throw new SqlException(SqlState.UNAVAILABLE, "this node is stopping");
@@ -103,6 +108,7 @@ public final class ZooKeeperStore implements MetadataStore {
       ZKClientConfig config = new ZKClientConfig();
       config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
       certificates.ifPresent(own -> ZooKeeperTls.secure(config, own));
+      choice.beginSession();
       try {
         handle =
             new ZooKeeperHandle(

@@ -192,6 +192,22 @@ class EmbeddedZooKeeperTest {
   }
 
   @Test
+  void testPromptClientFindsAnotherServerAfterEachLoss() {
+    start(1, 2, 3);
+    try (ZooKeeperStore store =
+        new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty())) {
+      store.reconnectPromptly();
+      for (int number = 1; number <= 3; number++) {
+        await(store::canCommit);
+        stop(number);
+        await(store::canCommit);
+        start(number);
+        commitThrough(number);
+      }
+    }
+  }
+
+  @Test
   void butNotWhenItLosesItsLeader() {
     start(1, 2, 3);
     for (int number = 1; number <= 3; number++) {
