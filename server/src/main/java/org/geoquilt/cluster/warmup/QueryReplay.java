@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.warmup;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Traffic replay for a gateway that joins a busy cluster: before it listens, it runs some of the
- * other gateways' recent queries one after the other, and discards their rows.
+ * other gateways' recent queries, a few at a time, and discards their rows.
  *
  * <p>They run in no session. So a statement that has an effect, or that calls a function of the
  * session such as {@code nextval}, cannot even be planned. See journal/warm-starts.md.
@@ -35,8 +38,10 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
   /** The cluster is busy if it has answered so many quick queries in the last minute. */
   private static final int BUSY_QUERIES = 600;
 
+  private static final int ANALYSTS = 6;
+  private static final int ROUNDS = 3;
   private static final Duration RECENT = Duration.ofMinutes(1);
-  private static final Duration LIMIT = Duration.ofSeconds(15);
+  private static final Duration LIMIT = Duration.ofSeconds(20);
   private static final Duration QUERY_LIMIT = Duration.ofSeconds(5);
 
   /** A query is quick if no node spent more CPU time on it than this. */
@@ -77,11 +82,20 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
             .map(QueryStatus::sql)
             .toList();
     if (texts.size() >= BUSY_QUERIES) {
-      long replayed =
-          texts.stream()
-              .takeWhile(_ -> System.nanoTime() - deadline < 0)
-              .filter(text -> replay(text, QUERY_LIMIT, checkpoint))
-              .count();
+      AtomicInteger next = new AtomicInteger();
+      LongAdder replayed = new LongAdder();
+      Runnable analyst =
+          () -> {
+            for (int at = next.getAndIncrement();
+                at < ROUNDS * texts.size() && System.nanoTime() - deadline < 0;
+                at = next.getAndIncrement()) {
+              replayed.add(replay(texts.get(at % texts.size()), QUERY_LIMIT, checkpoint) ? 1 : 0);
+            }
+          };
+      Stream.generate(() -> Thread.ofPlatform().daemon().name(NAME).start(analyst))
+          .limit(ANALYSTS)
+          .toList()
+          .forEach(Uninterruptibles::joinUninterruptibly);
       LOG.info("replayed {} queries of other gateways", replayed);
     }
   }
