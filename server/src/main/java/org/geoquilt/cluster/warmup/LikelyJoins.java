@@ -19,6 +19,8 @@ record LikelyJoins(List<Segment> segments, List<Segment> shapes) {
   /** The pairs grow with the square of this. */
   private static final int MOST_TABLES = 6;
 
+  private static final int MOST_ROWS_OF_SELF_JOIN = 1 << 18;
+
   /** A segment is likely to be merged unless it has so many times the rows of any at its keys. */
   private static final int LEAST_LEAD = 3;
 
@@ -29,6 +31,11 @@ record LikelyJoins(List<Segment> segments, List<Segment> shapes) {
         .forEachOrdered(
             table -> joins.add(stored.apply(table), !table.geometry().isMostlyPoints()));
     return joins;
+  }
+
+  /** In a self-join each shape meets all its neighbours, so a large one is the dearest guess. */
+  static boolean isLikely(Segment probes, Segment shapes) {
+    return !probes.equals(shapes) || shapes.ownRows() <= MOST_ROWS_OF_SELF_JOIN;
   }
 
   /** Returns the spatial tables that count, the largest first. */

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.warmup;
 
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
@@ -57,8 +59,13 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   private static final Duration REPLAY_LIMIT = Duration.ofSeconds(20);
 
-  /** A client is waiting, and made-up queries build much that no real one will use. */
+  /** A client is waiting, so made-up queries get a second for so many new bytes, up to a limit. */
+  private static final long BYTES_FOR_A_SECOND = 64 << 20;
+
   private static final Duration GUESSING_LIMIT = Duration.ofSeconds(8);
+
+  /** After a restart of the whole cluster, queries that were waiting arrive within this time. */
+  private static final Duration START_OF_TRAFFIC = Duration.ofSeconds(10);
 
   /** Ordered copies and rollups are built after 11 scans at most, and a round has several. */
   private static final int ROUNDS_TO_DERIVE = 4;
@@ -89,6 +96,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final StoredIndexes indexes;
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
+  private final AtomicLong guessedBytes = new AtomicLong();
   private volatile boolean hasReplayed;
   private volatile boolean closed;
   private Thread background;
@@ -175,6 +183,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     }
     LOG.info("ready for queries after {} ms", millisSince(began));
     if (enabled && !COMPILED.get()) {
+      LockSupport.parkNanos(closed ? 0 : START_OF_TRAFFIC.toNanos());
       attempt(
           "rehearsing",
           () -> indexAndRehearse(latest.get(), ownKeys(latest.get()), List.of(), untilAsked()));
@@ -257,7 +266,10 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     if (!plans.isEmpty()) {
       replay(plans, () -> snapshot, keys, checkpoint);
     } else if (isNew()) {
-      guess(snapshot, keys, until(GUESSING_LIMIT, checkpoint));
+      long stored = store.bytes();
+      long millis = 1000 * (stored - guessedBytes.getAndSet(stored)) / BYTES_FOR_A_SECOND;
+      Duration limit = Comparators.min(Duration.ofMillis(millis), GUESSING_LIMIT);
+      guess(snapshot, keys, until(limit, checkpoint));
     }
   }
 
