@@ -158,7 +158,10 @@ final class IndexPrebuilder {
     for (Segment probes : joins.segments()) {
       if (probes.ownRows() >= LEAST_ROWS) {
         List<Segment> others =
-            joins.shapes().stream().filter(shapes -> LikelyJoins.isLikely(probes, shapes) && wanted.test(probes, shapes)).toList();
+            joins.shapes().stream()
+                .filter(
+                    shapes -> LikelyJoins.isLikely(probes, shapes) && wanted.test(probes, shapes))
+                .toList();
         JoinIndexPrebuild.build(probes, others, homes, cache, checkpoint);
       }
     }

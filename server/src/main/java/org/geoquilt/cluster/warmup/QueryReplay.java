@@ -1,13 +1,13 @@
 package org.geoquilt.cluster.warmup;
 
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
