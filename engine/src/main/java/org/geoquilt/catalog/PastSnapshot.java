@@ -99,6 +99,10 @@ public final class PastSnapshot {
    */
   private CatalogObject withTodaysRights(CatalogObject object) {
     CatalogObject latest = latest(object);
+    if (object instanceof UserFunction earlier && latest instanceof UserFunction function) {
+      // A view may hide places by a function, so its earlier body must not run.
+      object = new UserFunction(earlier.identity(), function.definition());
+    }
     Protection protection = latest.protection();
     if (dropped.containsKey(object.oid())) {
       protection = protection.withGrants(List.of()).withPolicies(List.of());

@@ -12,7 +12,7 @@ import org.geoquilt.storage.Segment;
  * and it mostly drops few rows. So it is tested once, and its rows then count as deleted, which
  * keeps a scan on the paths that need no filter. See journal/rights.md. Thread-safe.
  */
-final class HiddenRows {
+public final class HiddenRows {
   /** A policy with {@code now()} is another condition each time, and so never gets this far. */
   private static final int SCANS_BEFORE_BUILDING = 8;
 
@@ -42,9 +42,7 @@ final class HiddenRows {
     }
     Expr guard = scan.guard().get();
     ConditionTranslator translator = new ConditionTranslator(scan, segment, MOST_TABULATED_VALUES);
-    var kept =
-        new Amortized<>(
-            context, segment, new Key(guard.renumber(scan.columns()::get)), HiddenRows.class);
+    Amortized<HiddenRows> kept = cached(guard, scan, segment, context);
     if (kept.get() == null) {
       kept.pay(
           1,
@@ -55,6 +53,19 @@ final class HiddenRows {
     return Optional.ofNullable(kept.get())
         .filter(rows -> rows.hidden != null)
         .map(rows -> rows.plus(deleted));
+  }
+
+  /** Returns just the rows that fail the guard, if {@link #plusDeleted} has found them. */
+  public static Optional<DeletedRows> ifKnown(Scan scan, Segment segment, TaskContext context) {
+    return scan.guard()
+        .map(guard -> cached(guard, scan, segment, context).get())
+        .map(rows -> rows.hidden);
+  }
+
+  private static Amortized<HiddenRows> cached(
+      Expr guard, Scan scan, Segment segment, TaskContext context) {
+    return new Amortized<>(
+        context, segment, new Key(guard.renumber(scan.columns()::get)), HiddenRows.class);
   }
 
   private static HiddenRows find(PackedCondition visible, int rows) {

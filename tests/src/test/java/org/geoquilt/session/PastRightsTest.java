@@ -165,4 +165,17 @@ class PastRightsTest {
     assertThat(history.readAs("ann", coarse, "TABLE blurred")).containsExactly("5");
     assertThat(history.failureAs("ann", exact, "TABLE open")).isEqualTo("42501");
   }
+
+  @Test
+  void testViewCallsTodaysFunction() throws SQLException {
+    String create =
+        "CREATE OR REPLACE FUNCTION blur(x numeric) RETURNS numeric LANGUAGE sql AS '%s'";
+    String before =
+        history.commit(
+            create.formatted("SELECT x"),
+            "CREATE TABLE ferns AS SELECT 5.123 AS x",
+            "CREATE VIEW coarse AS SELECT blur(x) FROM ferns");
+    history.commit(create.formatted("SELECT round(x)"), "GRANT SELECT ON coarse TO ann");
+    assertThat(history.readAs("ann", before, "TABLE coarse")).containsExactly("5");
+  }
 }

@@ -1,7 +1,9 @@
 package org.geoquilt.join.preaggregate;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.scan.DeletedRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
@@ -10,6 +12,7 @@ import org.geoquilt.scan.SegmentScan;
  * @param dimensions the columns that the scan's filter reads
  * @param keys the pre-aggregation's keys
  * @param summedColumns the table's columns that have plain sums
+ * @param hidden the rows that a policy hides, if the plan's filter leaves that policy out
  */
 record RollupInput(
     PreAggregate plan,
@@ -17,4 +20,5 @@ record RollupInput(
     List<IndexedEdge> edges,
     PackedTuples dimensions,
     PackedTuples keys,
-    List<Integer> summedColumns) {}
+    List<Integer> summedColumns,
+    Optional<DeletedRows> hidden) {}

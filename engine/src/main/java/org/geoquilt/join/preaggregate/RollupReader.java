@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -25,6 +26,8 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.Amortized;
 import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.DeletedRows;
+import org.geoquilt.scan.HiddenRows;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
@@ -66,6 +69,12 @@ public final class RollupReader {
   private HashCode template;
   private Evaluator filter;
 
+  /** The policy that has been taken out of the plan's filter, or true. */
+  private final Expr policy;
+
+  /** The reader for the segments whose hidden rows are known; null until it is needed. */
+  private RollupReader unguarded;
+
   /**
    * All that a chunk's rollup depends on.
    *
@@ -77,7 +86,8 @@ public final class RollupReader {
   /**
    * What the keys of one segment's chunks share.
    *
-   * @param digest of the plan without the points' filter, and of the sides' deleted rows
+   * @param digest of the plan with no filter of the points but a policy, and of the sides' deleted
+   *     rows
    * @param sides each edge's predicate, and the identities of its side's segments
    */
   private record JoinsKey(HashCode digest, List<Object> sides) {}
@@ -86,6 +96,11 @@ public final class RollupReader {
   public record Result(List<Batch> batches, RowRanges unread) {}
 
   public RollupReader(PreAggregate plan, TaskContext context) {
+    this(plan, Expr.TRUE, context);
+  }
+
+  private RollupReader(PreAggregate plan, Expr policy, TaskContext context) {
+    this.policy = policy;
     this.plan = plan;
     this.context = context;
     filteredColumns = plan.scan().filter().inputs().stream().boxed().toList();
@@ -103,6 +118,45 @@ public final class RollupReader {
       PreAggregation.Joins joins,
       Supplier<RowRanges> wanted,
       Supplier<RowRanges> joinable) {
+    Optional<DeletedRows> hidden = HiddenRows.ifKnown(plan.scan(), scan.segment, context);
+    return (hidden.isPresent() ? withoutGuard() : this).read(scan, hidden, joins, wanted, joinable);
+  }
+
+  /**
+   * A policy's columns would multiply the tuples, so its rollups leave out the hidden rows instead.
+   */
+  private RollupReader withoutGuard() {
+    if (unguarded == null) {
+      Scan scan = plan.scan();
+      List<Expr> terms = scan.filter().conjuncts();
+      Scan rest =
+          new Scan(
+              scan.table(),
+              "",
+              scan.columns(),
+              scan.types(),
+              Expr.and(terms.subList(1, terms.size())));
+      unguarded =
+          new RollupReader(
+              new PreAggregate(
+                  rest,
+                  plan.geometry(),
+                  plan.keys(),
+                  plan.arguments(),
+                  plan.calls(),
+                  plan.stateTypes()),
+              terms.getFirst(),
+              context);
+    }
+    return unguarded;
+  }
+
+  private Result read(
+      SegmentScan scan,
+      Optional<DeletedRows> hidden,
+      PreAggregation.Joins joins,
+      Supplier<RowRanges> wanted,
+      Supplier<RowRanges> joinable) {
     if (!context.takesFastPath(mayPay(scan, joins)) || !suits(scan, joins)) {
       return new Result(List.of(), wanted.get());
     }
@@ -114,7 +168,8 @@ public final class RollupReader {
     if (totals == null || !totals.areAllPlain()) {
       return new Result(List.of(), wanted.get());
     }
-    var input = new RollupInput(plan, scan, joins.edges(), dimensions, keys, totals.summedColumns);
+    var input =
+        new RollupInput(plan, scan, joins.edges(), dimensions, keys, totals.summedColumns, hidden);
     JoinsKey joinsKey = keyOf(input);
     // Only tests take a path that is not worthwhile, and so get several chunks from few rows.
     int chunkRows = context.takesFastPath(false) ? BlockRows.SIZE : CHUNK_ROWS;
@@ -207,7 +262,7 @@ public final class RollupReader {
   /** Plans are compared by their bytes, since equal constants may differ in an SRID or a scale. */
   private HashCode digestOfPlan(List<IndexedEdge> edges) {
     RecordCodec<Plan> codec = RecordCodec.of(Plan.class);
-    Scan unfiltered = new Scan(0, "", plan.scan().columns(), plan.scan().types(), Expr.TRUE);
+    Scan unfiltered = new Scan(0, "", plan.scan().columns(), plan.scan().types(), policy);
     Plan calls =
         new PreAggregate(
             unfiltered, plan.geometry(), plan.keys(), plan.arguments(), plan.calls(), List.of());

@@ -38,7 +38,11 @@ final class RollupRows {
     }
     Segment segment = input.scan().segment;
     input.keys().read(from, to, tuples);
-    classify(from, to - from, segment.foreignRows());
+    classify(
+        from,
+        to - from,
+        segment.foreignRows(),
+        input.hidden().map(rows -> rows.rowsIn(from, to)).orElse(new int[0]));
     input.dimensions().read(from, to, tuples);
     for (int sum = 0; sum < terms.length; sum++) {
       segment.packed(input.summedColumns().get(sum)).values().copy(from, to, terms[sum], 0);
@@ -46,15 +50,21 @@ final class RollupRows {
     return true;
   }
 
-  /** Meanwhile {@link #tuples} has the rows' keys. */
-  private void classify(int from, int count, BitSet foreign) {
+  /**
+   * Meanwhile {@link #tuples} has the rows' keys. A hidden row gets no class, and so never
+   * represents one.
+   */
+  private void classify(int from, int count, BitSet foreign, int[] hidden) {
+    int passedHidden = 0;
     int firstOffset = from % BlockRows.SIZE;
     int[] slotOfRow = slots.of(RowNumbers.range(firstOffset, firstOffset + count), count);
     int[] signatures = new int[slots.bound()];
     Arrays.fill(signatures, UNKNOWN);
     int lastSlot = UNKNOWN;
     for (int i = 0; i < count; i++) {
-      int slot = foreign.get(from + i) ? UNKNOWN : slotOfRow[i];
+      boolean isHidden = passedHidden < hidden.length && hidden[passedHidden] == from + i;
+      passedHidden += isHidden ? 1 : 0;
+      int slot = isHidden || foreign.get(from + i) ? UNKNOWN : slotOfRow[i];
       if (slot == UNKNOWN) {
         classes[i] = RollupClasses.DROPPED;
       } else if (slot == lastSlot && tuples[i] == tuples[i - 1]) {
