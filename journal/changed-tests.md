@@ -279,3 +279,9 @@ That guess was wrong, and the change hid [a bug](bugs/salvage-needs-id-and-place
 
 The saved case `torn-last-record-after-power-loss` lets a commit succeed, waits two seconds, and then erases it from the coordinators and from each node's lineage file.
 Workers now also note a commit in their manifests, so they rightly refuse a catalog that has lost it. `faults/torn-commit` does the same damage, and takes the manifests back too.
+
+## History
+
+Dropped rows now stay for a day. `ControllerTest`, two tests of `ForcedRecoveryTest` and one of `ForeignSegmentsTest` wait for space, so their clusters keep no history.
+The episode `tile_is_gone` first drops and loads under the default. It then demands all space back twice: with a history of 10 s, and with none.
+In `TransactionsTest`, the alteration that must fail beside a load now retypes a column, since `ADD COLUMN` no longer copies. That one must commit, and lose no row.

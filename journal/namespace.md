@@ -70,6 +70,6 @@ keys came from `CREATE UNIQUE INDEX`, so all become constraints.
 - **Checks of rights** have two places: `StatementBindings.find` for all that a query reads, where a view's own bindings would carry its owner, and `NameResolver.require`
   for targets. A statement is still tokens, so there is no bound statement that lists them; the columns that it uses are known only after pruning.
 - **Time** is `Snapshot.committedAt`. It never goes back, but two versions may share it, and it is the epoch for versions before the upgrade.
-- **Left as it was:** `ADD COLUMN` copies the rows; statistics are in the version; `attnum` is a position, and not the column's id.
+- **Left as it was:** statistics are in the version; `attnum` is a position, and not the column's id.
 - **Still linear in the catalog:** each commit with rows sends the list of all parts to the workers that it probes (`WriteSet.keptParts`); a commit that adds a definition sums all
   definitions for the quota; the system catalogs are built whole for each query that reads them.

@@ -73,6 +73,15 @@ At 200 loads a second no bounded log could keep single records, so writes, reads
 A user who may create objects can still displace old records of definitions and rights. Records of definitions come from comparing the catalog before and after a statement, and those of users
 from comparing the accounts, which is why none can hold a password.
 
-## Open
+## Policies and rollups
 
-The cost of a policy was measured before workers kept rollups. A rollup takes a policy's columns as further dimensions, so a flag keeps it usable, but a column of many values may make it too large.
+Rollups came later, and took a policy's columns as further dimensions. With 2,000 species beside the days, that passed their limit of 16,384 tuples, so a policy lost them.
+Now a rollup under a policy leaves out the rows that `HiddenRows` has found, and has the policy in its key. The price is one set of rollups for each distinct policy.
+
+`bench/policy-cost` counts the CPU of all nodes. The policy hid 1.1% of 30 million sightings, on 3 workers and 4 cores of a busy machine. A feed added 3.8 million rows between the two builds.
+
+| build | ms a query, without / with | ratio |
+|---|---|---|
+| the policy's column as a dimension | 9.7 / 17.2, 8.8 / 14.7, 8.8 / 16.4, 8.5 / 14.9, 8.1 / 15.7 | 1.68 to 1.93 |
+| hidden rows left out, while the restarted cluster warmed up | 17.3 / 14.5, 12.1 / 18.6, 13.2 / 11.8, 10.6 / 12.1 | 0.83 to 1.54 |
+| the same, warm | 10.8 / 11.3, 10.1 / 11.4, 10.6 / 11.4 | 1.05 to 1.13 |

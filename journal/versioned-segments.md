@@ -117,4 +117,4 @@ The 39 are more than the policy allows. I guess that the merges on disk, which g
 
 - Files are not cut at shards, so a move rewrites what it sends, and join indexes are not stored. Twelve segments for each table would cost every task 20 to 50 µs each.
 - A coordinator that is down holds the horizon, so deleted rows stay until it returns.
-- Columns are matched by position, so `ALTER TABLE` still copies the rows. History (`as_of`) needs a lower horizon in `Retention.horizons`, and the old versions of the catalog.
+- Columns are matched by position, so dropping one still copies the rows. [Adding one](added-columns.md) does not. [History](history.md) builds on this design.

@@ -58,7 +58,8 @@ public record History(
     if (added.isEmpty()) {
       return this;
     }
-    // The rows of an appended staging table live on in its target. They are not kept twice.
+    // The rows of an appended staging table live on in its target. Only a named snapshot keeps them
+    // twice.
     Set<Long> appended = appendedStorages(changes);
     return withRevisions(
         Stream.concat(
@@ -68,7 +69,9 @@ public record History(
                         revision ->
                             revision
                                     .retired()
-                                    .filter(table -> appended.contains(table.id()))
+                                    .filter(
+                                        table ->
+                                            appended.contains(table.id()) && !isInASnapshot(table))
                                     .isPresent()
                                 ? revision.withoutRows()
                                 : revision))
@@ -79,6 +82,16 @@ public record History(
     return object instanceof Relation relation
         ? namespace.isTemporary(relation)
         : ((Schema) object).isTemporary();
+  }
+
+  private boolean isInASnapshot(Table table) {
+    long created =
+        revisions.stream()
+            .filter(revision -> revision.oid() == table.oid() && revision.before().isEmpty())
+            .mapToLong(Revision::version)
+            .max()
+            .orElse(0);
+    return snapshots.stream().anyMatch(named -> named.version() >= created);
   }
 
   private static Set<Long> appendedStorages(List<Namespace.Change> changes) {

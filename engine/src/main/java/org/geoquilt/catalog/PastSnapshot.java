@@ -135,20 +135,28 @@ public final class PastSnapshot {
   }
 
   /**
-   * The same without grants and policies, which may name columns and tables that did not exist yet.
+   * The same without grants and policies, which may name columns and tables that did not exist yet,
+   * and without staging tables whose rows are gone.
    */
   public Snapshot definitionsForDump() {
     Namespace namespace = definitions.namespace();
-    return definitions.withNamespace(
-        namespace.replace(
-            List.of(),
-            namespace.tables().stream()
-                .map(
-                    table ->
-                        table.withRights(
-                            table.owner(),
-                            table.protection().withGrants(List.of()).withPolicies(List.of())))
-                .toList()));
+    for (Table table : definitions.tables()) {
+      if (PastSnapshot.isPast(table.id()) && !latestRows.containsKey(new Generation(table))) {
+        namespace = withoutTableAndViews(table, namespace);
+      }
+    }
+    return definitions
+        .withVersion(version)
+        .withNamespace(
+            namespace.replace(
+                List.of(),
+                namespace.tables().stream()
+                    .map(
+                        table ->
+                            table.withRights(
+                                table.owner(),
+                                table.protection().withGrants(List.of()).withPolicies(List.of())))
+                    .toList()));
   }
 
   /** Returns one of the objects as it is today, or as it was when it was dropped. */
@@ -208,5 +216,13 @@ public final class PastSnapshot {
             new CommittedRows(
                 latest.log().at(version), count, latest.everAdded(), latest.geometry()))
         .withStatistics(holder.statistics());
+  }
+
+  private static Namespace withoutTableAndViews(Table table, Namespace namespace) {
+    Namespace rest = namespace.without(table);
+    for (Table view : namespace.viewsOn(table.oid())) {
+      rest = withoutTableAndViews(view, rest);
+    }
+    return rest;
   }
 }

@@ -149,11 +149,21 @@ class AsOfTest {
   }
 
   @Test
-  void testAppendedStagingTableKeepsNoHistory() throws SQLException {
+  void testAppendedStagingTableIsKeptOnlyForANamedSnapshot() throws SQLException {
     String before =
         history.commit("CREATE TABLE staging AS SELECT 1 AS n", "CREATE TABLE target (n int)");
     history.commit("CALL system.append('staging', 'target')");
     assertThat(history.read(before, "TABLE target")).isEmpty();
     assertThat(history.failureAs("geoquilt", before, "TABLE staging")).isEqualTo("72000");
+    assertThat(history.read(before, "SELECT name FROM system.definitions"))
+        .contains("target")
+        .doesNotContain("staging");
+
+    history.commit(
+        "CREATE TABLE staging AS SELECT 2 AS n",
+        "CALL system.create_snapshot('staged')",
+        "CALL system.append('staging', 'target')");
+    assertThat(history.read("staged", "TABLE staging")).containsExactly("2");
+    history.commit("CALL system.release_snapshot('staged')");
   }
 }

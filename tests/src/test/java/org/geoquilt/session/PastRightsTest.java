@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,16 +155,20 @@ class PastRightsTest {
         history.commit(
             "CREATE TABLE orchids AS SELECT 5.123 AS x, false AS secret",
             "CREATE VIEW blurred AS SELECT x FROM orchids",
-            "CREATE VIEW open WITH (security_barrier) AS SELECT x FROM orchids WHERE NOT secret",
-            "GRANT SELECT ON blurred, open TO ann");
+            "CREATE VIEW open AS SELECT x FROM orchids WHERE NOT secret",
+            "CREATE VIEW partly AS SELECT CASE WHEN secret THEN 0 ELSE x END FROM orchids",
+            "CREATE MATERIALIZED VIEW stored AS TABLE open",
+            "GRANT SELECT ON blurred, open, partly, stored TO ann");
     String coarse =
         history.commit("CREATE OR REPLACE VIEW blurred AS SELECT round(x) AS x FROM orchids");
     assertThat(history.failureAs("ann", exact, "TABLE blurred")).isEqualTo("42501");
     assertThat(history.readAs("ann", exact, "TABLE open")).containsExactly("5.123");
 
-    history.commit("UPDATE orchids SET secret = true, x = 9");
+    history.commit("UPDATE orchids SET secret = true, x = 9", "REFRESH MATERIALIZED VIEW stored");
     assertThat(history.readAs("ann", coarse, "TABLE blurred")).containsExactly("5");
-    assertThat(history.failureAs("ann", exact, "TABLE open")).isEqualTo("42501");
+    for (String view : List.of("open", "partly", "stored")) {
+      assertThat(history.failureAs("ann", exact, "TABLE " + view)).as(view).isEqualTo("42501");
+    }
   }
 
   @Test
@@ -177,5 +182,41 @@ class PastRightsTest {
             "CREATE VIEW coarse AS SELECT blur(x) FROM ferns");
     history.commit(create.formatted("SELECT round(x)"), "GRANT SELECT ON coarse TO ann");
     assertThat(history.readAs("ann", before, "TABLE coarse")).containsExactly("5");
+  }
+
+  @Test
+  void testRetypedKeyDoesNotUncoverAHiddenRow() throws SQLException {
+    String before =
+        history.commit(
+            "CREATE TABLE holts (id serial, secret boolean, note text)",
+            "INSERT INTO holts (secret) VALUES (false)",
+            hiding("holts", "NOT secret"));
+    history.commit("UPDATE holts SET secret = true, note = 'rare'");
+    assertThat(history.readAs("ann", before, "TABLE holts")).isEmpty();
+    history.commit(
+        "ALTER TABLE holts ALTER id DROP DEFAULT, ADD PRIMARY KEY (id)",
+        "ALTER TABLE holts ALTER id TYPE numeric(10, 1)");
+    assertThat(history.failureAs("ann", before, "TABLE holts")).isEqualTo("42501");
+  }
+
+  @Test
+  void testDroppedTableIsNotRestoredIntoAnotherOwnersNamesake() throws SQLException {
+    String before = history.commit("CREATE TABLE caves AS SELECT 1 AS id");
+    history.commit(
+        "DROP TABLE caves", "CREATE TABLE caves (id int)", "ALTER TABLE caves OWNER TO ann");
+    assertThat(history.admin().failure("CALL system.restore_table('caves', " + before + ")"))
+        .isEqualTo("55000");
+  }
+
+  @Test
+  @KnownBug(name = "hidden-row-loses-its-identity", failsWith = "Expecting empty")
+  void testRowThatWasHiddenAndThenDeletedStaysHidden() throws SQLException {
+    String before =
+        history.commit(
+            "CREATE TABLE lairs (id int PRIMARY KEY, secret boolean)",
+            "INSERT INTO lairs VALUES (1, false)",
+            hiding("lairs", "NOT secret"));
+    history.commit("UPDATE lairs SET secret = true", "DELETE FROM lairs");
+    assertThat(history.readAs("ann", before, "TABLE lairs")).isEmpty();
   }
 }

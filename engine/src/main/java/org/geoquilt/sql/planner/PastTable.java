@@ -5,11 +5,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.GeneratedNames;
 import org.geoquilt.catalog.Grant;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
@@ -17,6 +22,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.translator.ViewQuery;
 
 /**
  * A table of an earlier version, with the rules by which today's rights apply to it. Where today's
@@ -122,6 +128,59 @@ record PastTable(PastSnapshot past, Table then) {
                     && !(at + 2 < tokens.size()
                         && tokens.get(at + 1).is(".")
                         && !tokens.get(at + 2).is("*")));
+  }
+
+  /** Whether all the rows that it had then are known to be there still. */
+  boolean keepsItsRows() {
+    return !hasChanged()
+        || today()
+            .filter(table -> table.id() == then.log().storage() && table.deletions() == 0)
+            .isPresent();
+  }
+
+  /**
+   * Fails with 42501 for the earlier rows of a materialised view that may hide some of what it
+   * reads.
+   */
+  void checkNotRefreshed(Authority reader) {
+    Namespace namespace = past.present().namespace();
+    if (then.kind() == RelationKind.MATERIALIZED_VIEW
+        && hasChanged()
+        && !reader.owns(then)
+        && !then.dependencies().stream()
+            .flatMap(oid -> namespace.table(oid).stream())
+            .allMatch(
+                source ->
+                    source.view().isEmpty()
+                        && reader.canReadAll(source, namespace.schemaOf(source)))) {
+      throw denied(
+          "It has been refreshed from tables that the role cannot read, so it might show what it hides today.");
+    }
+  }
+
+  /**
+   * Fails with 42501 if this view, which hides something of these tables, may hide more since they
+   * have changed.
+   */
+  void checkHidesAsToday(ViewQuery query, List<PastTable> read) {
+    boolean isSafe =
+        read.size() == 1
+            ? read.getFirst().keepsItsRows() || hidesUnconditionally(query)
+            : read.stream().noneMatch(PastTable::hasChanged);
+    if (!isSafe) {
+      throw denied("Its tables have changed since, so it might show what it hides today.");
+    }
+  }
+
+  /**
+   * Whether a view shows every row of one table, and computes each value from one column. No change
+   * of a row can then make it hide another of that row's values.
+   */
+  private static boolean hidesUnconditionally(ViewQuery view) {
+    return view.root() instanceof LogicalProject list
+        && list.getInput() instanceof TableScan
+        && list.getProjects().stream()
+            .allMatch(value -> RelOptUtil.InputFinder.bits(value).cardinality() <= 1);
   }
 
   SqlException denied(String reason) {

@@ -1,6 +1,8 @@
 package org.geoquilt.sql.planner;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,7 @@ public final class StatementRights {
   private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
   private boolean conceals;
-  private int outdatedMentions;
+  private final List<PastTable> pastMentions = new ArrayList<>();
   private boolean appliesPolicies;
   private boolean readsChangedRows;
 
@@ -187,13 +189,13 @@ public final class StatementRights {
     return conceals;
   }
 
-  void noteOutdatedRows() {
-    outdatedMentions++;
+  void noteMention(PastTable table) {
+    pastMentions.add(table);
   }
 
-  /** Returns how often it has so far read the past of a table whose rows have changed since. */
-  int outdatedMentions() {
-    return outdatedMentions;
+  /** Returns a table for each time that it has so far read one of the past. */
+  List<PastTable> pastMentions() {
+    return Collections.unmodifiableList(pastMentions);
   }
 
   void notePolicies() {

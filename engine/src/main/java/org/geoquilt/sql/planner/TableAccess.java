@@ -169,9 +169,7 @@ final class TableAccess {
     Optional<PastTable> past = PastTable.of(table, environment);
     List<Integer> droppedColumns =
         past.map(earlier -> checkCanReadPast(earlier, bound, mention)).orElse(List.of());
-    if (past.filter(PastTable::hasChanged).isPresent()) {
-      rights.noteOutdatedRows();
-    }
+    past.ifPresent(rights::noteMention);
     String name = table.name();
     if (!droppedColumns.isEmpty()
         || !rights.canReadAll(table, environment.snapshot().namespace())) {
@@ -198,6 +196,7 @@ final class TableAccess {
   private List<Integer> checkCanReadPast(PastTable past, BoundTable bound, TableScan mention) {
     past.checkStillExists(authority());
     past.checkCanUseSchema(authority());
+    past.checkNotRefreshed(authority());
     List<Integer> hidden = past.hiddenColumns(authority());
     for (int column : hidden) {
       // Row ids tell of the column by which the rows were placed, which may be this one.
@@ -257,18 +256,17 @@ final class TableAccess {
     checkCanRead(BoundTable.whole(view), mention);
     Optional<PastTable> past = PastTable.of(rights.current(view), environment);
     past.ifPresent(earlier -> checkCanReadPast(earlier, BoundTable.whole(view), mention));
-    int outdatedBefore = rights.outdatedMentions();
+    int mentionsBefore = rights.pastMentions().size();
     int before = concealed.size();
     return () -> {
       List<Table> hidden = concealed.subList(before, concealed.size());
       if (hidden.isEmpty() || readerOf(view).equals(rights.role())) {
         return Bindings.Barrier.NONE;
-      } else if (rights.outdatedMentions() > outdatedBefore
-          && rights.current(view).protection().has(Protection.Option.SECURITY_BARRIER)) {
-        throw new PastTable(environment.past().orElseThrow(), view)
-            .denied(
-                "It is a security barrier whose tables have changed since, so it might show what it hides today.");
       }
+      past.ifPresent(
+          earlier ->
+              earlier.checkHidesAsToday(
+                  query, rights.pastMentions().stream().skip(mentionsBefore).toList()));
       List<Long> placed =
           new ArrayList<>(
               hidden.stream()

@@ -235,13 +235,13 @@ public final class TableRestore {
   private void overwrite(PastSnapshot past, Table source, Table target) {
     context.rights().require(authority -> authority.checkOwns(context.rights().current(target)));
     if (source.oid() != target.oid()
-        && source.protection().has(Protection.Option.ROW_SECURITY)
-        && !target.protection().has(Protection.Option.ROW_SECURITY)) {
+        && (source.protection().has(Protection.Option.ROW_SECURITY)
+            || !source.owningRole().equals(target.owningRole()))) {
       throw new SqlException(
           SqlState.NOT_IN_PREREQUISITE_STATE,
-          "table \"%s\" had row security, and the table that has its name now does not"
+          "another table now has the name \"%s\", and may not protect its rows as they were"
               .formatted(source.name()),
-          "Drop or rename the new table first, so that the old one comes back with its policies.",
+          "Drop or rename the new table first, so that the old one comes back with its rights.",
           null);
     }
     context.noteRowsOf(target);
