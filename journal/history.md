@@ -60,3 +60,11 @@ A restore that died between two would leave last season's tables looking like th
 
 A staging table's rows are not kept after `system.append`, or every bulk load would be stored twice for a day. The fault check showed that a snapshot with such a table then failed every backup.
 So a snapshot that exists keeps them, and the dump of one that is named later leaves the table out.
+
+## Measured
+
+The figures are in [the manual](../docs/history.md#what-it-costs). Each was taken once, on a machine with a load of 70 to 340. The scans ran in four turns of 15: 23.4, 21.8, 21.5 and 20.8 ms beside archives, and 22.7, 22.2, 20.8 and 20.8 ms on a fresh copy.
+The first turn in the past took 243 ms a scan, most likely to match half a million tombstones. `forget_history` gave the archives' 27 MB back within 10 s.
+
+Under the feed the coordinator's live heap grew by 1.8 MB in the first minute, and by 0.8 MB in the second. That includes the bounded records of loads. The feed was not run without history, so history's share of it is calculated, and not measured.
+Peak deletes far less than a tenth of its rows in a day, so its dead rows stay in their segments with or without history.
