@@ -34,7 +34,7 @@ class Cluster:
         self.large = large
         self.launcher = launcher
         self.block_disks = {}
-        self.history = ""  # GEOQUILT_HISTORY for the nodes that start from now on.
+        self.history = os.environ.get("GEOQUILT_HISTORY", "")  # It applies to the nodes that start from now on.
         self.private = private
         self.port = port
         self.hosts = {}

@@ -117,5 +117,7 @@ def _follows_doubt(moment: Event, events: Events) -> bool:
 
 
 def _may_have_expired(read: Event, events: Events) -> bool:
-    """History gives way to a full disk, and a clock that is a day ahead makes it look old."""
+    """History gives way to a full disk, and a clock that is a day ahead makes it look old. A run may also shorten it."""
+    if events["run"][0].get("history"):
+        return True
     return any(fault["name"] in FAULTS_THAT_COST_HISTORY and fault["end"] < read["end"] for fault in events["fault"])

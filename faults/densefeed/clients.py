@@ -4,6 +4,7 @@ import itertools
 import random
 import threading
 import time
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -57,10 +58,11 @@ class Feed:
         jobs += [partial(self._count)] * 4 + [partial(self._read)] * 2 + [partial(self._hold, seconds) for seconds in (0, 10, 45)]
         self.threads = [threading.Thread(target=job, args=[Client(self, str(i))], daemon=True) for i, job in enumerate(jobs)]
 
-    def start(self) -> None:
+    def start(self, more_setup: Sequence[str] = (), more_jobs: Sequence[Callable[[Client], None]] = ()) -> None:
+        self.threads += [threading.Thread(target=job, args=[Client(self, f"more {i}")], daemon=True) for i, job in enumerate(more_jobs)]
         pings = "".join(f"{i},-1,0,0,{model.point(*at)}\n" for i, at in enumerate(model.background(self.seed)))
         zones = "".join(f'{i},"{model.square(*zone)}"\n' for i, zone in enumerate(model.zones(self.seed)))
-        messages: list[tuple[str, str | None]] = [(sql, None) for sql in model.SETUP]
+        messages: list[tuple[str, str | None]] = [(sql, None) for sql in (*model.SETUP, *more_setup)]
         messages += [("COPY pings FROM STDIN CSV", pings), ("COPY zones FROM STDIN CSV", zones)]
         client = Client(self, "setup")
         if error := client.send("setup", client.gateway(), messages)["error"]:

@@ -11,13 +11,13 @@ from typing import Any
 import numpy as np
 from blackbox import wire
 
-from . import model
+from . import editors, model
 from .clients import STORED_BEFORE, Event
 
 Events = dict[str, list[Event]]
 Rows = list[list[str]]
 EXPLICIT = (wire.LOST, wire.UNAVAILABLE, wire.IN_DOUBT, wire.SHUTDOWN)
-REQUESTS = ["write", "lookup", "increment", "read", "snapshot", "last"]
+REQUESTS = ["write", "lookup", "increment", "read", "snapshot", "last", *editors.REQUESTS]
 
 
 def code(event: Event) -> str:
@@ -69,6 +69,8 @@ class Judge:
         self.references = [Reference(self.seed, writer, steps, inside) for writer, steps in enumerate(self.attempts)]
         for check in (self._errors, self._attempts, self._lookups, self._snapshots, self._last_rows, self._increments):
             check()
+        for promise, event in editors.violations(self.events):
+            self._demand(False, promise, event)
 
     def _demand(self, holds: object, promise: str, event: Event, **details: Any) -> None:
         if not holds:
@@ -79,7 +81,7 @@ class Judge:
             self._demand(False, "the cluster heals", event)
         self._demand(self.events["last"] and not any(e["error"] for e in self.events["last"]), "every gateway answers at the end", {})
         for event in (e for kind in REQUESTS for e in self.events[kind] if e["error"]):
-            if event["kind"] == "write" and code(event) in STORED_BEFORE:
+            if event["kind"] == "write" and code(event) in STORED_BEFORE or editors.is_excused(event, self.events):
                 continue
             self._demand(code(event) in EXPLICIT, "an error is one of the documented ones", event)
             for played in self.events["played"]:
@@ -205,6 +207,13 @@ def notices_spoiling(events: Events) -> bool:
         "an upsert is lost": lambda record: record["increment"].append(middle(record, "increment")),
         "a row is lost": lambda record: middle(record, "last")["answers"][1].pop(),
     }
+    if "transfer" in events:
+        spoilers |= {
+            "the past changes": lambda record: middle(record, "recollection")["answers"][3].pop(),
+            "a transfer is lost": lambda record: middle(record, "balances")["answers"][2].pop(),
+            "two updates change one row version": lambda record: record["transfer"].append(middle(record, "transfer")),
+            "a row lacks a default": lambda record: record["defaults"][0].update(error=None, answers=[[["1"]]]),
+        }
     before, missed = len(Judge(events).violations), 0
     for name, spoil in spoilers.items():
         spoilt = copy.deepcopy(events)

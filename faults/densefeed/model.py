@@ -107,7 +107,7 @@ def statements(seed: int, writer: int, step: int, attempt: int) -> list[tuple[st
         texts = [f"INSERT INTO {first.table} {values(first.table)}"]
     else:
         data = "".join(f"{r.id},{writer},{attempt},{r.v},{point(r.x, r.y)}\n" for r in rows)
-        return sent + [(f"COPY {first.table} FROM STDIN CSV", data)]
+        return sent + [(f"COPY {first.table} (id, writer, attempt, v, geom) FROM STDIN CSV", data)]
     return sent + [(text, None) for text in texts]
 
 
