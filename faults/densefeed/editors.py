@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable, Iterator
 
 from blackbox import wire
+from blackbox.cluster import GATEWAYS
 
 from . import model
 from .clients import Client, Event
@@ -13,6 +14,7 @@ EXPIRED = "72000"
 REQUESTS = ["moment", "naming", "recollection", "widening", "defaults", "transfer", "balances"]
 ACCOUNTS = 3
 LOCK_TAKEOVER_SECONDS = 10
+COMMITTER_BACKOFF_SECONDS = 60  # Gateways can disagree for this long about which of them keeps the locks.
 QUESTIONS = [
     model.DIGESTS,
     *(model.JOIN.format(table, model.WRITERS) for table in model.TABLES),
@@ -93,7 +95,9 @@ def is_excused(event: Event, events: dict[str, list[Event]]) -> bool:
         return False
     if event["kind"] == "transfer":
         waited_long = any(other["end"] - other["begin"] > LOCK_TAKEOVER_SECONDS for other in beside("transfer"))
-        return waited_long or any(played["name"].startswith(("committer", "sender", "leader", "all_die")) for played in beside("played"))
+        # A failed epoch changes the committer too, so only an episode in which nothing may fail is no excuse.
+        harmful = [played for played in events["played"] if played["spared"] != GATEWAYS]
+        return waited_long or any(p["begin"] < event["end"] and event["begin"] < p["end"] + COMMITTER_BACKOFF_SECONDS for p in harmful)
     return event["kind"] == "write" and bool(beside("widening"))
 
 
