@@ -1,6 +1,8 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -25,6 +27,7 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.operation.relateng.RelateNG;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
@@ -41,11 +44,21 @@ public final class PreparedPair {
 
   private static final int MOST_VERTICES_KEPT = 250_000;
 
+  private static final int MOST_INVALID_VERTICES_KEPT = 50_000;
+
   private static final String POINT_IN_AREA = "0FFFFF212";
   private static final String AREA_AROUND_POINT = "0F2FF1FF2";
 
   private final IdentityHashMap<Geometry, Side> large = new IdentityHashMap<>();
   private long largeVertices;
+
+  /**
+   * Small polygons with stray holes or overlapping parts. Preparing one can take an overlay, and a
+   * join returns to it for each point, so they are kept, and found by their coordinates.
+   */
+  private final Map<Geometry, Side> invalid = new HashMap<>();
+
+  private long invalidVertices;
   private Side first;
   private Side second;
 
@@ -98,6 +111,11 @@ public final class PreparedPair {
         isIrregular = isCollection(region()) || Irregularities.partsMayOverlap(shape);
       }
       return isIrregular;
+    }
+
+    boolean isKnownInvalid() {
+      return given instanceof Polygonal
+          && (Boolean.TRUE.equals(isIrregular) || (region != null && isCollection(region)));
     }
 
     RelateNG topology() {
@@ -175,6 +193,10 @@ public final class PreparedPair {
   @SuppressWarnings("ReferenceEquality") // Comparing vertices would cost what indexing saves.
   private Side next(Side previous, Geometry shape) {
     Side side = previous != null && previous.given == shape ? previous : large.get(shape);
+    if (side == null) {
+      keepIfInvalid(previous);
+      side = invalid.isEmpty() ? null : invalid.get(shape);
+    }
     if (side != null) {
       side.repeated = true;
       return side;
@@ -189,6 +211,19 @@ public final class PreparedPair {
       large.put(shape, side);
     }
     return side;
+  }
+
+  private void keepIfInvalid(Side side) {
+    if (side == null || !side.isKnownInvalid() || isLarge(side.given)) {
+      return;
+    }
+    if (invalidVertices > MOST_INVALID_VERTICES_KEPT) {
+      invalid.clear();
+      invalidVertices = 0;
+    }
+    if (invalid.putIfAbsent(side.given, side) == null) {
+      invalidVertices += side.region().getNumPoints();
+    }
   }
 
   /**
