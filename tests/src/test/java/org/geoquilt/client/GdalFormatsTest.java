@@ -3,11 +3,17 @@ package org.geoquilt.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.geoquilt.client.read.InputFile;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +99,31 @@ class GdalFormatsTest extends FileCases {
     }
     Files.delete(file.resolveSibling("a.dbf"));
     assertRefused(null, withRejects(file), ".dbf file is missing");
+  }
+
+  @Test
+  void testZeroFilledAttributesAreRefused() throws Exception {
+    Path file = convert(file("a.json", FEATURES), "a.shp");
+    byte[] table = Files.readAllBytes(file.resolveSibling("a.dbf"));
+    int headerBytes = ByteBuffer.wrap(table).order(ByteOrder.LITTLE_ENDIAN).getChar(8);
+    Arrays.fill(table, headerBytes, table.length, (byte) 0);
+    Files.write(file.resolveSibling("a.dbf"), table);
+    assertRefused(null, withRejects(file), ".dbf file is damaged");
+  }
+
+  @Test
+  void testHashOfGeoPackageCoversItsWriteAheadLog() throws Exception {
+    Path file = convert(file("a.json", FEATURES), "a.gpkg", "-nln", "nests");
+    try (Connection editor = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement edit = editor.createStatement()) {
+      edit.executeUpdate("PRAGMA journal_mode = WAL");
+      String before = new InputFile(file, NO_HINTS).contentHash();
+      assertThat(loaded(null, NO_HINTS, "id", file)).containsExactly("1", "2");
+      assertThat(new InputFile(file, NO_HINTS).contentHash()).isEqualTo(before);
+      edit.execute("DELETE FROM nests WHERE id = 2");
+      assertThat(loaded(null, NO_HINTS, "id", file)).containsExactly("1");
+      assertThat(new InputFile(file, NO_HINTS).contentHash()).isNotEqualTo(before);
+    }
   }
 
   @Test

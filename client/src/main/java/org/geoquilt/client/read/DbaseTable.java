@@ -108,6 +108,10 @@ final class DbaseTable {
   /** Returns the next row's values, or nothing if it is marked as deleted. */
   Optional<List<String>> next() throws IOException {
     byte[] row = read(rowBytes);
+    // An unfinished download or copy leaves zeros, which would be read as NULLs.
+    checkArgument(
+        row[0] != 0 || !Arrays.equals(row, new byte[rowBytes]),
+        "its .dbf file is damaged: a row has nothing but zero bytes");
     return row[0] == DELETED
         ? Optional.empty()
         : Optional.of(Lists.transform(fields, field -> value(field, row)));

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,12 +51,18 @@ public final class InputFile {
     return source.name();
   }
 
-  /** Returns the SHA-256 of the file's bytes, followed by those of a Shapefile's other parts. */
+  /** Returns the SHA-256 of the file's bytes, followed by those of the files that are read with it. */
   public String contentHash() throws IOException {
     List<ByteSource> parts = new ArrayList<>(List.of(source.bytes()));
     if (startsWith(ShapefileInput.MAGIC)) {
       SHAPEFILE_SIDECARS.forEach(
           extension -> source.sidecar(extension).ifPresent(part -> parts.add(part.bytes())));
+    } else if (startsWith(GeoPackageInput.MAGIC)) {
+      // While a program such as QGIS has the file open, its saved edits are only in this log.
+      Path log = Path.of(source.localPath().toRealPath() + "-wal");
+      if (Files.exists(log)) {
+        parts.add(SourceFile.of(log).bytes());
+      }
     }
     return ByteSource.concat(parts).hash(Hashing.sha256()).toString();
   }
