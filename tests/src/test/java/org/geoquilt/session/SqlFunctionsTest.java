@@ -27,6 +27,7 @@ class SqlFunctionsTest {
         CREATE FUNCTION near(a geometry, b geometry) RETURNS boolean STRICT RETURN ST_DWithin(a, b, 2);
         CREATE FUNCTION square(x float8) RETURNS float8 RETURN x * x;
         CREATE FUNCTION above(low float8) RETURNS bigint RETURN (SELECT count(*) FROM nests WHERE id > low);
+        CREATE FUNCTION total(n int) RETURNS bigint LANGUAGE sql AS 'SELECT sum(n) FROM nests';
         CREATE FUNCTION any_nest() RETURNS int LANGUAGE sql AS 'SELECT id FROM nests ORDER BY random()'
         """);
   }
@@ -62,6 +63,7 @@ class SqlFunctionsTest {
       strings = {
         "SELECT square(random())",
         "SELECT above(random()) FROM nests",
+        "SELECT total(t.id) FROM nests t",
         "SELECT any_nest() FROM nests",
         "SELECT above(count(*)) FROM nests",
         "SELECT above(row_number() OVER ()) FROM nests",

@@ -33,6 +33,11 @@ SELECT n.id, a.k FROM nests n LEFT JOIN LATERAL around(n.geom, 2) AS a (k) ON k 
 CREATE FUNCTION above(low int) RETURNS SETOF nests LANGUAGE sql AS 'SELECT * FROM nests WHERE id > low'
 CREATE FUNCTION upto(n int) RETURNS SETOF int LANGUAGE sql AS 'SELECT generate_series(1, n)'
 SELECT above.name, i FROM above(7), upto(2) i ORDER BY 1, 2
+SELECT * FROM upto(3) WITH ORDINALITY WHERE upto > 1 ORDER BY 1
+SELECT n.id, u.* FROM nests n, upto(n.id) WITH ORDINALITY AS u (i, place) WHERE n.id < 4 ORDER BY 1, 2
+SELECT * FROM around(ST_Point(4.2, 4.2), 5) WITH ORDINALITY ORDER BY 1
+SELECT * FROM name_after(3) WITH ORDINALITY AS n
+SELECT how_many(pg_body.c0) FROM (SELECT nullif(id, 2) AS c0 FROM nests) AS pg_body ORDER BY 1
 CREATE FUNCTION tile(z int, x int, y int) RETURNS bytea LANGUAGE sql STABLE STRICT AS $$WITH t AS (SELECT name, ST_AsMVTGeom(geom, ST_TileEnvelope(z, x, y)) AS geom FROM nests ORDER BY id) SELECT ST_AsMVT(t, 'nests') FROM t$$
 SELECT tile(21, 1048576, 1048575)
 UPDATE nests SET name = name_after(id) WHERE id = twice(1) RETURNING twice(name)

@@ -51,7 +51,9 @@ public final class InputFile {
     return source.name();
   }
 
-  /** Returns the SHA-256 of the file's bytes, followed by those of the files that are read with it. */
+  /**
+   * Returns the SHA-256 of the file's bytes, followed by those of the files that are read with it.
+   */
   public String contentHash() throws IOException {
     List<ByteSource> parts = new ArrayList<>(List.of(source.bytes()));
     if (startsWith(ShapefileInput.MAGIC)) {

@@ -49,8 +49,12 @@ final class FunctionBody {
   }
 
   static NodeFactory parse(List<Token> query) {
+    return parse(new Tokens(query));
+  }
+
+  static NodeFactory parse(Tokens query) {
     NodeFactory nodes = new NodeFactory();
-    new QueryGrammar(new Tokens(query), nodes).query();
+    new QueryGrammar(query, nodes).query();
     return nodes;
   }
 
@@ -143,6 +147,25 @@ final class FunctionBody {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns whether an aggregate reads this parameter and none of the body's columns. With a
+   * caller's column in the parameter's place, SQL would make it an aggregate of the caller's rows.
+   */
+  boolean aggregatesAlone(int parameter) {
+    return calls().stream()
+        .filter(
+            call -> CallGrammar.isAggregate(call.name(), arguments(call, definition.body()).size()))
+        .filter(
+            call ->
+                IntStream.range(call.start(), call.end())
+                    .anyMatch(at -> parameterAt(at) == parameter))
+        .anyMatch(call -> IntStream.range(call.start(), call.end()).noneMatch(this::isOwnColumn));
+  }
+
+  private boolean isOwnColumn(int at) {
+    return nodes.columnPositions().contains(at) && parameterAt(at) < 0;
   }
 
   List<Token> withNumberedParameters() {

@@ -58,7 +58,12 @@ record QueryInliner(NameResolver names, StatementRights rights) {
     for (int calls = 0;
         calls <= MAX_CALLS && query.size() <= written.size() + MAX_ADDED_TOKENS;
         calls++) {
-      NodeFactory nodes = FunctionBody.parse(query);
+      Tokens tokens = new Tokens(query);
+      NodeFactory nodes = FunctionBody.parse(tokens);
+      // A clause that may follow a call but not a subquery must not end the query early.
+      if (!tokens.atEnd()) {
+        throw tokens.unexpected();
+      }
       CallSite call = lastCall(query, nodes).orElse(null);
       if (call == null) {
         return query;
@@ -67,7 +72,7 @@ record QueryInliner(NameResolver names, StatementRights rights) {
           ImmutableList.<Token>builder()
               .addAll(query.subList(0, call.start()))
               .addAll(Lexer.tokens(subquery(call, query, nodes, ARGUMENTS + calls)))
-              .addAll(query.subList(call.end(), query.size()))
+              .addAll(query.subList(endOf(call, query), query.size()))
               .build();
     }
     throw new SqlException(
@@ -83,6 +88,13 @@ record QueryInliner(NameResolver names, StatementRights rights) {
     FunctionBody.arguments(call, query)
         .forEach(
             (start, argument) -> {
+              if (readsColumns(start, start + argument.size(), nodes)
+                  && body.aggregatesAlone(values.size())) {
+                throw SqlException.unsupported(
+                    "passing a column to "
+                        + body.function.name()
+                        + ", which aggregates that parameter by itself,");
+              }
               Type type = body.definition.parameterTypes().get(values.size());
               String value =
                   "%s(%s, NULL::%s, %s)"
@@ -98,7 +110,8 @@ record QueryInliner(NameResolver names, StatementRights rights) {
               }
               values.add(value);
             });
-    Tokens after = new Tokens(query.subList(call.end(), query.size()));
+    int end = endOf(call, query);
+    Tokens after = new Tokens(query.subList(end, query.size()));
     boolean hasAlias = call.inFrom() && (after.accept("as") || after.atName());
     String label = hasAlias ? after.name() : body.function.bareName();
     String source =
@@ -109,12 +122,26 @@ record QueryInliner(NameResolver names, StatementRights rights) {
     if (!call.inFrom()) {
       return rows;
     }
-    boolean readsColumns =
-        IntStream.range(call.start(), call.end()).anyMatch(nodes.columnPositions()::contains);
-    boolean needsLateral = readsColumns && !query.get(call.start() - 1).is("lateral");
+    String table = body.definition.returnsSet() ? rows : "(SELECT " + rows + ")";
+    boolean needsLateral =
+        readsColumns(call.start(), call.end(), nodes) && !query.get(call.start() - 1).is("lateral");
     return (needsLateral ? "LATERAL " : "")
-        + (body.definition.returnsSet() ? rows : "(SELECT " + rows + ")")
+        + (end == call.end()
+            ? table
+            : "(SELECT *, row_number() OVER () AS ordinality FROM " + table + " AS pg_rows)")
         + (hasAlias ? "" : " AS " + Quoting.name(label));
+  }
+
+  /** Returns the position after a call and its WITH ORDINALITY, if it has one. */
+  private static int endOf(CallSite call, List<Token> query) {
+    Tokens after = new Tokens(query.subList(call.end(), query.size()));
+    return call.inFrom() && after.accept("with", "ordinality")
+        ? call.end() + after.position()
+        : call.end();
+  }
+
+  private static boolean readsColumns(int from, int to, NodeFactory nodes) {
+    return IntStream.range(from, to).anyMatch(nodes.columnPositions()::contains);
   }
 
   /** Returns whether a token of an argument might mean something else inside the body. */
@@ -126,6 +153,7 @@ record QueryInliner(NameResolver names, StatementRights rights) {
           || (query.get(at).is("*") && query.get(at - 1).is("."));
     }
     return !query.get(at - 1).is(".")
+        || query.get(at - 2).names("pg_body")
         || new Tokens(body.definition.body()).mentions(query.get(at - 2).text());
   }
 
