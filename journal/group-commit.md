@@ -84,3 +84,13 @@ The simulation has no keys; `GroupCommitTest` races those on a cluster.
 - A transaction that reads a table after its first write commits by itself, even if it is another table.
 - The committer cuts every worker's segment on one thread. That was not measured beyond three workers.
 - While a gateway cannot reach the committer, there are two, and on one keyed table they keep outdating each other's loads.
+
+## On 400 workers
+
+An epoch took 110 to 140 ms there, of which 50 were CPU on the committer's thread. After each batch of answers, `QuorumWriter` went through all workers and all sets of replicas again.
+It now goes on collecting answers until the awaited tile has one and no two replicas of any tile are still writing, or until a failure or the end of the round. The segments are cut on all cores.
+
+Corrections that missed their epoch showed a worse fault. Each asked whether its row still existed, by a query that read all 4 billion row ids. That filled the workers, so more corrections missed their epochs, for three minutes.
+The query now has the rows' bounding box (`RowSearch`). A table that is tiled by a geography still reads all its ids.
+
+A large load claimed priority only after 30 lost races for the catalog's head, a number from the time when every small load raced. It is now 5.

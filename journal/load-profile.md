@@ -1,6 +1,6 @@
 # Where the time of a bulk load goes
 
-**Problem.** Loading a worker's share of Atlas and answering once took 222 s of CPU, where DuckDB takes 16. The aim was four times the speed of cab2c210. **It has not been reached.**
+**Problem.** Loading a worker's share of Atlas and answering once took 222 s of CPU, where DuckDB takes 16. The aim was four times the speed of cab2c210. **It has not been reached.** [Later work](parallel-copy.md) narrowed the gaps that this entry ends with.
 
 ## The profile
 

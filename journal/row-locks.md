@@ -31,6 +31,13 @@ For the same programs, a wait ends after 10 s: one thread that drives two connec
 
 **A plain insert never waits.** In a block it takes the locks of its keys if they are free, so that an upsert waits for it. A lone insert makes no call.
 
+## Under faults
+
+Eighteen clients at three gateways ran `BEGIN; UPDATE ... RETURNING; SELECT; COMMIT` on three rows, which replay could never commit under contention. None of 85 transactions failed.
+Then the committer was killed under twelve clients. No update was lost, but 18 transactions got 40001: a call that failed counted as a grant, so every waiter went on with rows that had changed. Such a statement now restarts.
+
+The locks first shared the committer's backoff. An epoch that failed because a worker had restarted then moved one gateway to another lock table. They now have their own.
+
 ## Left
 
 - A statement of more than 32,768 rows takes no locks. A lock on its whole table would make the deletion of an old month hold up every correction.
