@@ -38,15 +38,15 @@ public final class LoadFactory {
     Map<String, Long> openBytes = new ConcurrentHashMap<>();
     EpochCommitter own =
         new EpochCommitter(catalog, preparation, () -> new EpochTransport(client, openBytes), room);
-    locator = new CommitterLocator(catalog.members());
+    locator = new CommitterLocator(catalog.members(), "small loads");
     committers = new RpcCommitters(locator, client, new EpochQueue(own::commit));
-    lockServers = new RpcLockServers(locator, client, catalog.members());
+    lockServers = new RpcLockServers(client, catalog.members());
   }
 
   /** Lets the gateway of this name share one committer of small loads with the others. */
   public void serveOn(RpcServer server, String name) {
     committers.serveOn(server);
-    lockServers.serveOn(server);
+    lockServers.serveOn(server, name);
     locator.setSelf(name);
   }
 

@@ -39,18 +39,24 @@ final class RpcLockServers {
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
+  /**
+   * It is not that of the loads, because a failed epoch must not split the locks between two
+   * tables.
+   */
   private final CommitterLocator locator;
+
   private final RpcClient client;
   private final Members members;
   private final LockTable table = new LockTable(System::nanoTime);
 
-  RpcLockServers(CommitterLocator locator, RpcClient client, Members members) {
-    this.locator = locator;
+  RpcLockServers(RpcClient client, Members members) {
+    locator = new CommitterLocator(members, "row locks");
     this.client = client;
     this.members = members;
   }
 
-  void serveOn(RpcServer server) {
+  void serveOn(RpcServer server, String name) {
+    locator.setSelf(name);
     server.serve(ACQUIRE, call -> new Answer(poll(call.request(), staysAsItIs(call.gateway()))));
     server.serve(
         RELEASE,
@@ -109,7 +115,9 @@ final class RpcLockServers {
 
   private <Q, A> Optional<A> call(Member gateway, RpcMethod.Unary<Q, A> method, Q request) {
     try {
-      return Optional.of(client.call(gateway.name(), method, request, ANSWER_LIMIT));
+      A answer = client.call(gateway.name(), method, request, ANSWER_LIMIT);
+      locator.noteSuccess(gateway);
+      return Optional.of(answer);
     } catch (RpcException | SqlException failure) {
       LOG.debug("no answer to {} from {}", method.name(), gateway.name(), failure);
       locator.noteFailure(gateway);
