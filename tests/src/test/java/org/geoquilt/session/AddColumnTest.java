@@ -147,4 +147,14 @@ class AddColumnTest {
     }
     assertThat(sql.run(query)).isEqualTo(expected);
   }
+
+  @Test
+  void testLoadCommitsRowsFromBeforeAndAfterEachNewColumn() throws SQLException {
+    sql.run(
+        "BEGIN; INSERT INTO t VALUES (-1); SAVEPOINT s; ALTER TABLE t ADD c int; INSERT INTO t VALUES (-2); ROLLBACK TO s");
+    sql.run(
+        "ALTER TABLE t ADD c text DEFAULT 'x'; INSERT INTO t VALUES (-3); UPDATE t SET c = 'y' WHERE id = 1; COMMIT");
+    assertThat(sql.run("SELECT c, count(*) FROM t GROUP BY c ORDER BY c"))
+        .containsExactly("x|301", "y|1");
+  }
 }

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.StatisticsCollector;
 import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.HeapSize;
 
@@ -18,7 +21,9 @@ final class LoadStatistics {
   /** Of one commit, which must fit into one transaction of the catalog. */
   private static final int MOST_BYTES = 4 << 20;
 
-  private final Map<Long, StatisticsCollector> ofGateway = new HashMap<>();
+  /** By table, and then by the types of its columns, which a load may add to between its rows. */
+  private final Map<Long, Map<List<Type>, StatisticsCollector>> ofGateway = new HashMap<>();
+
   private final Map<Long, TableStatistics> ofWorkers = new HashMap<>();
 
   /** Rows that are sketched only if their load commits by itself. */
@@ -39,7 +44,12 @@ final class LoadStatistics {
   }
 
   void add(Table table, Batch rows) {
-    ofGateway.computeIfAbsent(table.id(), _ -> new StatisticsCollector(table.columns())).add(rows);
+    ofGateway
+        .computeIfAbsent(table.id(), _ -> new LinkedHashMap<>())
+        .computeIfAbsent(
+            table.columns().stream().map(Column::type).toList(),
+            _ -> new StatisticsCollector(table.columns()))
+        .add(rows);
   }
 
   void add(long table, TableStatistics rows) {
@@ -78,9 +88,16 @@ final class LoadStatistics {
   /** Sketches cannot forget single rows, but they start anew when no old row is left. */
   private TableStatistics updated(Table table) {
     TableStatistics added = ofWorkers.getOrDefault(table.id(), TableStatistics.NONE);
-    if (ofGateway.containsKey(table.id())) {
-      added = added.merge(ofGateway.get(table.id()).statistics());
+    for (StatisticsCollector collector : ofGateway.getOrDefault(table.id(), Map.of()).values()) {
+      added = added.merge(collector.statistics());
     }
+    // A rollback to a savepoint may have taken a column away again.
+    added =
+        new TableStatistics(
+            added.rows(),
+            added.columns().stream()
+                .filter(each -> each.column() < table.columns().size())
+                .toList());
     return table.rows() <= added.rows() ? added : table.statistics().merge(added);
   }
 }
