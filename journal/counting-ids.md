@@ -44,6 +44,8 @@ The plain count was forced with `DISTINCT -p.id`. They ran by turns, 30 queries 
 
 The workers gain little, since the join takes most of their time. On 64 workers a proof for 300,000 parcels exchanged 4.4 MB, or 15 bytes a row, so the rule buys early on small tables.
 
+On 400 machines, five runs of the query then took one stage of about 400 tasks and 0.4 to 0.7 MB each. The dearest cost the workers 7.4 s of CPU, where the dearest before had cost 31.6 s; that build had other changes too.
+
 ## What was left alone
 
 **Wrong guess.** I planned to use the same proof to cut `burned_reserves` to its top 100 on each worker, expecting 150,000 groups. On 400 machines it has under 9,000 partial rows and 0.6 MB.

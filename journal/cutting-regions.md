@@ -23,23 +23,24 @@ With fewer than 16 regions the old rule stays, since cutting them all adds few t
 
 ## What was seen
 
-Sixty-four workers with heaps of 256 MiB held scale 0.005, on six cores of a machine whose load was 140 to 200. Their JVMs never became warm, so only these counts say anything.
-Each query ran alone, six times, after some minutes of the mix. By the old rule each would have used 64 workers.
+On 400 machines the first `recolonisation` used 400 workers and sent 4.8 MB. The next four used 151 to 159, and sent 2.0 MB.
+The busiest worker took 140 ms in the first, and 100 to 135 ms in the others. Queries that are slow everywhere, such as `unprotected`, still used all workers when they ran alone.
 
-| | workers | tasks |
-|---|--:|--:|
-| a trivial count: its first two runs, and its tenth | 64, 27 | |
-| `species_records` | 27 | 27 |
-| `recolonisation` | 28 | 28 |
-| `land_use` | 33 | 33 |
-| `waterside` | 45 | 45 |
-| `unprotected` | 54 | 54 |
-| `near_fires` | 38 | 46 |
-| `burned_reserves` | 56 | 97 |
-| `exposed_parcels` | 58 | 80 |
-| `reburns` | 44 | 176 |
+Sixty-four workers with heaps of 256 MiB held scale 0.005, on six cores of a machine whose load was about 200 on 32. Twelve clients sent the mix for five minutes, without loads, and the last minute was counted.
+Each build ran once, and the answers were not checked. The JVMs were still cold, and each worker had a thirtieth of a production share, so the CPU times are rough. The new build has many other changes too.
 
-A region there has a thirtieth of a production share, so far more of its shapes cross a border.
+| for each query | cab2c210 | 31598925 | the aim |
+|---|--:|--:|---|
+| the gateway's CPU, ms | 13.2 | 8.2 | a fifth; missed |
+| the workers' CPU outside tasks, ms | 92 | 38 | a third; missed |
+| in tasks, ms | 137 | 82 | |
+| the busiest worker over the mean | 2.09 | 1.57 | 1.15; missed |
+| alone, tasks / workers: `species_records` | 64 / 64 | 27 / 27 | 1.1 tasks a worker |
+| `land_use` | 64 / 64 | 33 / 33 | |
+| `burned_reserves` | 99 / 64 | 40 / 36 | just missed |
+| `exposed_parcels` | 131 / 64 | 66 / 64 | |
+| `reburns` | 271 / 64 | 40 / 40 | |
+| `near_fires` | 64 / 64 | 48 / 38 | missed |
 
 **This does not make the work equal.** It evens a query out among one region's three mirrors. A region that needs more than three cores is for [placement](placement.md) to mend.
 
