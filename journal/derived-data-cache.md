@@ -1,5 +1,7 @@
 # One cache of derived data
 
+The budget has since [grown to three eighths of the heap](worker-under-peak.md#what-was-wrong-under-peak). The limits of the indexes are as below.
+
 **Problem.** What a worker derives from segments lay in seven static caches with four rules. Prepared shapes and whole
 giants were held softly, without a limit. Bitmaps of deleted rows were kept for good, and those of absent rows four to a segment.
 Join indexes had a fifth of the heap, but their summaries were let in regardless. Nothing could say what all of it took.

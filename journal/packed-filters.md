@@ -1,5 +1,7 @@
 # Filters on packed lanes, and ordered copies
 
+[Postings](worker-under-peak.md#postings-in-place-of-ordered-copies) have since replaced the ordered copies.
+
 ## The problem
 
 At cab2c210 a segment tested only ranges of longs, at 0.85 ns a row, where memory allows 0.17. That was 69% of `unprotected` and half of `never_burned`.
