@@ -6,20 +6,24 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
-  [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md), [replica groups](replica-groups.md), [rims](rims.md), [frames](frames.md), [choosing mirrors](choosing-mirrors.md).
+  [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md), [replica groups](replica-groups.md), [rims](rims.md), [frames](frames.md), [choosing mirrors](choosing-mirrors.md),
+  [400 machines after the redesign](four-hundred-machines.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
-  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
+  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [a worker under it](worker-under-peak.md), [invalid polygons](invalid-polygons.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
 - **Running a query:** [a query's cost at its gateway](gateway-cost.md), [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
-  [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
+  [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
   [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md).
 - **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md), [dead links](dead-links.md),
   [many writers](bulk-load.md), [small loads](small-loads.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md),
   [the namespace](namespace.md), [sequences](sequences.md), [keys and conflicts](keys-and-conflicts.md), [counters](counters.md), [moves and clones](clones.md), [versioned segments](versioned-segments.md),
-  [group commit](group-commit.md), [producers](producers.md), [the index of ids](key-index.md), [upserts](upserts.md), [a bulk load's profile](load-profile.md).
-- **Clients:** [the protocol](postgresql-protocol.md), [files](files.md) and [their values](files-keep-their-values.md), [the COMMIT of a failed block](commit-of-a-failed-block.md), [the console](console.md).
+  [group commit](group-commit.md), [producers](producers.md), [the index of ids](key-index.md), [upserts](upserts.md), [a bulk load's profile](load-profile.md),
+  [parallel COPY](parallel-copy.md), [row locks](row-locks.md), [history](history.md), [added columns](added-columns.md).
+- **Clients:** [the protocol](postgresql-protocol.md), [files](files.md) and [their values](files-keep-their-values.md), [the COMMIT of a failed block](commit-of-a-failed-block.md), [the console](console.md),
+  [files as they come](files-as-they-come.md), [moving in and out](moving-in-and-out.md), [tiles and functions](tiles-and-functions.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [rights](rights.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
-- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [a third attack](third-attack.md), and [one on feeds and rights](attack-on-feeds-and-rights.md).
+- **Past runs:** [release 0.1](benchmarks-of-release-0.1.md), [hard cases](hard-case-runs.md), [isolation](isolation-runs.md), [outside suites](conformance-runs.md).
+- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md) and on [history and borders](attack-on-history-and-borders.md).

@@ -41,7 +41,27 @@ No write was lost, unseen, doubled or torn. Of 319 sampled answers, one was repo
 Over 60 s it answered 2.5 (seed 9101). Two causes were found later: small loads were indexed before their commit, and [a window asked every worker](bugs/window-asks-every-worker.md).
 Since workers read all three of their shares, the script gives each a heap of 2 GiB, where the runs above had 1.
 
-## The bottlenecks
+### The first minute, as the redesign went on
+
+`bench/peak --phases fresh --seconds 60`, with heaps of 2 GiB. Each build ran by turns with cab2c210: 7f3cb800 on seeds 9401 to 9403, and 74679f20 on 9601 to 9603.
+7f3cb800 added group commit, mirrors, frames and rollups. 74679f20 added stored indexes, warm-up, a larger cache and indexes across borders.
+
+| | cab2c210, all six runs | 7f3cb800 | 74679f20 | target |
+|---|---|---|---|---|
+| queries a second | 15.5 to 16.3 | 59.5, 58.1, 62.9 | 128.6, 149.5, 111.1 | 200 |
+| their p99, and that of `viewport` | unanswered | unanswered | unanswered; the median is 20 to 27 s | 2 s, 0.2 s |
+| loads a second | 26.5 to 33.9 | 199, 200, 197 | 203, 200, 201 | 200 |
+| their p99, s | unanswered | 0.95, 0.91, 1.02 | 1.11, 1.29, 1.11 | 0.5 |
+| corrections a second | 0 | 19.3, 20.6, 20.0 | 19.0, 18.3, 19.7: all that were due | 20 |
+| their p99, s | unanswered | 4.1, 3.1, 3.1 | 1.6, 1.8, 1.4 | 2 |
+| slowest late load, s | 1.8 to 6.7 | 0.37, 0.35, 0.44 | 0.29, 0.25, 0.30 | 6 |
+| bulk load, s | 60 to 97 | 79, 79, 82 | 67, 80, 84, of which about half is after the last share | |
+
+The targets are those of a first minute, which are twice the usual. Queries still arrive faster than they are answered, so their waits grow without bound. The feed's p99 got a little worse, though 93% of its loads took under 0.25 s.
+
+With all three phases of 30 s, 02ea900f alone answered 31 to 36 queries a second fresh, 50 to 87 through the kill, and 20 to 24 after the growth (seeds 9501 to 9503).
+
+## The bottlenecks of 7bf014e2
 
 The workers' cores are full in every phase (12.0 of 12, 11.0 of 11, 15.1 of 15). The gateways use 4 to 7 cores and the coordinators 3 to 5, of 17 that they share with the client.
 
