@@ -1,5 +1,6 @@
 package org.geoquilt.bench.peak;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -84,6 +85,8 @@ record Census(int lateLoads, Observation observation) {
     client.execute("COMMIT");
     double ended = clock.now();
     Set<Write> writes = Sets.union(known, new WriteRecognizer(atlas).tracesIn(digests));
-    return new Census(lateLoads, new Observation(Set.copyOf(writes), digests, begun, ended));
+    // Writes have consecutive hash codes, in which the linear probing of Set.copyOf is quadratic.
+    return new Census(
+        lateLoads, new Observation(ImmutableSet.copyOf(writes), digests, begun, ended));
   }
 }

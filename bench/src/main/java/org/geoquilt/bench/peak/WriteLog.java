@@ -1,5 +1,6 @@
 package org.geoquilt.bench.peak;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,7 +68,7 @@ final class WriteLog {
   }
 
   synchronized Set<Write> unprobed() {
-    return Set.copyOf(unprobed);
+    return ImmutableSet.copyOf(unprobed);
   }
 
   /** Notes that a probe, begun at some time, has looked for these writes. */
