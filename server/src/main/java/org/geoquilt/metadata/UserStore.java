@@ -19,6 +19,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.ScramVerifier;
@@ -77,7 +78,13 @@ public final class UserStore {
         versions.head(); // Throws if the catalog went back, and these are not its users.
       }
       reread();
-      listeners.forEach(Runnable::run);
+      // Other sessions listen, and would take this caller's cancellation for a lost right.
+      Checkpoint.during(
+          () -> {},
+          () -> {
+            listeners.forEach(Runnable::run);
+            return null;
+          });
     }
   }
 

@@ -3,11 +3,13 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.ScramVerifier;
 import org.junit.jupiter.api.Test;
@@ -35,5 +37,28 @@ class UserStoreTest {
     assertThatThrownBy(catalog.users()::refresh).hasMessageContaining("went back");
     catalog.users().refreshIfPossible();
     assertThat(catalog.users().known()).isEqualTo(before);
+  }
+
+  @Test
+  void testListenersRunOutsideTheCallersCheckpoint() {
+    MemoryEnsemble ensemble = new MemoryEnsemble();
+    UserStore here = new Catalog(ensemble.connect()).users();
+    new Catalog(ensemble.connect()).users().bootstrap(() -> ScramVerifier.of("first"));
+    List<String> ran = new ArrayList<>();
+    Runnable _ =
+        here.listen(
+            () -> {
+              Checkpoint.pass();
+              ran.add("the listener");
+            });
+
+    Checkpoint.during(
+        () -> ran.add("the caller's checkpoint"),
+        () -> {
+          here.refresh();
+          return null;
+        });
+
+    assertThat(ran).containsExactly("the listener");
   }
 }
