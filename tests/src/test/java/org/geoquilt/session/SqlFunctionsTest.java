@@ -28,6 +28,7 @@ class SqlFunctionsTest {
         CREATE FUNCTION square(x float8) RETURNS float8 RETURN x * x;
         CREATE FUNCTION above(low float8) RETURNS bigint RETURN (SELECT count(*) FROM nests WHERE id > low);
         CREATE FUNCTION total(n int) RETURNS bigint LANGUAGE sql AS 'SELECT sum(n) FROM nests';
+        CREATE FUNCTION nested_total(n int) RETURNS bigint RETURN (SELECT sum((SELECT n FROM nests WHERE id = 1)) FROM nests);
         CREATE FUNCTION any_nest() RETURNS int LANGUAGE sql AS 'SELECT id FROM nests ORDER BY random()'
         """);
   }
@@ -64,6 +65,7 @@ class SqlFunctionsTest {
         "SELECT square(random())",
         "SELECT above(random()) FROM nests",
         "SELECT total(t.id) FROM nests t",
+        "SELECT nested_total(t.id) FROM nests t",
         "SELECT any_nest() FROM nests",
         "SELECT above(count(*)) FROM nests",
         "SELECT above(row_number() OVER ()) FROM nests",

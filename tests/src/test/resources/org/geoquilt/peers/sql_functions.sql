@@ -52,6 +52,13 @@ SET check_function_bodies = false
 CREATE FUNCTION later() RETURNS int LANGUAGE sql AS 'SELECT n FROM missing'
 RESET check_function_bodies
 SELECT later()
+CREATE TABLE chosen (id int)
+INSERT INTO chosen VALUES (3)
+CREATE FUNCTION chosen_ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM chosen'
+CREATE FUNCTION first_chosen() RETURNS int LANGUAGE sql AS 'SELECT * FROM chosen_ids()'
+ALTER TABLE chosen RENAME id TO nest
+SELECT first_chosen() FROM nests
+DELETE FROM nests WHERE id IN (SELECT * FROM chosen_ids())
 CREATE VIEW doubled AS SELECT or_zero(id) FROM nests
 CREATE OR REPLACE FUNCTION or_zero(n int) RETURNS bigint RETURN n + 100
 CREATE OR REPLACE FUNCTION or_zero(n int) RETURNS text RETURN 'x'

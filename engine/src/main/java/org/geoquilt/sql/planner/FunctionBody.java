@@ -161,11 +161,14 @@ final class FunctionBody {
             call ->
                 IntStream.range(call.start(), call.end())
                     .anyMatch(at -> parameterAt(at) == parameter))
-        .anyMatch(call -> IntStream.range(call.start(), call.end()).noneMatch(this::isOwnColumn));
+        .anyMatch(call -> !readsOwnColumn(call));
   }
 
-  private boolean isOwnColumn(int at) {
-    return nodes.columnPositions().contains(at) && parameterAt(at) < 0;
+  /** The columns of a subquery say nothing about whose rows the aggregate around it reads. */
+  private boolean readsOwnColumn(CallSite call) {
+    return IntStream.range(call.start(), call.end())
+        .takeWhile(at -> QUERY_WORDS.stream().noneMatch(definition.body().get(at)::is))
+        .anyMatch(at -> nodes.columnPositions().contains(at) && parameterAt(at) < 0);
   }
 
   List<Token> withNumberedParameters() {

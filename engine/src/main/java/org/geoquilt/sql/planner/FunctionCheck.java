@@ -11,7 +11,10 @@ import org.geoquilt.expression.function.Casts;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
 
-/** Checks the body of a new function, as PostgreSQL does under {@code check_function_bodies}. */
+/**
+ * Checks a function's body by itself: before it is inlined, and under {@code check_function_bodies}
+ * when it is created.
+ */
 public final class FunctionCheck {
   private FunctionCheck() {}
 

@@ -210,6 +210,11 @@ record QueryInliner(NameResolver names, StatementRights rights) {
           "a function like random() in a call of " + name + ", whose body is a query,");
     }
     body.checkCanRun(rights);
+    // If the body's table has lost a column, that name would otherwise mean a column of the caller.
+    // The check describes the body, and does not repeat itself for the functions that this calls.
+    if (!(names.environment() instanceof DescribingEnvironment)) {
+      FunctionCheck.requireValid(body.function, names.environment());
+    }
     return body;
   }
 
