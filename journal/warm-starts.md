@@ -39,10 +39,11 @@ The old rehearsal ran 192 tasks on a made-up map. It compiled the inner loops, b
 |---|--:|--:|--:|--:|--:|
 | 02ea900f | 9.1 | 24.4 | 25.6 | 7.7 | 88 |
 | semi-join indexes, 1,600 tasks on the made-up map, and 8 s of made-up queries on the real rows (40 s measured) | 2.3 | 9.1 | 21.5 | 6.0 | 124 |
+| 44535da0: 192 tasks again, no large self-join, and the faster tasks and loads (40 s measured) | 2.0 | 5.2 | 17.7 | 6.4 | 86 |
 
 These changes were not timed one by one. **More rounds on the made-up map failed:** the load's compiling rose by 8 s, and the queries' fell by under 2, so the rounds are as before.
 After a warm-up, 30 s of real traffic still caused 996 optimising compilations and 220 deoptimisations, spread evenly over all packages. The feed's code is not rehearsed at all,
-and nor is a gateway after a load. So the first loads of a feed still wait 3 s, and the first minute's p99 is far above twice the usual.
+and nor is a gateway after a load. So the first loads of a feed still wait 1 to 4 s, and the first minute's p99 is far above twice the usual.
 
 Real traffic is the only faithful rehearsal, so a worker replays its mirrors' tasks where there are any. The sample is not stored, since it holds users' constants, and a stored task that kills its worker would do so at every start.
 **The first replay replayed nothing.** It refused every plan that writes, and nearly every grouped query's task is wrapped in a shuffle's write. It fell back on made-up queries, and only the log's timing showed that.
@@ -104,6 +105,6 @@ Indexes play no part in that. The cores are busy loading classes and compiling t
 
 ZooKeeper has one limit for a follower's wait for its leader and for a leader's wait for a sync, so lowering it [had failed](bugs/slow-sync-costs-the-quorum.md). A server now sets it by its role.
 The longest waits were then 2.8, 2.6 and 6.2 s. In the third, a gateway had probably chosen the paused server for its next attempt, which takes 3.3 s. A client now knocks first.
-A gateway also cuts short the client's random pause of up to a second, by interrupting it.
+A gateway also cuts short the client's random pause of up to a second, by interrupting it. With both changes, five pauses cost 2.0 to 2.5 s.
 
 Losing a zone, with two of six workers and a coordinator, failed no statement in 110 s. The longest wait was 0.2 s, and nothing was rebuilt.
