@@ -78,3 +78,7 @@ The last four extensions are kept for snapshots that are a moment old. A deletio
 | the second | 429 | 71 to 110 |
 
 The first query after such a load still asks everybody, and takes two to three times the CPU. Sending a load's rows to the holders of rims, before its commit, would mend that.
+
+**That does not hold once cities are dealt among the regions.** On 400 machines `reburns` still made about 1,400 tasks, with only 25 to 42 MB of rims on the two workers that were looked at.
+On 120 workers in one process, with some sightings, it made 166 to 358 after ten queries. Copies of burns still failed there, 4 to 19 between two queries, and their keys were put off for 30 s.
+The likely cause is that `RANGES_OF_A_COPY` fills the gaps between many short borders with most of the neighbour's region, which is then over the limit. That was not confirmed.
