@@ -81,4 +81,5 @@ The first query after such a load still asks everybody, and takes two to three t
 
 **That does not hold once cities are dealt among the regions.** On 400 machines `reburns` still made about 1,400 tasks, with only 25 to 42 MB of rims on the two workers that were looked at.
 On 120 workers in one process, with some sightings, it made 166 to 358 after ten queries. Copies of burns still failed there, 4 to 19 between two queries, and their keys were put off for 30 s.
-The likely cause is that `RANGES_OF_A_COPY` fills the gaps between many short borders with most of the neighbour's region, which is then over the limit. That was not confirmed.
+They were over the limit of 24 MiB. The guess that `RANGES_OF_A_COPY` filled the gaps between short borders was wrong: four times as many ranges changed nothing.
+So the keys that are asked for are themselves that many. The coarse cells that cover a large burn, and the footprints of giants, are the next suspects.
