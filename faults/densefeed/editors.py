@@ -35,6 +35,9 @@ def set_up() -> list[str]:
 
 
 def _send(client: Client, kind: str, texts: list[str], **fields: object) -> Event:
+    """Connects anew each time, because a connection that is seldom used may have died in an earlier episode."""
+    while client.connections:
+        client.connections.popitem()[1].__exit__()
     return client.send(kind, client.gateway(), [(sql, None) for sql in texts], 0, sent=len(texts), **fields)
 
 
