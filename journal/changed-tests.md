@@ -285,3 +285,24 @@ Workers now also note a commit in their manifests, so they rightly refuse a cata
 Dropped rows now stay for a day. `ControllerTest`, two tests of `ForcedRecoveryTest` and one of `ForeignSegmentsTest` wait for space, so their clusters keep no history.
 The episode `tile_is_gone` first drops and loads under the default. It then demands all space back twice: with a history of 10 s, and with none.
 In `TransactionsTest`, the alteration that must fail beside a load now retypes a column, since `ADD COLUMN` no longer copies. That one must commit, and lose no row.
+
+## History, row locks and stored indexes, since 02ea900f
+
+- `faults/torn-commit`: as strict, and the saved case was wrong. No worker can have heard of a commit that no quorum synced. The damage to the logs is the same, and the torn commit's table must now also be absent.
+  At 446448bd it passes, and the saved case fails with "the catalog went back".
+- `faults/blackbox/cluster.py`: **was weaker**. Every node got a day of history, whatever the environment said, so no run purged a row beside an open snapshot. `GEOQUILT_HISTORY` is passed on again.
+  `faults/short` and most cluster tests still run with a day, and leave purges to the simulation, `LayersTest` and `ControllerTest`.
+- `tile_is_gone`: as strict. Space must come back twice, with a history of 10 s and with none. The coordinators restart first, so a leak that only a long-running controller has would show only in the saved first history.
+- `world.py`, `TransactionsTest` and `CommitAnswersTest`: as strict. Invalid polygons are now stored, so their bad row has a NaN. The test of an alteration beside a load takes one that still copies, and adds two that do not.
+- `policies.py` and `backups.py`: stricter. A restored backup's audit is now read; only that new reading may have surplus records.
+- `past.py`: new. It excuses any 40001 of its own writes, and any 72000 for a version after the first full disk or clock jump.
+- `densefeed`: `COPY` names its columns. All else that is new needs `--editors`. The author of this section made that change.
+- The planted `purge-under-snapshot`, `read-later-versions` and `recheck-ignores-gone-row` are the same bugs, and seeds 38, 3 and 1 catch them. `tile-local-chain` reads as the same bug, and was not run.
+- `Referee` and `Run`: stricter. Copies count only on owners, kept versions must be readable, and every old run remains.
+- The simulation's `Disk`: stricter. It asks the real `Rewrite` which rows to keep, in place of a copy of that rule. Seed 1116 catches `merge-hides-deletion`, and seed 3 `move-to-one-replica`.
+- `ControllerTest`, `ForcedRecoveryTest` and `ForeignSegmentsTest`: as strict. They turn history off, which is how they ran before.
+- `UnequalReplicasTest`, `SalvageTest`, `RandomSalvageTest` and `LayersTest`: stricter.
+- `ConcurrentChangesTest`, `MessageOrderTest` and `qgis_saving.py`: rightly changed, since replays are gone. Waits, deadlocks and lost locks each assert their exact rows or SQLSTATE.
+- Seven tests of sessions give their second client `ignoringLocks()`: as strict. They go on testing the commit's own check, on which safety rests.
+- `UniqueKeysTest`: as strict. It counts the parts of live tables, since history keeps those of dropped ones.
+- `PlacementBenchmarkTest`, which is no fault test: **weaker**. Gain-loss had to cut fewer parcels than Hilbert ranges do, and may now cut a quarter more, because cities are dealt out on purpose.

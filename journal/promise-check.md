@@ -7,6 +7,42 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 74679f20 and the commits after it
+
+These runs followed history, row locks, `ADD COLUMN` without a copy, stored join indexes and warm-ups. Their tester wrote none of that code, but did write the mend of (b).
+The machine had three to five times as much work as cores, and the nodes ran with `-XX:TieredStopAtLevel=1`. **No run lost an acknowledged row or gave a wrong answer.**
+
+`faults/feed --editors` adds three kinds of client to the dense feed. One reads the fed tables again at earlier versions and named snapshots. One adds columns to them, and looks for a row without the default.
+Three move amounts among three rows in `READ COMMITTED` blocks. The judge noticed all 13 spoilings of run 120.
+
+| run | commit | what | history | seed | faults | answers | loads stored | verdict |
+|--:|---|---|---|--:|--:|--:|--:|---|
+| 119 | 74679f20 | feed on ext4: a killed committer, a power loss, kills during a drain, an old disk, a paused leader | a day | 9301 | 8 | 8,036 | 7,461 | passed |
+| 120 | 74679f20 | feed with editors on ext4: the like, with a wiped disk, a new worker and a torn log | 20 s | 9302 | 11 | 6,564 | 5,422 | **failed** by the new check's mistake: (a) |
+| 121 | 74679f20 | first history, `--seconds 420` | none | 9303 | 23 | 834 | 494 | passed |
+| 122 | 24d66966 | `faults/check --atlas`, upgraded from cab2c210; a storm, a crash of all, a coordinator's damaged disk | a day | 9304 | 21 | 8,926 | 416 | **failed**: (b), twice |
+| 123 | 24d66966 | `--tls --backups`; coordinators' old disks and logs, a storm, a tile gone for good | a day | 9305 | 19 | 783 | 210 | **failed**: (b). One backup was restored; five were cut off by faults |
+| 124 | 446448bd | feed with editors: leaders and committers fail, all nodes die | a day | 9306 | 10 | 16,292 | 13,607 | **failed** by the new check's mistake: (c) |
+| 125 | 446448bd | by hand: a worker is killed during a `load` of two million rows with quoted line breaks; then four restarts on sound, flipped, swapped and cut index files | a day | 9307 | 5 | 25 | 1 | passed |
+
+- (a) Two transfers got 40001 while no gateway was harmed. The committer had changed, once when it came back and once after workers had restarted, and the manual says that locks are lost then.
+  The judge now allows that for a minute after such an episode. Since 8c0b4c61 a failed epoch no longer moves the locks.
+- (b) [A session got another's cancellation](bugs/session-gets-anothers-cancellation.md), which breaks P33. 446448bd mends the cause that was found.
+- (c) One editor used a connection that had died with all nodes, an episode earlier. Editors now connect anew for each request.
+
+| | promise | verdict |
+|---|---|---|
+| P32 | What Geoquilt lacks is refused. Schemas and upserts are no longer among it | the saved trial still wants them refused, and was not run |
+| P36 | A temporary table is its session's own, and hides a lasting table of its name | its privacy held in run 121. The saved trial still wants the hiding refused |
+| P55 | Space comes back once history has expired | held in runs 121 and 123 |
+| P78, P79 | A second change of a row waits for the first. It gets 40001 only where a lock was lost, and no update is lost (clients) | held for 568 transfers in runs 120 and 124; 20 more got 40001 |
+| P96 | An earlier version reads as it did, under today's rights, and a restored table has its rows (history) | held for 343 reads in runs 120 and 122 to 124 |
+| P97 | A named snapshot outlasts history (history) | held in run 120 |
+| P98 | `ADD COLUMN` copies nothing, and every row has the default. A write beside it may get 40001 (storage) | held for 32 columns in runs 120 and 124, which cost about 15 writes a 40001 each. The copying was not measured |
+| P99 | A stored join index or a warm-up changes no answer (storage) | held in runs 122 and 125. Neither shows which queries used a stored index |
+| P100 | A CSV file that is parsed on many cores, and merged once for three mirrors, is one whole load | held in run 125 |
+| P101 | A silent catalog leader stalls statements for a few seconds (failures) | the answers were right in runs 119, 123 and 124. The stall was not timed |
+
 ## At 7491abcc and d9d7895c
 
 By a tester who wrote none of the code, after group commit, the workers' log, local merges, groups of mirrors, upserts and the read index had landed.
