@@ -3,7 +3,7 @@
 *Steering and stealing were later [replaced](equal-work.md).*
 
 **Problem.** At 400 machines, throughput was 37% of that at 10, with the workers' tasks using a quarter
-of their cores. [Scale](../docs/scale.md) has the hardware and the results; this is how they were reached.
+of their cores. [Scale](scale-of-earlier-releases.md) has the hardware and the results; this is how they were reached.
 
 To see where a wait goes, a patch that was never merged had every task report its time in the queue, on
 the core and waiting for peers, and changed settings on a warm cluster. Most figures here are one window of

@@ -166,7 +166,7 @@ would flatter these ratios, so nothing else ran.
 
 ## On separate machines
 
-One run each, warm, in seconds; a worker has one core and 10 million sightings. [Scale](../docs/scale.md) has the
+One run each, warm, in seconds; a worker has one core and 10 million sightings. [Scale](scale-of-earlier-releases.md) has the
 hardware, the worse runs, the faults, rival placements, and 1,000 workers on one machine.
 
 | cluster | load | worst | p99 | viewport p99 | queries/s | busiest / mean |

@@ -1,6 +1,6 @@
 # Repair when some link is always dead
 
-**Problem.** On [400 machines](../docs/scale.md), 6 to 52 workers at a time had silent links. The controller had none to
+**Problem.** On [400 machines](scale-of-earlier-releases.md), 6 to 52 workers at a time had silent links. The controller had none to
 one worker, which kept its session with the catalog. So it was neither repaired nor given up, and `system.rebalance()` never
 returned. And moving a dead worker's tiles took 6 minutes, against 161 s among 10 workers, patience included.
 No log of that run was kept, so the causes below come from the code, and each was then shown by a test or a count.

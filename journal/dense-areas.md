@@ -56,3 +56,6 @@ where compact regions need 5. Dense shards now move only to even the load, and n
 
 On 60 workers, 0.73% of the parcels are cut. That is more than plain Hilbert ranges cut (0.63%), so `PlacementBenchmarkTest` now allows a quarter more than those for parcels.
 A cluster that was loaded earlier keeps its compact regions until its tiles are placed afresh.
+
+**On 400 machines it was not enough.** With this and other changes, the busiest worker went from 6.1 times the mean to 4.1, and 24 queries a second became 53.
+There the tasks did grow: from 1,044 to 1,445 for `reburns`, and from 777 to 905 for `exposed_parcels`. Fieldwork's `parcel_share_protected` went from 64 s to over 90, for a reason that was not found.

@@ -97,7 +97,7 @@ partitions, 2 pauses, and a clock jump of a day. The three before them had 6 wor
     counted the gateway's own wait. Fixed in ba575b1, with a unit test; the starvation was not reproduced.
 11. **An `ALTER TABLE` that rewrites rows ignored its label**, so sending it again applied it twice. Fixed in 38ade46.
 12. **With one worker cut from the controller alone, `system.rebalance()` kept failing.** This was known from the
-    [runs at scale](../docs/scale.md), and `controller_is_cut_off` replays it. Fixed in b07c6c8.
+    [runs at scale](scale-of-earlier-releases.md), and `controller_is_cut_off` replays it. Fixed in b07c6c8.
 13. **`system.reserve()` gave no answer for 180 s**, twice, behind moves that crawled on an overloaded machine. Fixed in 00e0dd1.
 14. **A `system.append` that was sent again under its label got 42P01**, because the first attempt committed just then.
     Fixed by ccf9c39, from reading the code; the race was not reproduced.

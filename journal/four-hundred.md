@@ -5,7 +5,7 @@ minutes and passed the audit, and then answered 1.6 queries a second, with most 
 two such clusters, so the first three changes below were made together and are not measured apart. With them
 the first mix ran at 10.1 a second, on other machines and after each query had been asked once.
 Warm, it reached 18.5, against 50.3 at 10 workers. A worker that the controller could not reach then kept 596 tiles
-at two replicas for 8 minutes. [Scale](../docs/scale.md) has the hardware, and the figures of a third cluster.
+at two replicas for 8 minutes. [Scale](scale-of-earlier-releases.md) has the hardware, and the figures of a third cluster.
 
 **Ever new peers.** A worker asks others whether a river has a partner, in an order that was drawn from its
 task's key ranges ([fan-out](fan-out.md)). Steering changes those with every query, so each worker went on

@@ -1,7 +1,7 @@
 # A thousand workers on one machine
 
 **Problem.** A thousand workers started and loaded, but the Atlas check had not ended after 7 minutes, with all cores
-busy and 109 GiB in use. [Scale](../docs/scale.md#many-workers-on-one-machine) has the figures now. Those below are
+busy and 109 GiB in use. [Scale](scale-of-earlier-releases.md#many-workers-on-one-machine) has the figures now. Those below are
 single runs of 250 workers on 7 cores of a shared machine, unless they say otherwise.
 
 ## Fitting
