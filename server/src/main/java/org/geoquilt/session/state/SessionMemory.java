@@ -72,6 +72,12 @@ public final class SessionMemory implements AutoCloseable {
     return true;
   }
 
+  /** Whether the user keeps so little that there is room for what can be done without. */
+  public boolean isAmple() {
+    long used = USED.get(user);
+    return used <= limit(used) / 4;
+  }
+
   public long bytesOf(Object thing) {
     return kept.getOrDefault(thing, 0L);
   }

@@ -1,4 +1,5 @@
 package org.geoquilt.data.format.copy;
+import java.util.function.BooleanSupplier;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -44,9 +45,14 @@ public final class CopyPipeline implements BatchSource {
 
   @Override
   public Batch next() {
+    return next(() -> true);
+  }
+
+  /** Reads beyond the next batch only while the caller has room for that. */
+  public Batch next(BooleanSupplier hasRoom) {
     while (!ended
         && (pending.isEmpty()
-            || (!pending.element().rows.isDone() && pendingBytes < MAX_PENDING_BYTES))) {
+            || (!pending.element().rows.isDone() && pendingBytes < MAX_PENDING_BYTES && hasRoom.getAsBoolean()))) {
       readBatch();
     }
     if (pending.isEmpty()) {
