@@ -268,12 +268,17 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** A stopped node's threads outlive it for a moment here, and may still make or delete a file. */
   private static void delete(Path tree) {
-    try {
-      MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    await(
+        () -> {
+          try {
+            MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+            return true;
+          } catch (IOException _) {
+            return Files.notExists(tree);
+          }
+        });
   }
 
   /** Workers first, so that each can still say goodbye. */
