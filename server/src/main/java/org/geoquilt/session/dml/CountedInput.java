@@ -42,7 +42,8 @@ final class CountedInput extends FilterInputStream {
 
   /** Takes the next batch of a source that reads this input. */
   Batch nextOf(BatchSource batches) {
-    Batch batch = batches instanceof CopyPipeline pipeline ? pipeline.next(memory::isAmple) : batches.next();
+    Batch batch =
+        batches instanceof CopyPipeline pipeline ? pipeline.next(memory::isAmple) : batches.next();
     kept = batches instanceof CopyPipeline pipeline ? pipeline.pendingBytes() : 0;
     return batch;
   }

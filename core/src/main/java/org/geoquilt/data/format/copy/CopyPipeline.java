@@ -1,10 +1,10 @@
 package org.geoquilt.data.format.copy;
-import java.util.function.BooleanSupplier;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.vector.Batch;
@@ -52,7 +52,9 @@ public final class CopyPipeline implements BatchSource {
   public Batch next(BooleanSupplier hasRoom) {
     while (!ended
         && (pending.isEmpty()
-            || (!pending.element().rows.isDone() && pendingBytes < MAX_PENDING_BYTES && hasRoom.getAsBoolean()))) {
+            || (!pending.element().rows.isDone()
+                && pendingBytes < MAX_PENDING_BYTES
+                && hasRoom.getAsBoolean()))) {
       readBatch();
     }
     if (pending.isEmpty()) {

@@ -1,20 +1,31 @@
 package org.geoquilt.data.format.copy;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import org.geoquilt.data.type.Column;
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.Executor;
-import java.util.List;
-import org.geoquilt.data.vector.Batch;
-import java.util.concurrent.TimeUnit;
-import org.geoquilt.data.type.Type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.junit.jupiter.api.Test;
+
 class CopyPipelineTest {
   private static final CopyOptions TEXT =
-      new CopyOptions(CopyOptions.Format.TEXT, false, '\t', "\\N", '"', '"', List.of(), List.of(), List.of(), UTF_8);
+      new CopyOptions(
+          CopyOptions.Format.TEXT,
+          false,
+          '\t',
+          "\\N",
+          '"',
+          '"',
+          List.of(),
+          List.of(),
+          List.of(),
+          UTF_8);
 
   @Test
   void testReadsNothingAheadWithoutRoom() {
