@@ -64,13 +64,16 @@ class AlgebraCacheTest {
     Random random = new Random(shape.hashCode());
     List<String> texts = Stream.generate(() -> filled(shape, random)).limit(300).toList();
     List<String> fresh = texts.stream().map(text -> freshOutcome(text, TABLE)).toList();
-    long hits = AlgebraCache.SHARED.hits();
 
     List<String> kept = texts.parallelStream().map(text -> outcome(text, TABLE)).toList();
 
     for (int at = 0; at < texts.size(); at++) {
       assertThat(kept.get(at)).as(texts.get(at)).isEqualTo(fresh.get(at));
     }
+    // Which texts find a kept variant depends on their order, so hits are counted on one thread.
+    AlgebraCache.SHARED.clear();
+    long hits = AlgebraCache.SHARED.hits();
+    assertThat(texts.stream().map(text -> outcome(text, TABLE))).isEqualTo(fresh);
     assertThat(AlgebraCache.SHARED.hits()).isGreaterThan(hits);
     assertThat(fresh).anyMatch(outcome -> !outcome.startsWith("error"));
   }
