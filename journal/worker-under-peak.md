@@ -106,3 +106,15 @@ The time to build postings and rollups was not measured apart. These are three m
 | 512 MiB each, which hold neither the segments nor all that is derived | 35.7, 38.4, 38.7 |
 
 The kernel's cache still had the files, so the second line does not show what a disk would cost.
+
+## Again, on a quiet machine
+
+cab2c210 and a004f218 by turns on an AMD EPYC, with seeds 8317 and 9611. All 40 answers agreed in all six runs.
+
+| | cab2c210 | a004f218 | gain of the medians |
+|---|---|---|--:|
+| the mix, queries a second | 120, 115, 100 | 556, 492, 547 | 4.8 |
+| with late loads | 90, 77, 67 | 432, 406, 428 | 5.6 |
+| held-out joins, geometric mean in ms | 16.8, 16.0, 18.6 | 5.0, 4.6, 4.5 | 3.6 |
+
+`recolonisation`, `unprotected` and `reburns` take 4 to 5 ms, `exposed_parcels` and `near_fires` 2 to 3, `viewport` 1.5, and the other four under 1.
