@@ -135,3 +135,11 @@ The client then hangs up on all queries but the sampled ones.
 The reference first measured to the nearest place of a burn on the ellipsoid, with a tolerance of a centimetre. One sampled `near_fires` then had 264 sightings for a burn where the reference had 265.
 That sighting is 499.85 m from one side of the burn. But PostGIS, and so Geoquilt, [chooses the nearest place on a sphere](geography.md), which is on another side, 500.04 m away. PostGIS confirmed the server's answer.
 The reference now chooses as they do, with the same tolerance. On 100,000 random pairs between 400 and 600 m apart, it is within 0.08 mm of PostGIS.
+
+## A wrong guess about a missing row
+
+`PeakTest` once reported that `unprotected` had 413 sightings where the reference had 414, and a run with more samples showed the like again. The first suspects were the new delete vectors, postings and carried indexes.
+But both answers lacked exactly the rows of the first late load, and both came early in a cold cluster's first run, when a query is slow enough to overlap two late loads.
+
+At scale 0.0001 most late loads of burns have no row, so every snapshot seems to hold them. The judge took the last late load that it found as proof of all earlier ones,
+and so expected sightings that were loaded after the snapshot. An empty load now proves nothing. Each load with rows is still looked for in the snapshot itself.

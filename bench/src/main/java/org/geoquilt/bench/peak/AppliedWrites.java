@@ -33,7 +33,11 @@ final class AppliedWrites implements VisibleRows {
       switch (write) {
         case Write.FeedLoad(int number) -> feedLoads.set(number);
         case Write.Correction(long id) -> corrections.add(id);
-        case Write.LateLoad(int number) -> lateLoads = Math.max(lateLoads, number + 1);
+        case Write.LateLoad(int number) -> {
+          // A load of no rows is found in every snapshot, and so says nothing of earlier loads.
+          Atlas.Ids ids = new LateLoads(atlas).ids(number);
+          lateLoads = ids.first() == ids.end() ? lateLoads : Math.max(lateLoads, number + 1);
+        }
       }
     }
     sightingIdLimit = new LateLoads(atlas).idLimit(AtlasTable.SIGHTINGS, lateLoads);
