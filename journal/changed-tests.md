@@ -306,3 +306,13 @@ In `TransactionsTest`, the alteration that must fail beside a load now retypes a
 - Seven tests of sessions give their second client `ignoringLocks()`: as strict. They go on testing the commit's own check, on which safety rests.
 - `UniqueKeysTest`: as strict. It counts the parts of live tables, since history keeps those of dropped ones.
 - `PlacementBenchmarkTest`, which is no fault test: **weaker**. Gain-loss had to cut fewer parcels than Hilbert ranges do, and may now cut a quarter more, because cities are dealt out on purpose.
+
+## Three tests that failed by chance
+
+The same checker read these changes.
+
+| test | verdict |
+|---|---|
+| Peak's judge, `AppliedWrites` | The old one [was wrong](peak.md#a-wrong-guess-about-a-missing-row). The new one is as strict: every load with rows that was acknowledged or found is still expected |
+| `AlgebraCacheTest` | As strict. It proves its hits on one thread, and no longer among many |
+| `TestCluster.delete` | As strict; it only cleans up |

@@ -689,3 +689,9 @@ So the query is slow and not stuck, and this episode needs a machine that runs l
 
 In the first, moves went on finishing, in 57 to 103 s each, while up to three other clusters shared the cores; and one of the four was a restarted gateway's first listing of `system.loads`, which reads the records one by one.
 So starvation is the likely cause, but that is not shown. No run has played all the episodes.
+
+## The repeat on 48e1449a
+
+The saved check passed (26 faults, 1,071 answers, 768 loads). So did `faults/check` with TLS and backups (15 faults, 1,674 answers, 3 restores), an upgrade from cab2c210 with a storm,
+and the dense feed with editors, power losses and 20 s of history (12 faults, 6,500 loads). Of the 39 direct trials that were run, 36 held. Those of P32, P36 and P71 fail because they want features refused that now exist.
+With `--large`, a grouping missed its limit of 180 s on a machine that gave each worker 0.4 of a core, and so did 02ea900f.
