@@ -3,6 +3,7 @@ package org.geoquilt.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -14,12 +15,14 @@ import org.geoquilt.bench.mix.SoloRun;
 import org.geoquilt.bench.operator.GroupingBenchmark;
 import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
+import org.geoquilt.bench.peak.AnswerChecker;
 import org.geoquilt.bench.placement.PlacementBenchmark;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "bench",
@@ -123,6 +126,17 @@ final class BenchCommand implements Callable<Integer> {
   @Command(description = "Compare each answer with PostGIS's: for seed 1, before any mix.")
   int check(@Mixin ServerOption target, @Mixin AtlasOptions data) throws IOException, SQLException {
     return new SoloRun(target.server(), System.out).check(data.scale).isEmpty() ? 0 : 1;
+  }
+
+  @Command(
+      name = "check-samples",
+      description = "Check answers that `mix --save-samples` saved. Needs no cluster.")
+  int checkSamples(
+      @Mixin AtlasOptions data,
+      @Parameters(paramLabel = "FILE", arity = "1..*", description = "A saved answer.")
+          List<Path> files)
+      throws IOException {
+    return new AnswerChecker(data.atlas(), System.out).checkFiles(files) ? 0 : 1;
   }
 
   @Command(description = "Print a digest of each answer, which no mix, fault or move may change.")

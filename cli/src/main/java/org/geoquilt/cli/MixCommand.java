@@ -3,8 +3,11 @@ package org.geoquilt.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.bench.mix.Mix;
@@ -66,6 +69,17 @@ final class MixCommand implements Callable<Integer> {
               + " with --rate or --feed.")
   Integer verify;
 
+  // This lets several machines share the check, which takes minutes for each answer at scale 1. It
+  // is
+  // off by default, since the run then checks no answer itself. See
+  // journal/checking-answers-at-scale.md.
+  @Option(
+      names = "--save-samples",
+      paramLabel = "DIRECTORY",
+      description =
+          "Save Peak's sampled answers in this new directory, for check-samples, instead of checking them.")
+  Path sampleDirectory;
+
   @Option(
       names = "--reference",
       paramLabel = "postgresql://USER@HOST:PORT/DATABASE",
@@ -96,10 +110,21 @@ final class MixCommand implements Callable<Integer> {
             PeakTraffic.USUAL_PATIENCE,
             trafficSeed,
             requireNonNullElse(verify, PEAK_SAMPLES));
-    return new Peak(Gateways.of(target.server()), data.atlas(), traffic, System.out).run() ? 0 : 1;
+    Peak peak = new Peak(Gateways.of(target.server()), data.atlas(), traffic, System.out);
+    if (sampleDirectory != null) {
+      if (Files.exists(sampleDirectory)) {
+        throw new IllegalArgumentException(
+            "--save-samples needs a new directory, and " + sampleDirectory + " exists");
+      }
+      Files.createDirectories(sampleDirectory);
+    }
+    return peak.run(Optional.ofNullable(sampleDirectory)) ? 0 : 1;
   }
 
   private int runClosedLoop() throws IOException, SQLException, InterruptedException {
+    if (sampleDirectory != null) {
+      throw new IllegalArgumentException("--save-samples needs --rate or --feed");
+    }
     int samples = requireNonNullElse(verify, 0);
     BenchServer server = target.server();
     BenchServer judge = reference == null ? server : BenchServer.parse(reference);

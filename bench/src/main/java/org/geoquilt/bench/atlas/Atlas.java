@@ -5,6 +5,7 @@ import static org.geoquilt.bench.atlas.Land.CELL;
 import static org.geoquilt.bench.atlas.Land.SOUTH;
 import static org.geoquilt.bench.atlas.Land.WEST;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.LocalDate;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.geoquilt.bench.atlas.Land.Stream;
 import org.geoquilt.bench.atlas.Outlines.Disc;
 import org.locationtech.jts.geom.Envelope;
@@ -65,6 +68,9 @@ public final class Atlas {
   }
 
   private final Land land;
+
+  /** Where each reserve lies, by its id. A quarter of the sightings are placed by these. */
+  private final Supplier<Disc[]> reserveDiscs = Suppliers.memoize(this::allReserveDiscs);
 
   public Atlas(double scale, long seed) {
     if (!(scale >= 1e-4 && scale <= 4)) {
@@ -211,8 +217,7 @@ public final class Atlas {
           WEST + (cell % land.columns + place.unit()) * CELL, SOUTH + (row + place.unit()) * CELL);
     }
     if (kind < 0.65) {
-      Disc reserve =
-          reserveDisc(land.random(Stream.RESERVE, random.below(ids(AtlasTable.RESERVES))));
+      Disc reserve = reserveDiscs.get()[(int) random.below(ids(AtlasTable.RESERVES))];
       return new AtlasShape.Point(
           reserve.x() + reserve.radius() * random.between(-1, 1),
           reserve.y() + reserve.radius() * random.between(-1, 1));
@@ -280,6 +285,12 @@ public final class Atlas {
     Disc disc = reserveDisc(random);
     return new AtlasRow(
         id, "Reserve " + id + "," + random.oneOf(CATEGORIES), Outlines.blob(disc, random));
+  }
+
+  private Disc[] allReserveDiscs() {
+    return LongStream.range(0, ids(AtlasTable.RESERVES))
+        .mapToObj(id -> reserveDisc(land.random(Stream.RESERVE, id)))
+        .toArray(Disc[]::new);
   }
 
   private Disc reserveDisc(SplitMix64 random) {

@@ -37,7 +37,12 @@ final class SplitMix64 {
 
   /** 1 to most, rank k about 1/k as likely as rank 1. */
   long zipf(int most) {
-    return (long) StrictMath.pow(most + 1, unit());
+    double exponent = unit();
+    double rank = Math.pow(most + 1, exponent);
+    // Math.pow is faster, but its last bit depends on the machine. That matters only near a whole
+    // rank.
+    boolean isNearWhole = Math.abs(rank - Math.rint(rank)) < 1e-9;
+    return (long) (isNearWhole ? StrictMath.pow(most + 1, exponent) : rank);
   }
 
   double logNormal(double median, double sigma) {

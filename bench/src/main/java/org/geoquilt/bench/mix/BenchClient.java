@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasTable;
 import org.postgresql.PGConnection;
@@ -62,9 +61,19 @@ public final class BenchClient implements AutoCloseable {
 
   /** A query's rows as {@code psql -At} prints them. */
   public String answer(String sql) throws SQLException {
-    return rows(sql).stream()
-        .map(row -> String.join("|", row) + "\n")
-        .collect(Collectors.joining());
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      int columns = result.getMetaData().getColumnCount();
+      // A list of values for each row would give the collector millions of objects to copy.
+      StringBuilder text = new StringBuilder();
+      while (result.next()) {
+        for (int column = 1; column <= columns; column++) {
+          text.append(Objects.toString(result.getString(column), ""));
+          text.append(column < columns ? '|' : '\n');
+        }
+      }
+      return text.toString();
+    }
   }
 
   /** The value of a query that gives one integer. */

@@ -79,6 +79,7 @@ public final class Mix {
       loadsAcknowledged.set(loadsBegun.get());
     }
     WorkerCpu before = WorkerCpu.read(server);
+    ClientPauses pauses = ClientPauses.read();
     long started = System.nanoTime();
     long deadline = started + traffic.length.toNanos();
     ParallelClients.run(
@@ -91,6 +92,7 @@ public final class Mix {
           }
         });
     report(Latencies.secondsSince(started), before);
+    out.println(ClientPauses.read().describeSince(pauses));
     return failures.get() == 0;
   }
 

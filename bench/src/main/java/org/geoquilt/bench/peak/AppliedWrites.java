@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ final class AppliedWrites implements VisibleRows {
   private final Feed feed;
   private final BitSet feedLoads = new BitSet();
   private final LongSet corrections = new LongOpenHashSet();
+  private final int lateLoads;
   private final long sightingIdLimit;
   private final long burnIdLimit;
 
@@ -40,8 +42,39 @@ final class AppliedWrites implements VisibleRows {
         }
       }
     }
+    this.lateLoads = lateLoads;
     sightingIdLimit = new LateLoads(atlas).idLimit(AtlasTable.SIGHTINGS, lateLoads);
     burnIdLimit = new LateLoads(atlas).idLimit(AtlasTable.BURNS, lateLoads);
+  }
+
+  /** The rows that any of some snapshots of one Atlas holds. */
+  static AppliedWrites union(Atlas atlas, List<AppliedWrites> snapshots) {
+    return new AppliedWrites(
+        atlas,
+        snapshots.stream().mapToInt(AppliedWrites::lateLoads).max().orElse(0),
+        snapshots.stream().flatMap(AppliedWrites::smallWrites).distinct().toList());
+  }
+
+  int lateLoads() {
+    return lateLoads;
+  }
+
+  LongStream feedLoads() {
+    return feedLoads.stream().asLongStream();
+  }
+
+  LongStream correctedIds() {
+    return corrections.longStream();
+  }
+
+  private Stream<Write> smallWrites() {
+    return smallWrites(feedLoads(), correctedIds());
+  }
+
+  static Stream<Write> smallWrites(LongStream feedLoads, LongStream correctedIds) {
+    return Stream.concat(
+        feedLoads.mapToObj(number -> new Write.FeedLoad(Math.toIntExact(number))),
+        correctedIds.mapToObj(Write.Correction::new));
   }
 
   @Override

@@ -1,11 +1,14 @@
 package org.geoquilt.bench.peak;
 
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.geoquilt.bench.atlas.Atlas;
+import org.geoquilt.bench.mix.ClientPauses;
 
 /** One run of Peak: it sends the traffic, prints the waits, and has the record judged. */
 public final class Peak {
@@ -48,14 +51,23 @@ public final class Peak {
    * Throws if the server does not let its rows be counted, before the run or after it.
    */
   public boolean run() throws InterruptedException {
+    return run(Optional.empty());
+  }
+
+  /**
+   * The same, but given a directory, it saves the sampled answers there for {@link AnswerChecker}.
+   */
+  public boolean run(Optional<Path> sampleDirectory) throws InterruptedException {
     Census before = takeCensus();
     log.inherit(before.observation().writes());
+    ClientPauses pauses = ClientPauses.read();
     List<Observation> probes = sendTraffic(before);
     waits.print();
+    out.println(ClientPauses.read().describeSince(pauses));
     Census after = takeCensus();
     String checks =
-        new PeakJudge(atlas, log.attempts(), findings)
-            .judge(before, probes, queries.samples(), after);
+        new PeakJudge(atlas, log.attempts(), findings, out)
+            .judge(before, probes, queries.samples(), after, sampleDirectory);
     out.println("PEAK " + waits.summary() + " " + checks + " " + findings.summary());
     return findings.isEmpty();
   }

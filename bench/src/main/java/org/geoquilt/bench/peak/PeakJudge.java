@@ -1,26 +1,36 @@
 package org.geoquilt.bench.peak;
 
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.peak.Findings.Fault;
 import org.geoquilt.bench.peak.QueryRequests.Sample;
 import org.geoquilt.bench.peak.WriteLog.Attempt;
-import org.geoquilt.bench.reference.ReferenceAnswers;
-import org.geoquilt.bench.reference.ReferenceAnswers.Answer;
 
 /** Judges the record of a run: first the writes in every observation, then the sampled answers. */
-record PeakJudge(Atlas atlas, Map<Write, Attempt> attempts, Findings findings) {
-  private static final int MOST_ROWS_PRINTED = 3;
-
-  /** Adds what is wrong to the findings, and returns the figures of what was checked. */
-  String judge(Census before, List<Observation> probes, List<Sample> samples, Census after) {
+record PeakJudge(Atlas atlas, Map<Write, Attempt> attempts, Findings findings, PrintStream out) {
+  /**
+   * Adds what is wrong to the findings, and returns the figures of what was checked.
+   *
+   * @param sampleDirectory if there is one, the answers are saved in it instead of being checked
+   */
+  String judge(
+      Census before,
+      List<Observation> probes,
+      List<Sample> samples,
+      Census after,
+      Optional<Path> sampleDirectory) {
     WriteChecker checker = new WriteChecker(new WriteRecognizer(atlas), attempts, findings);
     Set<Write> atStart = checker.check(before.observation(), Fault.LOST);
 
@@ -35,23 +45,30 @@ record PeakJudge(Atlas atlas, Map<Write, Attempt> attempts, Findings findings) {
       findings.add(Fault.LOST, new Write.LateLoad(after.lateLoads()), "an earlier run made it");
     }
 
-    List<Answer> answers = new ArrayList<>();
+    String writeFigures =
+        "writes_checked=%d probes=%d unresolved=%d rows_before=%s rows_after=%s"
+            .formatted(
+                attempts.values().stream().filter(attempt -> attempt.sentAt() >= 0).count(),
+                probes.size(),
+                attempts.values().stream().filter(each -> each.endedAt() == WriteLog.NEVER).count(),
+                new AppliedWrites(atlas, before.lateLoads(), atStart).fingerprint(),
+                new AppliedWrites(atlas, before.lateLoads(), atEnd).fingerprint());
+    out.println("Writes: " + writeFigures + " " + findings.summary());
+
+    List<SampledAnswer> answers = new ArrayList<>();
     for (Sample sample : samples) {
       Set<Write> writes = acknowledgedBefore(sample.overlapping().begun());
       writes.addAll(found.get(sample.overlapping()));
       AppliedWrites snapshot = new AppliedWrites(atlas, before.lateLoads(), writes);
-      answers.add(new Answer(sample.query(), sample.parameters(), snapshot, sample.answer()));
+      answers.add(
+          new SampledAnswer(sample.query(), sample.parameters(), snapshot, sample.answer()));
     }
-    checkAnswers(answers, new AppliedWrites(atlas, before.lateLoads(), attempts.keySet()));
-
-    return "answers_checked=%d writes_checked=%d probes=%d unresolved=%d rows_before=%s rows_after=%s"
-        .formatted(
-            answers.size(),
-            attempts.values().stream().filter(attempt -> attempt.sentAt() >= 0).count(),
-            probes.size(),
-            attempts.values().stream().filter(each -> each.endedAt() == WriteLog.NEVER).count(),
-            new AppliedWrites(atlas, before.lateLoads(), atStart).fingerprint(),
-            new AppliedWrites(atlas, before.lateLoads(), atEnd).fingerprint());
+    if (sampleDirectory.isPresent()) {
+      save(answers, sampleDirectory.get());
+      return "answers_checked=0 " + writeFigures;
+    }
+    new AnswerChecker(atlas, out).check(answers, findings);
+    return "answers_checked=" + answers.size() + " " + writeFigures;
   }
 
   private Set<Write> acknowledgedBefore(double time) {
@@ -60,25 +77,15 @@ record PeakJudge(Atlas atlas, Map<Write, Attempt> attempts, Findings findings) {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  private void checkAnswers(List<Answer> answers, AppliedWrites everything) {
-    List<String> right =
-        ReferenceAnswers.compute(atlas, everything.sightings(), everything.burnIds(), answers);
-    for (int i = 0; i < answers.size(); i++) {
-      Answer answer = answers.get(i);
-      if (!answer.text().equals(right.get(i))) {
-        findings.add(
-            Fault.WRONG,
-            "sample %d, %s with %s".formatted(i + 1, answer.query().label(), answer.parameters()),
-            "it lacks the rows %s, and has %s"
-                .formatted(
-                    rowsOnlyIn(right.get(i), answer.text()),
-                    rowsOnlyIn(answer.text(), right.get(i))));
+  private void save(List<SampledAnswer> answers, Path directory) {
+    try {
+      for (int i = 0; i < answers.size(); i++) {
+        SampledAnswer answer = answers.get(i);
+        answer.write(atlas, directory.resolve("%03d-%s".formatted(i + 1, answer.query().label())));
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-  }
-
-  private static List<String> rowsOnlyIn(String text, String other) {
-    Set<String> others = other.lines().collect(Collectors.toSet());
-    return text.lines().filter(row -> !others.contains(row)).limit(MOST_ROWS_PRINTED).toList();
+    out.printf("Answers: none checked, %d saved in %s%n", answers.size(), directory);
   }
 }

@@ -21,6 +21,9 @@ final class WaitTable {
   private static final double FOR_EVER = Double.POSITIVE_INFINITY;
   private static final String ROW = "%6s  %-10s %7s %7s %10s %8s %8s %8s %8s %7s  %s%n";
 
+  /** The texts of so many errors are printed for each class of request and SQLSTATE. */
+  private static final int ERRORS_PRINTED = 3;
+
   /** One request. */
   final class Wait {
     private final RequestClass kind;
@@ -43,8 +46,8 @@ final class WaitTable {
       if (!closed) {
         failed = true;
         String cause = kind.label() + " " + error.getSQLState();
-        if (errors.add(cause, 1) == 0) {
-          out.println("FAILED (the first of its kind) " + cause + " " + error.getMessage());
+        if (errors.add(cause, 1) < ERRORS_PRINTED) {
+          out.printf(Locale.ROOT, "FAILED %s, due at %.1f s: %s%n", cause, due, error.getMessage());
         }
       }
     }

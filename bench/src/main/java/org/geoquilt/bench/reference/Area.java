@@ -1,9 +1,11 @@
 package org.geoquilt.bench.reference;
 
+import com.google.common.base.Suppliers;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicMask;
 import org.geoquilt.bench.atlas.Atlas;
@@ -12,6 +14,7 @@ import org.locationtech.jts.algorithm.RayCrossingCounter;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineSegment;
 import org.locationtech.jts.geom.LinearRing;
@@ -34,12 +37,29 @@ final class Area {
    */
   private static final AffineTransformation SWAP_AXES = new AffineTransformation(0, 1, 0, 1, 0, 0);
 
-  private record Indexes(PreparedGeometry prepared, IndexedPointInAreaLocator swapped) {}
+  /** A walk passes over so many edges at once if they all lie above its ray, or all below. */
+  private static final int EDGES_PER_RUN = 16;
+
+  private static final int SAMPLED_VERTICES = 8;
+
+  /** Both index the polygon with its axes swapped. */
+  private record Indexes(PreparedGeometry prepared, IndexedPointInAreaLocator locator) {
+    boolean intersects(Geometry other) {
+      return prepared.intersects(SWAP_AXES.transform(other));
+    }
+
+    boolean covers(Coordinate point) {
+      return locator.locate(new Coordinate(point.y, point.x)) != Location.EXTERIOR;
+    }
+  }
 
   private final long id;
   private final List<String> attributes;
   private final double[][] rings;
   private final Envelope bounds;
+
+  /** For each ring, the least and the greatest y of each run of edges, by turns. */
+  private final double[][] runRanges;
 
   /** Null for a small polygon. */
   private final Indexes indexes;
@@ -49,15 +69,36 @@ final class Area {
     attributes = row.attributes();
     rings = row.rings();
     bounds = row.roughBounds();
+    runRanges = new double[rings.length][];
+    Arrays.setAll(runRanges, ring -> runRanges(rings[ring]));
     if (rings[0].length / 2 > MOST_UNINDEXED_VERTICES) {
-      Polygon polygon = polygon();
+      Geometry swapped = SWAP_AXES.transform(polygon());
       indexes =
           new Indexes(
-              PreparedGeometryFactory.prepare(polygon),
-              new IndexedPointInAreaLocator(SWAP_AXES.transform(polygon)));
+              PreparedGeometryFactory.prepare(swapped), new IndexedPointInAreaLocator(swapped));
     } else {
       indexes = null;
     }
+  }
+
+  private static double[] runRanges(double[] ring) {
+    int edges = ring.length / 2 - 1;
+    double[] ranges = new double[2 * Math.ceilDiv(edges, EDGES_PER_RUN)];
+    for (int run = 0; 2 * run < ranges.length; run++) {
+      double least = Double.POSITIVE_INFINITY;
+      double greatest = Double.NEGATIVE_INFINITY;
+      for (int vertex = run * EDGES_PER_RUN; vertex <= lastVertex(ring, run); vertex++) {
+        least = Math.min(least, ring[2 * vertex + 1]);
+        greatest = Math.max(greatest, ring[2 * vertex + 1]);
+      }
+      ranges[2 * run] = least;
+      ranges[2 * run + 1] = greatest;
+    }
+    return ranges;
+  }
+
+  private static int lastVertex(double[] ring, int run) {
+    return Math.min((run + 1) * EDGES_PER_RUN, ring.length / 2 - 1);
   }
 
   long id() {
@@ -94,44 +135,65 @@ final class Area {
       return false;
     }
     if (indexes != null) {
-      return indexes.swapped.locate(new Coordinate(point.y, point.x)) != Location.EXTERIOR;
+      return indexes.covers(point);
     }
     RayCrossingCounter crossings = new RayCrossingCounter(point);
-    Coordinate from = new Coordinate();
-    Coordinate to = new Coordinate();
-    for (double[] ring : rings) {
-      for (int at = 2; at < ring.length; at += 2) {
-        if (ring[at - 1] > point.y
-            ? ring[at + 1] > point.y
-            : ring[at - 1] < point.y && ring[at + 1] < point.y) {
-          // Most edges lie wholly above the ray or below it.
-          continue;
+    for (int ring = 0; ring < rings.length; ring++) {
+      double[] ranges = runRanges[ring];
+      for (int run = 0; 2 * run < ranges.length; run++) {
+        if (ranges[2 * run] <= point.y && point.y <= ranges[2 * run + 1]) {
+          countRun(rings[ring], run, crossings);
         }
-        from.x = ring[at - 2];
-        from.y = ring[at - 1];
-        to.x = ring[at];
-        to.y = ring[at + 1];
-        crossings.countSegment(from, to);
       }
     }
     return crossings.isPointInPolygon();
   }
 
+  private static void countRun(double[] ring, int run, RayCrossingCounter crossings) {
+    Coordinate from = new Coordinate();
+    Coordinate to = new Coordinate();
+    for (int vertex = run * EDGES_PER_RUN; vertex < lastVertex(ring, run); vertex++) {
+      from.x = ring[2 * vertex];
+      from.y = ring[2 * vertex + 1];
+      to.x = ring[2 * vertex + 2];
+      to.y = ring[2 * vertex + 3];
+      crossings.countSegment(from, to);
+    }
+  }
+
   /** False only if no point of the box is in this area. */
   boolean mayMeet(Envelope box) {
     return bounds.intersects(box)
-        && (indexes == null || indexes.prepared.intersects(FACTORY.toGeometry(box)));
+        && (indexes == null || indexes.intersects(FACTORY.toGeometry(box)));
   }
 
   /** A test of whether other areas intersect this one, for use on many of them. */
   Predicate<Area> intersectionTest() {
-    PreparedGeometry own =
-        indexes == null ? PreparedGeometryFactory.prepare(polygon()) : indexes.prepared;
-    return other ->
-        bounds.intersects(other.bounds)
-            && (other.indexes == null
-                ? own.intersects(other.polygon())
-                : other.indexes.prepared.intersects(own.getGeometry()));
+    Supplier<PreparedGeometry> own =
+        Suppliers.memoize(() -> PreparedGeometryFactory.prepare(polygon()));
+    return other -> {
+      if (!bounds.intersects(other.bounds) || !other.mayMeet(bounds)) {
+        return false;
+      }
+      if (coversSampledVertexOf(other) || other.coversSampledVertexOf(this)) {
+        return true;
+      }
+      return other.indexes == null
+          ? own.get().intersects(other.polygon())
+          : other.indexes.intersects(own.get().getGeometry());
+    };
+  }
+
+  /** Proves most intersections at a small part of the cost of making the polygons. */
+  private boolean coversSampledVertexOf(Area other) {
+    double[] shell = other.rings[0];
+    int step = 2 * Math.ceilDiv(shell.length / 2, SAMPLED_VERTICES);
+    for (int at = 0; at < shell.length; at += step) {
+      if (covers(new Coordinate(shell[at], shell[at + 1]))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

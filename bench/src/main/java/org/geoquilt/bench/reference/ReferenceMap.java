@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.geoquilt.bench.atlas.Atlas;
+import org.geoquilt.bench.atlas.AtlasRow;
 import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.atlas.Sighting;
 import org.locationtech.jts.geom.Coordinate;
@@ -22,6 +23,7 @@ final class ReferenceMap {
 
   private final Atlas atlas;
   private final List<Area> burns;
+  private final List<Area> reserves;
   private final Map<Area, Integer> burnDays;
   private final AreaIndex burnIndex;
   private final AreaIndex reserveIndex;
@@ -34,7 +36,8 @@ final class ReferenceMap {
     burnDays = burns.stream().collect(Collectors.toMap(burn -> burn, Area::parseDay));
     burnIndex = new AreaIndex(burns, atlas.bounds(), 0);
     LongStream reserveIds = LongStream.range(0, atlas.ids(AtlasTable.RESERVES));
-    reserveIndex = new AreaIndex(areas(AtlasTable.RESERVES, reserveIds), atlas.bounds(), 0);
+    reserves = areas(AtlasTable.RESERVES, reserveIds);
+    reserveIndex = new AreaIndex(reserves, atlas.bounds(), 0);
   }
 
   private List<Area> areas(AtlasTable table, LongStream ids) {
@@ -56,6 +59,10 @@ final class ReferenceMap {
 
   List<Area> burnsMeeting(Area burn) {
     return burnsOfBurns.computeIfAbsent(burn, burnIndex::intersecting);
+  }
+
+  List<Area> reserves() {
+    return reserves;
   }
 
   /** An index that finds some burns from any point of a parcel that meets them. */
@@ -86,7 +93,6 @@ final class ReferenceMap {
     final Coordinate point;
     private List<Area> parcels;
     private List<Area> reserves;
-    private List<Area> burnsHere;
 
     private Site(Coordinate point) {
       this.point = point;
@@ -95,7 +101,11 @@ final class ReferenceMap {
     List<Area> parcels() {
       if (parcels == null) {
         List<Area> near = new ArrayList<>();
-        atlas.parcelsNear(new Envelope(point)).forEach(row -> near.add(new Area(row)));
+        for (AtlasRow row : atlas.parcelsNear(new Envelope(point))) {
+          if (row.roughBounds().contains(point)) {
+            near.add(new Area(row));
+          }
+        }
         parcels = covering(near);
       }
       return parcels;
@@ -108,14 +118,7 @@ final class ReferenceMap {
       return reserves;
     }
 
-    List<Area> burns() {
-      if (burnsHere == null) {
-        burnsHere = covering(burnIndex.near(point));
-      }
-      return burnsHere;
-    }
-
-    private List<Area> covering(List<Area> candidates) {
+    List<Area> covering(List<Area> candidates) {
       List<Area> found = new ArrayList<>();
       for (Area area : candidates) {
         if (area.covers(point)) {

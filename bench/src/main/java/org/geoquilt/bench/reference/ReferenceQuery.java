@@ -46,10 +46,11 @@ final class ReferenceQuery {
   /** The burns of the snapshot that pass the query's test of dates. */
   private final Set<Area> burns;
 
-  /** Finds those of them that matter to a sighting outside them. Null if the query has none. */
-  private final AreaIndex burnsNearby;
-
-  private final Set<Area> burnedReserves;
+  /**
+   * The burns or reserves that pass the query's filters, by which most sightings are dismissed at
+   * once. Null if it has no such filter.
+   */
+  private final AreaIndex selected;
 
   /** For a parcel's id, the category of each reserve that meets a burn that meets it. */
   private final Map<Long, List<String>> exposures;
@@ -70,13 +71,15 @@ final class ReferenceQuery {
           case REBURNS -> burnsWithin(Integer.MAX_VALUE);
           case VIEWPORT, UNPROTECTED, WATERSIDE, LAND_USE -> Set.of();
         };
-    burnsNearby =
+    selected =
         switch (query) {
+          case BURNED_RESERVES -> map.indexWithin(findBurnedReserves(), 0);
+          case WATERSIDE -> map.indexWithin(waters(), 0);
+          case SPECIES_RECORDS, RECOLONISATION -> map.indexWithin(List.copyOf(burns), 0);
           case NEAR_FIRES -> map.indexWithin(List.copyOf(burns), NEAR_METRES + TOLERANCE_METRES);
           case EXPOSED_PARCELS -> map.indexWithinParcels(burnsOnReserves());
-          default -> null;
+          case VIEWPORT, UNPROTECTED, REBURNS, LAND_USE -> null;
         };
-    burnedReserves = query == AtlasQuery.BURNED_RESERVES ? findBurnedReserves() : Set.of();
     exposures = query == AtlasQuery.EXPOSED_PARCELS ? findExposures() : Map.of();
   }
 
@@ -90,10 +93,17 @@ final class ReferenceQuery {
         .collect(toSet());
   }
 
-  private Set<Area> findBurnedReserves() {
+  private List<Area> findBurnedReserves() {
     return burns.parallelStream()
         .flatMap(burn -> map.reservesMeeting(burn).stream())
-        .collect(toSet());
+        .distinct()
+        .toList();
+  }
+
+  private List<Area> waters() {
+    return map.reserves().stream()
+        .filter(reserve -> reserve.category().equals("coast") || reserve.category().equals("river"))
+        .toList();
   }
 
   private List<Area> burnsOnReserves() {
@@ -142,29 +152,31 @@ final class ReferenceQuery {
     }
   }
 
+  private List<Area> selectedAt(Site site) {
+    return site.covering(selected.near(site.point));
+  }
+
   private void burnedReserves(Sighting sighting, Site site, GroupTotals totals) {
-    for (Area reserve : site.reserves()) {
-      if (burnedReserves.contains(reserve)) {
-        totals.add(sighting.individuals(), reserve.id(), reserve.name());
-      }
+    for (Area reserve : selectedAt(site)) {
+      totals.add(sighting.individuals(), reserve.id(), reserve.name());
     }
   }
 
   private void speciesRecords(Sighting sighting, Site site, GroupTotals totals) {
     if (sighting.species() == parameters.species()) {
-      for (Area burn : site.burns()) {
-        if (burns.contains(burn)) {
-          site.reserves().forEach(reserve -> totals.add(1, sighting, reserve.id(), burn.id()));
-        }
+      for (Area burn : selectedAt(site)) {
+        site.reserves().forEach(reserve -> totals.add(1, sighting, reserve.id(), burn.id()));
       }
     }
   }
 
   private void recolonisation(Sighting sighting, Site site, GroupTotals totals) {
-    if (sighting.day() > parameters.day() && !site.reserves().isEmpty()) {
-      for (Area burn : site.burns()) {
+    if (sighting.day() > parameters.day()
+        && !selected.near(site.point).isEmpty()
+        && !site.reserves().isEmpty()) {
+      for (Area burn : selectedAt(site)) {
         int daysLater = sighting.day() - map.dayOf(burn);
-        if (daysLater > 0 && burns.contains(burn)) {
+        if (daysLater > 0) {
           site.reserves().forEach(_ -> totals.add(daysLater, (long) sighting.species()));
         }
       }
@@ -181,7 +193,7 @@ final class ReferenceQuery {
 
   private void nearFires(Sighting sighting, Site site, GroupTotals totals) {
     if (sighting.species() == parameters.species()) {
-      for (Area burn : burnsNearby.near(site.point)) {
+      for (Area burn : selected.near(site.point)) {
         double beyond = burn.metresFrom(site.point) - NEAR_METRES;
         if (beyond <= TOLERANCE_METRES) {
           totals.add(1, burn.id(), beyond < -TOLERANCE_METRES ? SURELY : PERHAPS);
@@ -191,7 +203,7 @@ final class ReferenceQuery {
   }
 
   private void exposedParcels(Sighting sighting, Site site, GroupTotals totals) {
-    if (!burnsNearby.near(site.point).isEmpty()) {
+    if (!selected.near(site.point).isEmpty()) {
       for (Area parcel : site.parcels()) {
         for (String category : exposures.getOrDefault(parcel.id(), List.of())) {
           totals.add(sighting.individuals(), parcel.landUse(), category);
@@ -202,10 +214,8 @@ final class ReferenceQuery {
 
   private void waterside(Sighting sighting, Site site, GroupTotals totals) {
     if (isWithin(sighting.day(), 365)) {
-      for (Area reserve : site.reserves()) {
-        if (reserve.category().equals("coast") || reserve.category().equals("river")) {
-          site.parcels().forEach(parcel -> totals.add(1, reserve.name(), parcel.landUse()));
-        }
+      for (Area reserve : selectedAt(site)) {
+        site.parcels().forEach(parcel -> totals.add(1, reserve.name(), parcel.landUse()));
       }
     }
   }
