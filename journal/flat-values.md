@@ -35,3 +35,24 @@ The changes were not timed one by one. Each one's share of the profile before it
 q05 is now bound by cache misses: four hash tables and five arrays for each of 6 million rows. `Math.hypot` is a third of q07, and must stay while JTS measures lines with it.
 `projected_grid` spends half its time in the projection's `atanh`, sines and roots, and `parcel_share_protected` and `dissolve_by_year` theirs in JTS's overlay. `dbscan` still clusters twice.
 A first run still takes two to five times as long as a warm one; in the last two, the compiler used as much CPU as the query for several runs.
+
+## A second pass, over exchanges and hash tables
+
+These are the workers' CPU seconds in the same setting, on a busier machine, as the range of three or four warm runs.
+
+| | before | after |
+|---|--:|--:|
+| q05 | 16.4 to 17.4 | 14.1 to 14.5 |
+| `gaps_between_visits` | 3.5 to 4.1 | 3.1 to 3.4 |
+
+| change | its share of the profile, before and after |
+|---|---|
+| Integers are encoded by one loop for each width, and without streams | `gaps_between_visits` 16% to under 3%; q05 10% to under 2% |
+| A window compares neighbouring rows as primitives, or by identity | `gaps_between_visits` 9% to 3% |
+| A large hash table, and the hulls' headers, are read for a whole batch before they are searched, so that cache misses overlap | q05 13% to about 7% |
+| A floating-point key is compared for its spelling only in a batch that has a zero | `projected_grid` 8% to 2% |
+
+**Tried and taken out.** A series for `atanh` removed a fifth of `projected_grid`'s profile. But it changes the last bit of some projected coordinates,
+so a shape that an earlier release projected and stored would no longer equal the same shape projected again. `TransformationTest` pins those bits, and caught it.
+
+No single cause is left in q05. Its names cost 7%, and nothing else over 3%. It would need groups that are partitioned until they fit the cache, and no shuffle file between workers of one machine.

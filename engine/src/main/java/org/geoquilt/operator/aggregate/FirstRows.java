@@ -34,14 +34,19 @@ final class FirstRows {
 
   /** The batch must be flat. */
   void offer(int[] groups, Batch offered) {
+    // Loops over one column at a time wait for many cache misses at once.
+    Batch held = rows.take(groups);
     for (int row = 0; row < groups.length; row++) {
-      int group = groups[row];
-      if (rows.column(0).isNull(group) || order.compare(offered, row, rows, group) < 0) {
+      if (precedes(offered, row, held, row) && precedes(offered, row, rows, groups[row])) {
         for (int column = 0; column < types.size(); column++) {
-          copy(offered.column(column), row, rows.column(column), group);
+          copy(offered.column(column), row, rows.column(column), groups[row]);
         }
       }
     }
+  }
+
+  private boolean precedes(Batch offered, int row, Batch held, int heldRow) {
+    return held.column(0).isNull(heldRow) || order.compare(offered, row, held, heldRow) < 0;
   }
 
   private void copy(Vector from, int row, Vector to, int group) {

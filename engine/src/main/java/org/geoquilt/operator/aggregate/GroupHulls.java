@@ -29,9 +29,21 @@ final class GroupHulls {
   private IncrementalHull[] hulls = {};
   private long hullBytes;
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the reads.
+  private int prefetched;
+
   void grow(int capacity) {
     headers = Arrays.copyOf(headers, HEADER * capacity);
     hulls = Arrays.copyOf(hulls, capacity);
+  }
+
+  /** Reads the groups' headers, whose cache misses overlap here and would not in {@link #add}. */
+  void prefetch(int[] groups) {
+    int sum = 0;
+    for (int group : groups) {
+      sum += count(group);
+    }
+    prefetched = sum;
   }
 
   /** Both ordinates must be finite. It fails if the group's other vertices have another SRID. */

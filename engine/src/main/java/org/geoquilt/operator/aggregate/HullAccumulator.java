@@ -143,6 +143,7 @@ final class HullAccumulator implements Accumulator {
     long[] srids = ((LongVector) states.get(1).flat()).values();
     DoubleVector x = (DoubleVector) states.get(2).flat();
     DoubleVector y = (DoubleVector) states.get(end - 1).flat();
+    hulls.prefetch(groups);
     for (int row = 0; row < groups.length; row++) {
       if (states.getFirst().get(row) instanceof byte[] packed) {
         for (ByteBuffer in = ByteBuffer.wrap(packed); in.hasRemaining(); ) {

@@ -13,6 +13,9 @@ final class LongCoder extends ValueCoder {
   /** Covers years, dates and most codes in a table that still fits a core's cache. */
   private static final int MAX_DIRECT = 1 << 16;
 
+  /** A smaller table is mostly in the core's cache already. */
+  private static final int LEAST_SLOTS_PREFETCHED = 1 << 17;
+
   private final Type.Storage storage;
   private long[] values = new long[16];
   private int size;
@@ -27,6 +30,9 @@ final class LongCoder extends ValueCoder {
   /** A shortcut for values that are its indexes: code + 1, or 0. */
   private int[] direct = new int[64];
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the reads.
+  private long prefetched;
+
   LongCoder(Type.Storage storage) {
     this.storage = storage;
   }
@@ -37,6 +43,7 @@ final class LongCoder extends ValueCoder {
     long[] keys = longs.values();
     boolean[] nulls = longs.nulls();
     int[] codes = new int[keys.length];
+    prefetch(keys);
     int row = recall(keys, nulls, codes, 0);
     for (; row < keys.length; row = recall(keys, nulls, codes, row + 1)) {
       long key = keys[row];
@@ -67,7 +74,9 @@ final class LongCoder extends ValueCoder {
 
   private static LongVector bits(DoubleVector doubles) {
     long[] bits = new long[doubles.size()];
-    Arrays.setAll(bits, row -> ValueOrder.canonicalBits(doubles.values()[row]));
+    for (int row = 0; row < bits.length; row++) {
+      bits[row] = ValueOrder.canonicalBits(doubles.values()[row]);
+    }
     return new LongVector(bits, doubles.nulls());
   }
 
@@ -84,6 +93,26 @@ final class LongCoder extends ValueCoder {
       nullCode = append(0);
     }
     return nullCode;
+  }
+
+  /**
+   * Reads the slots at which the searches for these keys will begin. The reads do not depend on
+   * each other, so the processor waits for many cache misses at once, where the searches would wait
+   * for each in turn.
+   */
+  void prefetch(long[] keys) {
+    if (slots.length >= LEAST_SLOTS_PREFETCHED) {
+      int mask = slots.length - 1;
+      int[] entries = new int[keys.length];
+      for (int i = 0; i < keys.length; i++) {
+        entries[i] = slots[hash(keys[i]) & mask];
+      }
+      long sum = 0;
+      for (int entry : entries) {
+        sum += values[Math.max(0, (entry & mask) - 1)];
+      }
+      prefetched = sum;
+    }
   }
 
   int code(long key) {

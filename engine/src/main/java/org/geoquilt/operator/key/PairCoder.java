@@ -30,6 +30,13 @@ public final class PairCoder {
     int[] codes = new int[firsts.length];
     int[] cells = grid;
     int shift = secondBits;
+    if (cells == null) {
+      long[] packed = new long[codes.length];
+      for (int row = 0; row < packed.length; row++) {
+        packed[row] = pack(firsts[row], seconds[row]);
+      }
+      pairs.prefetch(packed);
+    }
     for (int row = 0; row < codes.length; row++) {
       int first = firsts[row];
       int second = seconds[row];

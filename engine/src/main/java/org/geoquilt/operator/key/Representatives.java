@@ -1,5 +1,6 @@
 package org.geoquilt.operator.key;
 
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +9,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
 
@@ -42,11 +44,17 @@ public final class Representatives {
     makeRoom(count);
     Vector[] columns = new Vector[varying.length];
     Arrays.setAll(columns, i -> rows.column(varying[i]).flat());
+    boolean mayDiffer = Arrays.stream(columns).anyMatch(Representatives::mayHaveOtherSpellings);
     for (int row = 0; row < codes.length; row++) {
-      if (!known.get(codes[row]) || precedes(columns, row, codes[row])) {
+      if (!known.get(codes[row]) || (mayDiffer && precedes(columns, row, codes[row]))) {
         keep(columns, row, codes[row]);
       }
     }
+  }
+
+  /** Zero is the only floating-point number that has two spellings. */
+  private static boolean mayHaveOtherSpellings(Vector flat) {
+    return !(flat instanceof DoubleVector numbers) || Doubles.contains(numbers.values(), 0);
   }
 
   private void makeRoom(int count) {

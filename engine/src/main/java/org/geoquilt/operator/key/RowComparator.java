@@ -11,6 +11,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.SortKey;
@@ -36,6 +37,14 @@ public final class RowComparator {
   }
 
   private int compare(SortKey key, Vector a, int rowOfA, Vector b, int rowOfB) {
+    if (a instanceof LongVector left
+        && b instanceof LongVector right
+        && !left.isNull(rowOfA)
+        && !right.isNull(rowOfB)) {
+      // The commonest case makes no virtual call.
+      int order = Long.compare(left.values()[rowOfA], right.values()[rowOfB]);
+      return key.descending() ? -order : order;
+    }
     boolean aIsNull = a.isNull(rowOfA);
     boolean bIsNull = b.isNull(rowOfB);
     if (aIsNull || bIsNull) {
@@ -44,9 +53,7 @@ public final class RowComparator {
           : Boolean.compare(aIsNull, bIsNull);
     }
     int order;
-    if (a instanceof LongVector longs) {
-      order = Long.compare(longs.values()[rowOfA], ((LongVector) b).values()[rowOfB]);
-    } else if (a instanceof DoubleVector doubles) {
+    if (a instanceof DoubleVector doubles) {
       order =
           ValueOrder.compareDoubles(doubles.values()[rowOfA], ((DoubleVector) b).values()[rowOfB]);
     } else {
@@ -70,12 +77,23 @@ public final class RowComparator {
     for (SortKey key : keys) {
       Vector column = rows.column(key.column());
       for (int row = 1; row < rows.size(); row++) {
-        if (compare(key, column, row - 1, column, row) != 0) {
+        if (!repeats(column, row) && compare(key, column, row - 1, column, row) != 0) {
           changes.set(row);
         }
       }
     }
     return changes;
+  }
+
+  /** Whether a row plainly has the value of the one before. Equal rows may still give false. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean repeats(Vector flat, int row) {
+    if (flat instanceof LongVector longs) {
+      return longs.values()[row] == longs.values()[row - 1]
+          && longs.isNull(row) == longs.isNull(row - 1);
+    }
+    return flat instanceof ObjectVector objects
+        && objects.values()[row] == objects.values()[row - 1];
   }
 
   /** The same rows, fit to be compared. Their other columns stay unread. */
