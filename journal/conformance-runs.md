@@ -116,3 +116,20 @@ so that answers can be compared. Each statement has 3 s; one that is unanswered 
 Of the two, one is a tie in `ST_LongestLine`, and the other the sine of a standard deviation of four billion, which magnifies
 its last bit. Of the refusals, 16,259 are `MERGE`, `RETURNING`, or a `RIGHT JOIN` that is lateral or has a subquery in `ON`;
 295 are plans that grow too large, and 18 are timeouts.
+
+## Details as of release 0.3
+
+### Conformance
+
+The scripts in [conformance](../conformance) run other projects' test suites on Geoquilt and on PostgreSQL 15 with PostGIS 3.3, and compare the answers within the [tolerances](../docs/sql.md#tolerances).
+These counts are of release 0.2. Most of the other statements fail in both systems, or have no fixed answer.
+
+| suite | statements | equal | refused by Geoquilt alone | different |
+|---|--:|--:|--:|--:|
+| PostgreSQL's `regress` | 41,439 | 13,375 | 9,419 | 18 |
+| PostGIS's `regress/core` | 6,132 | 2,446 | 2,429 | 8 |
+| JTS's cases, as joins (pairs) | 31,052 | 30,803 | 28 | 102 |
+| sqlsmith | 100,000 | 72,993 | 18,076 | 33 |
+
+None gave an internal error. For 100 of JTS's pairs, exact arithmetic agrees with Geoquilt. Nearly all the other differences are orders that SQL leaves open, serial numbers or the last bits of a number.
+The [journal](conformance-runs.md) explains each.

@@ -61,3 +61,23 @@ answers were the same.
 **The throttle** at first only limited how many workers fetch at a time: a quarter, or half if someone waits. Each of them
 now also keeps to a rate, 32 MiB a second unless `system.throttle` says otherwise. The fetcher paces itself, and the stream's flow control slows
 the source. That default is reasoned, not tuned. Repairs, catching up and making room for a load are not slowed, since something is at risk or waiting.
+
+## Details as of release 0.3
+
+### Measured
+
+Through psql, on three coordinators and nine worker processes with Atlas at scale 0.001 (438 MiB), on a machine
+that was shared and heavily overloaded. Each was run once, unless two figures are given. Through the first five
+rows one client repeated two joins and another made small loads: 1,126 answers, all the same, and 696 loads, all there. None failed, or took over 2.4 s.
+
+| what | result |
+|---|---|
+| 8 to 9 workers | tiles moved unasked within 9 s; after a drain, taking the ninth back copied 1.03 times its share |
+| 2 million points on one spot, in 40 loads | the spot was split into 426 tiles unasked, and the busiest worker read 1.05 of the mean; 20 s after the `DROP` it had 2 |
+| the controller killed 5 s into a drain at 1 MiB/s | the call, on another gateway, returned after 43 s with the worker empty |
+| a worker left down, and the controller killed 40 s later | every tile had three healthy replicas after 107 s, of which 90 are patience |
+| a worker paused, or back with a damaged, old or empty disk; a coordinator with an old or empty one | every tile had three healthy replicas within 6 s of the return |
+| two of three workers on 20 MiB disks | a load of 1.5 million rows failed with 53100 after 14 s and left nothing; a small one then succeeded |
+| four bytes overwritten in a stopped worker's segment (4 workers, no queries) | the scrub found them 29 s after its start; mended 1 s later |
+| 100 truncations beside three writers that never paused (4 workers) | no conflict |
+| space given back, without history | 4 s after a `DROP`; 12 s after the gateway of an open load was killed |

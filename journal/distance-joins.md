@@ -25,7 +25,7 @@ three nearest sightings for each of 5,000 burns took 7 s.
 
 ## What real maps showed
 
-93 joins on real countries, coasts, counties and towns ([hard-cases.md](../docs/hard-cases.md)), on six
+93 joins on real countries, coasts, counties and towns ([hard-case-runs.md](hard-case-runs.md)), on six
 one-thread workers of a busy machine. Eight did not end in 15 s or failed. Each figure is one run.
 
 | join | cause | change | then |

@@ -67,7 +67,7 @@ Milliseconds until 32 workers spend no more CPU, polled every 25; the target is 
 | nearest neighbours | 51 | 74 | 85 |
 | all pairs | 32 | 28 | 24 |
 
-A query also [stops inside any function](../docs/isolation.md#stopping).
+A query also [stops inside any function](fairness.md#details-as-of-release-03).
 
 ## Hostile queries
 
@@ -78,7 +78,7 @@ It sends 39 queries that want too much: huge texts, literals, broadcasts and buf
 25 million times, chains that multiply. Copies of each run at once, while a bystander repeats a join.
 In the last run each copy was answered, refused or timed out, all the bystander's joins were right, and no node
 logged an `OutOfMemoryError`. That is one run: the two before it each found a way to fill the gateway's
-heap, since mended. [operations.md](../docs/operations.md#memory) has the rules. In the same heaps, `./geoquilt bench large`
+heap, since mended. [administration.md](../docs/administration.md#memory) has the rules. In the same heaps, `./geoquilt bench large`
 makes 20 million groups in 8 s, and exports 50 million rows to a slow reader.
 
 ## Real maps

@@ -1,6 +1,6 @@
 # What the hard cases changed
 
-[docs/hard-cases.md](../docs/hard-cases.md) has the cases and the final figures. The machine was
+[hard-case-runs.md](hard-case-runs.md) has the cases and the final figures. The machine was
 shared and overloaded throughout. Giants and blow-up met their targets as they were.
 
 **Skew.** The median join's busiest worker had 1.43, 1.49, 1.57 and 1.58 times the mean CPU after

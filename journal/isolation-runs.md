@@ -98,7 +98,7 @@ A node sizes itself by its machine or container:
 
 All but the last two are hard limits. `--memory` sets the heap, and the others follow. On a machine that `up` crowds with workers, the limits add up to more than there is.
 
-- [Operators reserve](../docs/operations.md#memory) what they keep. When a user who holds less than a quarter of the budget cannot go on, the largest queries of the user who holds most
+- [Operators reserve](../docs/administration.md#memory) what they keep. When a user who holds less than a quarter of the budget cannot go on, the largest queries of the user who holds most
   fail with 53200 instead, idle cursors included.
 - What one call of a function holds is known only by what it has allocated. One user's greedy calls run about one to a core, to their end. While six of that user's tasks for each core
   wait with much that they have just allocated, and over a quarter of the heap has survived collections, no more start. At a gateway it takes twelve statements that wait half done, or more that have allocated little.

@@ -1,6 +1,6 @@
 # Exactly once for a stream
 
-**Problem.** Labels are kept for good, and about 400,000 fit. A feed of 200 loads a second uses that up in 35 minutes. [The manual](../docs/feeds.md#exactly-once-for-a-stream) has the rules.
+**Problem.** Labels are kept for good, and about 400,000 fit. A feed of 200 loads a second uses that up in 35 minutes. [The manual](../docs/transactions.md#exactly-once-for-a-stream) has the rules.
 
 **How is a producer named?**
 

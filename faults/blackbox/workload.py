@@ -247,7 +247,7 @@ class Workload:
         return False
 
     def _bulk_writer(self, draw):
-        """Loads through a staging table, as docs/storage.md says, and later deletes the rows again."""
+        """Loads through a staging table, as docs/files.md says, and later deletes the rows again."""
         while not self.stopped.wait(draw.uniform(1, 6)):
             table = draw.choice(list(MOST_ROWS))
             adds, spoiled = {table: draw.randint(1, 2 * MOST_ROWS[table])}, "give up" * (draw.random() < 0.15)

@@ -16,7 +16,7 @@ the rows marked * by the author, who ran 226 such scenes with QGIS 3.22 and GDAL
 
 GDAL fetches 500 rows before it moves, so even its first move can be backwards. To run the query again lost: its rows can come in another order.
 
-**What still fails the transaction** A move back after more than 16 MiB; a duplicate key, which is found at the commit; and another editor's update of the table (40001), as [documented](../../docs/clients.md#transactions).
+**What still fails the transaction** A move back after more than 16 MiB; a duplicate key, which is found at the commit; and another editor's update of the table (40001), as [documented](../../docs/transactions.md#conflicts).
 For those two, QGIS's `commitChanges()` returned true and its transaction group signalled `commitError` with the reason, in each of six scenes that saved, and none of the edits was stored.
 
 **Test** `ReadsOfEditorsTest`; `CursorsTest.aRowKeepsItsNumberWhereverTheCursorHasBeen` and `aCursorGoesBackOnlyToRowsThatItHasKept`.

@@ -4,7 +4,7 @@
 
 **Found by** the tester of the promises.
 
-**Cause.** For `tangles` and `doubling_texts`, the full collections that [isolation.md](../../docs/isolation.md) describes. The other loads that missed differ from run to run, and may be the machine's; that was not settled.
+**Cause.** For `tangles` and `doubling_texts`, the full collections that [administration.md](../../docs/administration.md) describes. The other loads that missed differ from run to run, and may be the machine's; that was not settled.
 
 **Fix.** None was tried. No answer was wrong.
 
