@@ -28,6 +28,8 @@ after 5 million others, when the grids were still being filled. The old and the 
 | `land_use` | 806 | 722 | parcels are dismissed by their boxes. Generating them is still most of the cost |
 | `reburns`, seconds in all | 43 | 22 | a vertex of one burn inside the other proves most pairs before JTS's polygons are made |
 
+At full size, all burns and reserves take 91 s of CPU to make and over 9 GB to hold. So only the burns of the days that some sample reads are made, which is a tenth at most unless it is `reburns`.
+
 The other four kinds take 260 to 520 ns. The changes in one row were not measured apart. [The run on 400 machines](peak-on-four-hundred.md) has the times at full size.
 
 ## The client's own pauses

@@ -258,9 +258,24 @@ public final class Atlas {
     return new AtlasShape.Polygon(List.of(ring));
   }
 
-  /** 80% of the burns fall in fire-prone zones, where they lie many deep. */
   private AtlasRow burn(long id) {
     SplitMix64 random = land.random(Stream.BURN, id);
+    Disc disc = burnDisc(random);
+    LocalDate day = EPOCH.plusDays(random.below(DAYS));
+    return new AtlasRow(id, day + "," + (1 + random.below(4)), Outlines.blob(disc, random));
+  }
+
+  /**
+   * The day of the burn with this id, counted from {@link #EPOCH}, without the cost of its outline.
+   */
+  public int dayOfBurn(long id) {
+    SplitMix64 random = land.random(Stream.BURN, id);
+    Disc _ = burnDisc(random);
+    return (int) random.below(DAYS);
+  }
+
+  /** 80% of the burns fall in fire-prone zones, where they lie many deep. */
+  private Disc burnDisc(SplitMix64 random) {
     double x = WEST + land.width * random.unit();
     double y = SOUTH + land.height * random.unit();
     if (random.unit() < 0.8) {
@@ -269,8 +284,7 @@ public final class Atlas {
       x = WEST + land.width * zone.between(0.05, 0.95) + random.between(-0.072, 0.072);
       y = SOUTH + land.height * zone.between(0.05, 0.95) + random.between(-0.072, 0.072);
     }
-    Disc disc = new Disc(x, y, Math.min(0.3, random.logNormal(0.004, 0.9)));
-    return new AtlasRow(id, day(random) + "," + (1 + random.below(4)), Outlines.blob(disc, random));
+    return new Disc(x, y, Math.min(0.3, random.logNormal(0.004, 0.9)));
   }
 
   /** The first reserves are giants: one coast and a few rivers, each across the whole map. */
@@ -298,9 +312,5 @@ public final class Atlas {
         WEST + land.width * random.unit(),
         SOUTH + land.height * random.unit(),
         Math.min(0.6, random.logNormal(0.006, 1.0)));
-  }
-
-  private static LocalDate day(SplitMix64 random) {
-    return EPOCH.plusDays(random.below(DAYS));
   }
 }

@@ -33,7 +33,9 @@ public final class ReferenceAnswers {
     if (answers.isEmpty()) {
       return List.of();
     }
-    ReferenceMap map = new ReferenceMap(atlas, burnIds);
+    ReferenceMap map =
+        new ReferenceMap(
+            atlas, burnIds.filter(id -> anyReadsBurnsOf(answers, atlas.dayOfBurn(id))));
     List<ReferenceQuery> queries =
         answers.stream().map(answer -> new ReferenceQuery(answer, map)).toList();
     GroupTotals[] totals =
@@ -55,6 +57,10 @@ public final class ReferenceAnswers {
     return IntStream.range(0, totals.length)
         .mapToObj(i -> queries.get(i).answer(totals[i], answers.get(i).text))
         .toList();
+  }
+
+  private static boolean anyReadsBurnsOf(List<Answer> answers, int day) {
+    return answers.stream().anyMatch(answer -> ReferenceQuery.readsBurnsOf(answer, day));
   }
 
   private static GroupTotals[] emptyTotals(int count) {

@@ -64,13 +64,9 @@ final class ReferenceQuery {
     double south = parameters.y() + 25_000;
     window = new Envelope(west / 1000, (west + 250) / 1000, south / 1000, (south + 250) / 1000);
     burns =
-        switch (query) {
-          case BURNED_RESERVES -> burnsWithin(120);
-          case SPECIES_RECORDS, NEAR_FIRES -> burnsWithin(30);
-          case RECOLONISATION, EXPOSED_PARCELS -> burnsWithin(365);
-          case REBURNS -> burnsWithin(Integer.MAX_VALUE);
-          case VIEWPORT, UNPROTECTED, WATERSIDE, LAND_USE -> Set.of();
-        };
+        map.burns().stream()
+            .filter(burn -> snapshot.hasBurn(burn.id()) && selectsBurnsOf(answer, map.dayOf(burn)))
+            .collect(toSet());
     selected =
         switch (query) {
           case BURNED_RESERVES -> map.indexWithin(findBurnedReserves(), 0);
@@ -87,10 +83,21 @@ final class ReferenceQuery {
     return day >= parameters.day() && day - parameters.day() <= days;
   }
 
-  private Set<Area> burnsWithin(int days) {
-    return map.burns().stream()
-        .filter(burn -> snapshot.hasBurn(burn.id()) && isWithin(map.dayOf(burn), days))
-        .collect(toSet());
+  /** Whether a burn of this day can change an answer. */
+  static boolean readsBurnsOf(ReferenceAnswers.Answer answer, int day) {
+    return answer.query() == AtlasQuery.REBURNS || selectsBurnsOf(answer, day);
+  }
+
+  private static boolean selectsBurnsOf(ReferenceAnswers.Answer answer, int day) {
+    int daysLater = day - answer.parameters().day();
+    return daysLater >= 0
+        && switch (answer.query()) {
+          case BURNED_RESERVES -> daysLater <= 120;
+          case SPECIES_RECORDS, NEAR_FIRES -> daysLater <= 30;
+          case RECOLONISATION, EXPOSED_PARCELS -> daysLater <= 365;
+          case REBURNS -> true;
+          case VIEWPORT, UNPROTECTED, WATERSIDE, LAND_USE -> false;
+        };
   }
 
   private List<Area> findBurnedReserves() {
