@@ -1,7 +1,8 @@
 """History under faults, and the verdict on it.
 
 After each change a client reads two tables, together with the version that it sees. Whatever fails later, that version must give the
-same rows again, by its number and under a snapshot's name. A visitor, whose policy hides the odd ids, must see only the even ones.
+same rows again, by its number and under a snapshot's name. A visitor, whose policy hides the odd ids, must see exactly those even
+rows that no statement has updated or deleted since.
 """
 
 import itertools
@@ -20,6 +21,8 @@ SETUP = [
     f"CREATE TABLE seasons (id integer PRIMARY KEY, turn integer, geom geometry); INSERT INTO seasons {ROWS.format(0)};"
     " CREATE TABLE drafts AS TABLE seasons; GRANT SELECT ON seasons TO visitor;"
     " ALTER TABLE seasons ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON seasons USING (id % 2 = 0)",
+    f"CREATE TABLE rings (id, turn, geom) AS {ROWS.format(0)}; GRANT SELECT ON rings TO visitor;"
+    " ALTER TABLE rings ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON rings USING (id % 2 = 0)",
 ]
 CHANGES = [
     "UPDATE seasons SET turn = {0}, geom = ST_Point(-ST_X(geom), ST_Y(geom)) WHERE id % 3 = {0} % 3",
@@ -29,6 +32,10 @@ CHANGES = [
     f"DROP TABLE drafts; CREATE TABLE drafts (id, turn, geom) AS {ROWS}",
     "ALTER TABLE drafts ADD note_{0} integer DEFAULT {0}; INSERT INTO drafts (id, note_{0}) VALUES (0, -1)",
 ]
+# Few rows of seasons last long, so a visitor also reads rings, in which each change hides or uncovers only a few.
+RING_CHANGE = "UPDATE rings SET id = id + 1, turn = {0} WHERE id % 97 = {0} % 97; INSERT INTO rings VALUES ({0}, {0}, ST_Point(0, 0))"
+TABLES = ["seasons", "rings", "drafts"]
+GUARDED = TABLES[:2]
 SUMS = "SELECT id % 2, count(*), md5(string_agg(t::text, ';' ORDER BY t::text)) FROM {} t GROUP BY 1 ORDER BY 1"
 
 
@@ -46,7 +53,10 @@ class Historian:
             self.is_set_up = not self.clients.request("season", self._gateway(), _set_up)["error"]
             return
         restored = self.draw.choice(self.versions) if self.versions and self.draw.random() < 0.15 else None
-        sql = f"CALL system.restore_table('seasons', {restored})" if restored else self.draw.choice(CHANGES).format(next(self.numbers))
+        if restored:
+            sql = f"CALL system.restore_table('seasons', {restored})"
+        else:
+            sql = f"{self.draw.choice(CHANGES)}; {RING_CHANGE}".format(next(self.numbers))
         change = self._run("season", sql)
         moment = self.clients.request("moment", self._gateway(), _read_present, restored=None if change["error"] else restored)
         if not moment["error"]:
@@ -69,10 +79,11 @@ class Historian:
         as_visitor = self.draw.random() < 0.3
 
         def send(connection: Connection) -> object:
-            connection.run(f"SET geoquilt.as_of = '{'s' if by_name else ''}{version}'")
+            go_back = f"SET geoquilt.as_of = '{'s' if by_name else ''}{version}'"
             if as_visitor:
-                connection.run("SET ROLE visitor")
-            return _read(connection, ["seasons"] if as_visitor else ["seasons", "drafts"])
+                return _visit(connection, go_back)
+            connection.run(go_back)
+            return {"rows": _read(connection, TABLES)}
 
         self.clients.request("recollection", self._gateway(), send, version=version, by_name=by_name, as_visitor=as_visitor)
 
@@ -91,16 +102,30 @@ def _read(connection: Connection, tables: list[str]) -> object:
     return [connection.run(SUMS.format(table)) for table in tables]
 
 
+def _visit(connection: Connection, go_back: str) -> object:
+    """Reads all the rows of the past, those of them that are still stored, and what the visitor is shown, on one snapshot."""
+    connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    remaining = []
+    for table in GUARDED:
+        stored = ", ".join(["-1"] + [row[0] for row in connection.run(f"SELECT ctid FROM {table}")])
+        remaining.append(f"(SELECT id, turn, geom FROM {table} WHERE ctid IN ({stored}))")
+    connection.run(go_back)
+    result = {"rows": _read(connection, TABLES), "remaining": _read(connection, remaining)}
+    connection.run("SET ROLE visitor")
+    return result | {"shown": _read(connection, GUARDED)}
+
+
 def _read_present(connection: Connection) -> object:
     connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
-    return {"version": int(connection.run("SELECT version FROM system.snapshot")[0][0]), "rows": _read(connection, ["seasons", "drafts"])}
+    return {"version": int(connection.run("SELECT version FROM system.snapshot")[0][0]), "rows": _read(connection, TABLES)}
 
 
 def history_violations(events: Events) -> Violations:
     rows = {moment["result"]["version"]: moment["result"]["rows"] for moment in answered(events["moment"])}
     for read in answered(events["recollection"]):
         then = rows[read["version"]]
-        if read["result"] != ([[sums for sums in then[0] if sums[0] == "0"]] if read["as_visitor"] else then):
+        even = [[sums for sums in table if sums[0] == "0"] for table in read["result"].get("remaining", [])]
+        if read["result"]["rows"] != then or (read["as_visitor"] and read["result"]["shown"] != even):
             yield violation("the past reads as it did, under today's rights", read, got=read["result"], then=then)
     for moment in answered(events["moment"]):
         if moment["restored"] and moment["result"]["rows"][0] != rows[moment["restored"]][0] and not _follows_doubt(moment, events):

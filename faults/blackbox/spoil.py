@@ -91,12 +91,13 @@ def undone_draw_is_stored(events: Events) -> None:
 
 
 def past_row_is_lost(events: Events) -> None:
-    answered(events["recollection"])[0]["result"][0].pop()
+    answered(events["recollection"])[0]["result"]["rows"][0].pop()
 
 
 def hidden_row_shows_in_the_past(events: Events) -> None:
     read = next(read for read in answered(events["recollection"]) if not read["as_visitor"])
-    read.update(as_visitor=True, result=read["result"][:1])
+    rows = read["result"]["rows"]
+    read.update(as_visitor=True, result={"rows": rows, "remaining": rows[:2], "shown": rows[:2]})
 
 
 def named_snapshot_expires(events: Events) -> None:

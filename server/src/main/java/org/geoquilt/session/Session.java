@@ -305,6 +305,10 @@ public final class Session implements Backend.Target, AutoCloseable {
             case Statement.Change _ -> change(command, parameters, context);
             default -> interruptibly(() -> run(statement, context));
           };
+      if (context.rights().omitsPastRows()) {
+        warn(
+            "under a policy or a view, the past lacks any rows that were updated or deleted since");
+      }
       return context.invalidShapes().reportAfter(result, client::notice);
     }
   }

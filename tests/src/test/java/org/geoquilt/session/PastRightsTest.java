@@ -3,8 +3,8 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,40 +59,144 @@ class PastRightsTest {
         "ALTER TABLE nests RENAME c TO b",
         "ALTER TABLE nests RENAME TO eyries",
         hiding("eyries", "NOT eyries.b"),
-        "DELETE FROM eyries");
+        "INSERT INTO eyries VALUES (3, false, false)");
+    assertThat(history.readAs("ann", before, "SELECT id, a FROM nests")).containsExactly("2|f");
+    history.commit("DELETE FROM eyries WHERE id = 3");
     assertThat(history.readAs("ann", before, "SELECT id, a FROM nests")).containsExactly("2|f");
   }
 
   @Test
-  void testPolicyOnALaterColumnRefusesThePast() throws SQLException {
-    String before = history.commit("CREATE TABLE dens AS SELECT 1 AS id");
+  void testPolicyOnALaterColumnReadsTodaysValue() throws SQLException {
+    String before = history.commit("CREATE TABLE dens AS SELECT generate_series(1, 2) AS id");
     history.commit(
-        "ALTER TABLE dens ADD secret boolean DEFAULT false",
-        "UPDATE dens SET secret = true",
-        hiding("dens", "NOT secret"));
-    assertThat(history.failureAs("ann", before, "TABLE dens")).isEqualTo("42501");
+        "ALTER TABLE dens ADD secret boolean DEFAULT false", hiding("dens", "NOT secret"));
+    assertThat(history.readAs("ann", before, "TABLE dens")).containsExactlyInAnyOrder("1", "2");
+    history.commit("UPDATE dens SET secret = true WHERE id = 1");
+    assertThat(history.readAs("ann", before, "TABLE dens")).containsExactly("2");
   }
 
+  /** Each script hides the row at (1, 1) in a way that defeats some guess at its identity. */
   @ParameterizedTest
-  @CsvSource({"keyed, PRIMARY KEY", "keyless, NULL"})
-  void testRowThatIsHiddenTodayIsHiddenInThePast(String table, String key) throws SQLException {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          marked    | PRIMARY KEY | UPDATE $ SET secret = true WHERE id = 1
+          deleted   | PRIMARY KEY | UPDATE $ SET secret = true WHERE id = 1; DELETE FROM $ WHERE secret
+          rekeyed   | PRIMARY KEY | UPDATE $ SET secret = true, id = 9 WHERE id = 1
+          keyless   | NULL        | UPDATE $ SET secret = true, note = 'rare' WHERE id = 1
+          coarsened | PRIMARY KEY | UPDATE $ SET geom = ST_Point(0, 0) WHERE id = 1
+          reused    | PRIMARY KEY | DELETE FROM $ WHERE id = 1; INSERT INTO $ VALUES (1, false, NULL, ST_Point(7, 7))
+          """)
+  void testRowThatIsNotVisibleTodayIsHiddenInThePast(String table, String key, String script)
+      throws SQLException {
     String before =
         history.commit(
-            "CREATE TABLE %s (id int %s, secret boolean, notes json, geom geometry)"
-                .formatted(table, key),
-            "INSERT INTO "
-                + table
-                + " SELECT i, false, NULL, ST_Point(i, i) FROM generate_series(1, 3) i",
+            """
+            CREATE TABLE $ (id int %s, secret boolean, note text, geom geometry);
+            INSERT INTO $ SELECT i, false, NULL, ST_Point(i, i) FROM generate_series(1, 3) i;
+            CREATE VIEW $_inner AS SELECT * FROM $ WHERE NOT secret;
+            CREATE VIEW $_view AS SELECT id, geom FROM $_inner ORDER BY id;
+            GRANT SELECT ON $_view TO ann
+            """
+                .formatted(key)
+                .replace("$", table),
+            "CREATE FUNCTION $_rows() RETURNS TABLE (id int, geom geometry) LANGUAGE sql AS 'SELECT id, geom FROM $'"
+                .replace("$", table),
             hiding(table, "NOT secret"));
+    history.commit(script.replace("$", table).split(";"));
+    for (String source : List.of(table, table + "_view", table + "_rows()")) {
+      assertThat(
+              history.readAs(
+                  "ann",
+                  before,
+                  "SELECT id FROM %s WHERE 1 / (ST_X(geom) - 1) <> 0 ORDER BY id"
+                      .formatted(source)))
+          .as(source)
+          .containsExactly("2", "3");
+    }
+    assertThat(history.read(before, "SELECT count(*) FROM " + table + "_view"))
+        .containsExactly("3");
+  }
+
+  @Test
+  void testReloadedTableShowsNoEarlierRow() throws SQLException {
+    String before =
+        history.commit(
+            "CREATE TABLE forms AS SELECT 1 AS id, false AS secret", hiding("forms", "NOT secret"));
     history.commit(
-        "UPDATE " + table + " SET secret = true WHERE id = 1",
-        "DELETE FROM " + table + " WHERE id = 2");
-    assertThat(
-            history.readAs(
-                "ann",
-                before,
-                "SELECT id FROM " + table + " WHERE 1 / (ST_X(geom) - 1) > 0 ORDER BY id"))
-        .containsExactly("2", "3");
+        "CALL system.create_snapshot('spring')",
+        "TRUNCATE forms",
+        "INSERT INTO forms VALUES (2, false), (1, true)");
+    assertThat(history.readAs("ann", before, "TABLE forms")).isEmpty();
+    assertThat(history.readAs("ann", "spring", "TABLE forms")).isEmpty();
+  }
+
+  @Test
+  void testWarnsOnlyIfRowsMayBeMissing() throws SQLException {
+    String before =
+        history.commit(
+            "CREATE TABLE dreys AS SELECT generate_series(1, 2) AS id",
+            hiding("dreys", "id > 0"),
+            "CREATE POLICY wardens ON dreys TO rita USING (true)");
+    history.commit("INSERT INTO dreys VALUES (3)");
+    assertThat(warningFor("ann", before, "TABLE dreys")).isEmpty();
+    history.commit("DELETE FROM dreys WHERE id = 1");
+    assertThat(warningFor("ann", before, "TABLE dreys")).contains("updated or deleted since");
+    assertThat(warningFor("ann", before, "CREATE TEMP TABLE mine AS TABLE dreys"))
+        .contains("updated or deleted since");
+    assertThat(warningFor("rita", before, "TABLE dreys")).isEmpty();
+    assertThat(history.readAs("rita", before, "TABLE dreys")).containsExactlyInAnyOrder("1", "2");
+    history.commit("CREATE POLICY narrow ON dreys AS RESTRICTIVE USING (id < 9)");
+    assertThat(history.readAs("rita", before, "TABLE dreys")).containsExactly("2");
+  }
+
+  private static String warningFor(String role, String point, String sql) throws SQLException {
+    try (SqlClient reader = new SqlClient(history.cluster().connect());
+        Statement statement = reader.connection().createStatement()) {
+      reader.run("SET ROLE %s; SET geoquilt.as_of = '%s'".formatted(role, point));
+      statement.execute(sql);
+      return statement.getWarnings() == null ? "" : statement.getWarnings().getMessage();
+    }
+  }
+
+  /** An append hides the place 5 from each of these views. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          grouped  | SELECT x FROM $ GROUP BY x HAVING NOT bool_or(secret)
+          windowed | SELECT x FROM (SELECT x, bool_or(secret) OVER () AS secret FROM $) t WHERE NOT secret
+          latest   | SELECT x FROM (SELECT DISTINCT ON (x) * FROM $ ORDER BY x, secret DESC) t WHERE NOT secret
+          limited  | SELECT x FROM (SELECT * FROM $ ORDER BY secret DESC LIMIT 1) t WHERE NOT secret
+          negated  | SELECT x FROM $ WHERE NOT EXISTS (SELECT 1 FROM $ WHERE secret)
+          iterated | WITH RECURSIVE r AS (SELECT max(x) AS x FROM $ HAVING count(*) = 1 UNION SELECT x FROM r) SELECT x FROM r
+          """)
+  void testViewThatComparesRowsIsRefusedAfterAnAppend(String table, String query)
+      throws SQLException {
+    String before =
+        history.commit(
+            "CREATE TABLE %s AS SELECT 5 AS x, false AS secret".formatted(table),
+            ("CREATE VIEW $_view AS " + query + "; GRANT SELECT ON $_view TO ann")
+                .replace("$", table));
+    assertThat(history.readAs("ann", before, "TABLE " + table + "_view")).containsExactly("5");
+    history.commit("INSERT INTO " + table + " VALUES (5, true)");
+    assertThat(history.failureAs("ann", before, "TABLE " + table + "_view")).isEqualTo("42501");
+    assertThat(history.readAs("rita", before, "TABLE " + table + "_view")).containsExactly("5");
+  }
+
+  @Test
+  void testViewDoesNotRunTheReplacedQueryOfAnInnerView() throws SQLException {
+    String before =
+        history.commit(
+            "CREATE TABLE mosses AS SELECT 5.123 AS x",
+            "CREATE VIEW inner_mosses AS SELECT x FROM mosses",
+            "CREATE VIEW outer_mosses AS TABLE inner_mosses");
+    history.commit(
+        "CREATE OR REPLACE VIEW inner_mosses AS SELECT round(x) AS x FROM mosses",
+        "GRANT SELECT ON outer_mosses TO ann");
+    assertThat(history.failureAs("ann", before, "TABLE outer_mosses")).isEqualTo("42501");
   }
 
   @Test
@@ -150,7 +254,7 @@ class PastRightsTest {
   }
 
   @Test
-  void testReplacedViewAndOutdatedBarrierAreRefused() throws SQLException {
+  void testViewsShowNothingThatTheyHideToday() throws SQLException {
     String exact =
         history.commit(
             "CREATE TABLE orchids AS SELECT 5.123 AS x, false AS secret",
@@ -165,10 +269,10 @@ class PastRightsTest {
     assertThat(history.readAs("ann", exact, "TABLE open")).containsExactly("5.123");
 
     history.commit("UPDATE orchids SET secret = true, x = 9", "REFRESH MATERIALIZED VIEW stored");
-    assertThat(history.readAs("ann", coarse, "TABLE blurred")).containsExactly("5");
-    for (String view : List.of("open", "partly", "stored")) {
-      assertThat(history.failureAs("ann", exact, "TABLE " + view)).as(view).isEqualTo("42501");
+    for (String view : List.of("blurred", "open", "partly")) {
+      assertThat(history.readAs("ann", coarse, "TABLE " + view)).as(view).isEmpty();
     }
+    assertThat(history.failureAs("ann", exact, "TABLE stored")).isEqualTo("42501");
   }
 
   @Test
@@ -185,17 +289,11 @@ class PastRightsTest {
   }
 
   @Test
-  void testRetypedKeyDoesNotUncoverAHiddenRow() throws SQLException {
+  void testRewrittenTableIsRefused() throws SQLException {
     String before =
         history.commit(
-            "CREATE TABLE holts (id serial, secret boolean, note text)",
-            "INSERT INTO holts (secret) VALUES (false)",
-            hiding("holts", "NOT secret"));
-    history.commit("UPDATE holts SET secret = true, note = 'rare'");
-    assertThat(history.readAs("ann", before, "TABLE holts")).isEmpty();
-    history.commit(
-        "ALTER TABLE holts ALTER id DROP DEFAULT, ADD PRIMARY KEY (id)",
-        "ALTER TABLE holts ALTER id TYPE numeric(10, 1)");
+            "CREATE TABLE holts AS SELECT 1 AS id, 5.123 AS x", hiding("holts", "id > 0"));
+    history.commit("ALTER TABLE holts ALTER x TYPE numeric USING round(x)");
     assertThat(history.failureAs("ann", before, "TABLE holts")).isEqualTo("42501");
   }
 
@@ -206,17 +304,5 @@ class PastRightsTest {
         "DROP TABLE caves", "CREATE TABLE caves (id int)", "ALTER TABLE caves OWNER TO ann");
     assertThat(history.admin().failure("CALL system.restore_table('caves', " + before + ")"))
         .isEqualTo("55000");
-  }
-
-  @Test
-  @KnownBug(name = "hidden-row-loses-its-identity", failsWith = "Expecting empty")
-  void testRowThatWasHiddenAndThenDeletedStaysHidden() throws SQLException {
-    String before =
-        history.commit(
-            "CREATE TABLE lairs (id int PRIMARY KEY, secret boolean)",
-            "INSERT INTO lairs VALUES (1, false)",
-            hiding("lairs", "NOT secret"));
-    history.commit("UPDATE lairs SET secret = true", "DELETE FROM lairs");
-    assertThat(history.readAs("ann", before, "TABLE lairs")).isEmpty();
   }
 }

@@ -2,14 +2,8 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.calcite.plan.RelOptUtil;
-import org.apache.calcite.rel.core.TableScan;
-import org.apache.calcite.rel.logical.LogicalProject;
+import java.util.function.BiFunction;
 import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.GeneratedNames;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
@@ -17,17 +11,25 @@ import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.translator.ViewQuery;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 
 /**
- * A table of an earlier version, with the rules by which today's rights apply to it. Where today's
- * rights cannot say what a role may see, because what they would protect is gone or did not exist
- * yet, only the owner may read it. See docs/history.md.
+ * A table of an earlier version, with the rules by which today's rights apply to it.
+ *
+ * <p>A role from which a policy or a view hides something sees in the past only rows that it can
+ * still see today. An UPDATE gives a row a new id, and keys can be changed or used again, so
+ * nothing tells whether a row that is gone was hidden first. Such rows are therefore left out.
+ * Where today's rights cannot say what a role may see, the query fails with 42501. See
+ * docs/history.md.
  */
 record PastTable(PastSnapshot past, Table then) {
   /** Returns nothing if the table is of the present. */
@@ -41,8 +43,12 @@ record PastTable(PastSnapshot past, Table then) {
     return past.present().namespace().table(then.oid());
   }
 
-  boolean hasChanged() {
-    return past.hasChanged(then);
+  /** Whether it has the same rows today, and the same name, by which a function's body finds it. */
+  boolean isAsToday() {
+    return (!then.storesRows() || !past.hasChanged(then))
+        && today()
+            .filter(table -> table.schema() == then.schema() && table.name().equals(then.name()))
+            .isPresent();
   }
 
   /**
@@ -80,62 +86,51 @@ record PastTable(PastSnapshot past, Table then) {
   }
 
   /**
-   * Returns the table under the names that its policies use today. Fails with 42501 if their
-   * condition may read a column that it did not have then, or had with another type.
+   * Returns the rows that it had then and still has, with the columns of that day and then the ids.
+   * Fails with 42501 if the table has been rewritten, which may have changed any value.
+   *
+   * @param policies filters a scan that has today's columns and then the ids
    */
-  Table asPolicySeesIt(String condition) {
+  Plan remainingRows(BiFunction<Plan, Table, Plan> policies, StatementRights rights) {
     Table today =
-        today().orElseThrow(() -> denied("It has been dropped together with its policies."));
-    List<Token> tokens = Lexer.tokens(condition);
-    for (Column column : today.columns()) {
-      boolean isAlike =
-          then.column(today.columnId(column.name()))
-              .filter(
-                  old -> old.type() == column.type() && old.modifiers().equals(column.modifiers()))
-              .isPresent();
-      if (!isAlike
-          && (tokens.stream().anyMatch(token -> token.names(column.name()))
-              || takesWholeRows(tokens, today.name()))) {
-        throw denied(
-            "A policy reads the column \"%s\", which has been added or retyped since."
-                .formatted(column.name()));
-      }
+        today()
+            .filter(table -> table.id() == then.log().storage())
+            .filter(table -> table.columnIds().ids().containsAll(then.columnIds().ids()))
+            .map(rights::current)
+            .orElseThrow(
+                () ->
+                    denied("It has been rewritten since, so it might show what is hidden today."));
+    Plan earlier = BoundTable.whole(then).scan(Scan.CONCEALED);
+    if (mayHaveLostRows(today)) {
+      rights.noteOmittedPastRows();
+    } else if (today.columnIds().ids().equals(then.columnIds().ids())) {
+      return policies.apply(earlier, today);
     }
-    Set<String> taken = today.columns().stream().map(Column::name).collect(Collectors.toSet());
-    List<Column> columns =
+    Plan visible = policies.apply(BoundTable.whole(today).scan(Scan.CONCEALED), today);
+    Plan earlierIds = PlanBuilder.project(earlier, List.of(PlanBuilder.lastColumn(earlier)));
+    List<Expr> columns = PlanBuilder.columns(visible);
+    Expr earlierId = PlanBuilder.columns(earlierIds.types(), columns.size()).getFirst();
+    Plan remaining =
+        new Join(
+            JoinKind.SEMI,
+            visible,
+            earlierIds,
+            Expressions.call("=", columns.getLast(), earlierId));
+    List<Expr> earlierColumns =
         then.columnIds().ids().stream()
-            .map(
-                id ->
-                    then.column(id)
-                        .orElseThrow()
-                        .named(
-                            today
-                                .column(id)
-                                .map(Column::name)
-                                .orElseGet(
-                                    () ->
-                                        GeneratedNames.numbered(
-                                            "dropped " + id + " ", taken::contains))))
+            .map(today.columnIds().ids()::indexOf)
+            .map(columns::get)
             .toList();
-    return then.named(today.name()).withColumns(columns, then.columnIds());
+    return Fence.securityBarrier(
+        PlanBuilder.project(
+            remaining, PlanBuilder.concat(earlierColumns, List.of(columns.getLast()))),
+        List.of());
   }
 
-  private static boolean takesWholeRows(List<Token> tokens, String table) {
-    return IntStream.range(0, tokens.size())
-        .anyMatch(
-            at ->
-                tokens.get(at).names(table)
-                    && !(at + 2 < tokens.size()
-                        && tokens.get(at + 1).is(".")
-                        && !tokens.get(at + 2).is("*")));
-  }
-
-  /** Whether all the rows that it had then are known to be there still. */
-  boolean keepsItsRows() {
-    return !hasChanged()
-        || today()
-            .filter(table -> table.id() == then.log().storage() && table.deletions() == 0)
-            .isPresent();
+  /** The catalog counts a table's deletions, but does not know which came after this version. */
+  private boolean mayHaveLostRows(Table today) {
+    return past.hasChanged(then)
+        && (today.deletions() > 0 || today.log().floor() != then.log().floor());
   }
 
   /**
@@ -145,42 +140,19 @@ record PastTable(PastSnapshot past, Table then) {
   void checkNotRefreshed(Authority reader) {
     Namespace namespace = past.present().namespace();
     if (then.kind() == RelationKind.MATERIALIZED_VIEW
-        && hasChanged()
+        && past.hasChanged(then)
         && !reader.owns(then)
         && !then.dependencies().stream()
-            .flatMap(oid -> namespace.table(oid).stream())
             .allMatch(
-                source ->
-                    source.view().isEmpty()
-                        && reader.canReadAll(source, namespace.schemaOf(source)))) {
+                oid ->
+                    namespace
+                        .table(oid)
+                        .filter(source -> source.view().isEmpty())
+                        .filter(source -> reader.canReadAll(source, namespace.schemaOf(source)))
+                        .isPresent())) {
       throw denied(
           "It has been refreshed from tables that the role cannot read, so it might show what it hides today.");
     }
-  }
-
-  /**
-   * Fails with 42501 if this view, which hides something of these tables, may hide more since they
-   * have changed.
-   */
-  void checkHidesAsToday(ViewQuery query, List<PastTable> read) {
-    boolean isSafe =
-        read.size() == 1
-            ? read.getFirst().keepsItsRows() || hidesUnconditionally(query)
-            : read.stream().noneMatch(PastTable::hasChanged);
-    if (!isSafe) {
-      throw denied("Its tables have changed since, so it might show what it hides today.");
-    }
-  }
-
-  /**
-   * Whether a view shows every row of one table, and computes each value from one column. No change
-   * of a row can then make it hide another of that row's values.
-   */
-  private static boolean hidesUnconditionally(ViewQuery view) {
-    return view.root() instanceof LogicalProject list
-        && list.getInput() instanceof TableScan
-        && list.getProjects().stream()
-            .allMatch(value -> RelOptUtil.InputFinder.bits(value).cardinality() <= 1);
   }
 
   SqlException denied(String reason) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
@@ -62,7 +61,14 @@ public final class RowSecurity {
         bindings.bind(table.name(), table.columns(), List.of(rows)), current, condition, bindings);
   }
 
-  static String condition(
+  /** Whether the role reads by a policy {@code USING (true)}, which no other policy restricts. */
+  static boolean showsEveryRow(Table table, Authority reader) {
+    List<Policy> policies = reader.policiesFor(Policy.Command.SELECT, table);
+    return policies.stream().allMatch(Policy::permissive)
+        && policies.stream().anyMatch(policy -> policy.using().equalsIgnoreCase("true"));
+  }
+
+  private static String condition(
       Table table,
       List<Policy.Command> commands,
       Function<Policy, String> clause,
@@ -98,17 +104,7 @@ public final class RowSecurity {
     return Token.written(query.subList(1, query.size()));
   }
 
-  static Plan filter(Plan rows, Table table, String condition, StatementBindings user) {
-    return filter(rows, table, condition, user, _ -> {});
-  }
-
-  /** The last argument binds any further names that the condition reads. */
-  static Plan filter(
-      Plan rows,
-      Table table,
-      String condition,
-      StatementBindings user,
-      Consumer<StatementBindings> bindOthers) {
+  private static Plan filter(Plan rows, Table table, String condition, StatementBindings user) {
     String name = Quoting.name(table.name());
     List<Token> query = new ArrayList<>(Lexer.tokens("SELECT %1$s.*, %1$s.".formatted(name)));
     query.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
@@ -120,7 +116,6 @@ public final class RowSecurity {
             rows instanceof Scan,
             sourcesOf(query, table, user.environment().present().snapshot().namespace()));
     inner.bind(CANDIDATES, table.columns(), rows);
-    bindOthers.accept(inner);
     // A reader must not move a policy's dates and times by choosing another time zone.
     return SessionZone.withUtcLiterals(
         () -> new QueryPlanner(inner.environment(), inner).untyped(new Statement.Query(query)));

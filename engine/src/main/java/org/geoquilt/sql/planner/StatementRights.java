@@ -1,8 +1,6 @@
 package org.geoquilt.sql.planner;
 
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +56,7 @@ public final class StatementRights {
   private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
   private boolean conceals;
-  private final List<PastTable> pastMentions = new ArrayList<>();
+  private boolean omitsPastRows;
   private boolean appliesPolicies;
   private boolean readsChangedRows;
 
@@ -189,13 +187,13 @@ public final class StatementRights {
     return conceals;
   }
 
-  void noteMention(PastTable table) {
-    pastMentions.add(table);
+  void noteOmittedPastRows() {
+    omitsPastRows = true;
   }
 
-  /** Returns a table for each time that it has so far read one of the past. */
-  List<PastTable> pastMentions() {
-    return Collections.unmodifiableList(pastMentions);
+  /** Whether it reads the past of a table without the rows that were updated or deleted since. */
+  public boolean omitsPastRows() {
+    return omitsPastRows;
   }
 
   void notePolicies() {

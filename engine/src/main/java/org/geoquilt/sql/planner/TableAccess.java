@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +52,8 @@ final class TableAccess {
   /** Has a table for each mention of one that the statement's role cannot read in full. */
   private final List<Table> concealed;
 
+  private final ViewReads reads;
+
   private Supplier<ColumnUses> uses;
 
   /** The mention whose rows are updated or deleted, or null. */
@@ -59,7 +62,7 @@ final class TableAccess {
   private Policy.Command targetCommand;
 
   TableAccess(NameEnvironment environment, StatementRights rights) {
-    this(environment, rights, rights.role(), Set.of(), new ArrayList<>());
+    this(environment, rights, rights.role(), Set.of(), new ArrayList<>(), ViewReads.outermost());
   }
 
   private TableAccess(
@@ -67,16 +70,19 @@ final class TableAccess {
       StatementRights rights,
       String role,
       Set<Long> expanding,
-      List<Table> concealed) {
+      List<Table> concealed,
+      ViewReads reads) {
     this.environment = environment;
     this.rights = rights;
     this.role = role;
     this.expanding = expanding;
     this.concealed = concealed;
+    this.reads = reads;
   }
 
   TableAccess forView(Table view) {
-    return new TableAccess(environment, rights, readerOf(view), expanding, concealed);
+    return new TableAccess(
+        environment, rights, readerOf(view), expanding, concealed, reads.ofInnerView());
   }
 
   private String readerOf(Table view) {
@@ -98,7 +104,8 @@ final class TableAccess {
         rights,
         role,
         ofStoredRows ? Sets.union(expanding, Set.of(table.oid())) : expanding,
-        new ArrayList<>());
+        new ArrayList<>(),
+        ViewReads.outermost());
   }
 
   NameEnvironment environment() {
@@ -169,18 +176,17 @@ final class TableAccess {
     Optional<PastTable> past = PastTable.of(table, environment);
     List<Integer> droppedColumns =
         past.map(earlier -> checkCanReadPast(earlier, bound, mention)).orElse(List.of());
-    past.ifPresent(rights::noteMention);
     String name = table.name();
-    if (!droppedColumns.isEmpty()
-        || !rights.canReadAll(table, environment.snapshot().namespace())) {
+    if (!droppedColumns.isEmpty() || !statementCanReadAll(table)) {
       name = Scan.CONCEALED;
       rights.noteConcealedData();
       concealed.add(table);
+      reads.noteConcealedTable();
     }
     Plan rows =
         authority().isSubjectToPolicies(table)
             ? filtered(bound, name, mention, commands, bindings)
-            : bound.scan(name);
+            : unfiltered(bound, name);
     int tiled = Column.tiledAmong(table.columns());
     boolean hidesPlaces =
         tiled >= 0
@@ -192,12 +198,26 @@ final class TableAccess {
         : rows;
   }
 
-  /** Returns the ids of the columns that the role cannot read because they have been dropped. */
+  private boolean statementCanReadAll(Table table) {
+    return rights.canReadAll(table, environment.snapshot().namespace())
+        && PastTable.of(table, environment)
+            .flatMap(PastTable::today)
+            .map(today -> rights.canReadAll(today, environment.present().snapshot().namespace()))
+            .orElse(true);
+  }
+
+  /**
+   * Returns the ids of the columns that the statement's role cannot read because they have been
+   * dropped. A view's owner does not lend its right to what has been dropped or replaced.
+   */
   private List<Integer> checkCanReadPast(PastTable past, BoundTable bound, TableScan mention) {
-    past.checkStillExists(authority());
     past.checkCanUseSchema(authority());
-    past.checkNotRefreshed(authority());
-    List<Integer> hidden = past.hiddenColumns(authority());
+    past.checkStillExists(rights.authority());
+    past.checkNotRefreshed(rights.authority());
+    if (!past.isAsToday()) {
+      reads.noteChangedRelation();
+    }
+    List<Integer> hidden = past.hiddenColumns(rights.authority());
     for (int column : hidden) {
       // Row ids tell of the column by which the rows were placed, which may be this one.
       if (!Collections.disjoint(namedColumns(bound, mention), List.of(column, Grant.WHOLE))) {
@@ -206,7 +226,7 @@ final class TableAccess {
                 .formatted(past.then().column(column).orElseThrow().name()));
       }
     }
-    return past.hiddenColumns(rights.authority());
+    return hidden;
   }
 
   /** An UPDATE or a DELETE also reads its table if it names a column, or has RETURNING. */
@@ -237,13 +257,27 @@ final class TableAccess {
           null);
     }
     rights.notePolicies();
-    Plan rows =
-        PastTable.of(table, environment)
-            .map(past -> PastRowSecurity.filter(past, bindings))
-            .orElseGet(
-                () ->
-                    RowSecurity.filterStoredRows(
-                        BoundTable.whole(table).scan(name), table, commands, bindings));
+    BiFunction<Plan, Table, Plan> policies =
+        (scan, guarded) -> RowSecurity.filterStoredRows(scan, guarded, commands, bindings);
+    Optional<PastTable> past = PastTable.of(table, environment);
+    if (past.isEmpty()) {
+      return columnsOf(bound, policies.apply(BoundTable.whole(table).scan(name), table));
+    }
+    return RowSecurity.showsEveryRow(table, authority())
+        ? unfiltered(bound, name)
+        : columnsOf(bound, past.get().remainingRows(policies, rights));
+  }
+
+  /** Returns the rows of a table from which no policy hides any, though a view may. */
+  private Plan unfiltered(BoundTable bound, String name) {
+    return PastTable.of(bound.table(), environment)
+        .filter(_ -> !role.equals(rights.role()) && !statementCanReadAll(bound.table()))
+        .map(past -> columnsOf(bound, past.remainingRows((scan, _) -> scan, rights)))
+        .orElseGet(() -> bound.scan(name));
+  }
+
+  /** Selects the columns that the query sees, and the ids, from all of a table's. */
+  private static Plan columnsOf(BoundTable bound, Plan rows) {
     List<Expr> all = PlanBuilder.columns(rows);
     return PlanBuilder.project(
         rows,
@@ -256,17 +290,17 @@ final class TableAccess {
     checkCanRead(BoundTable.whole(view), mention);
     Optional<PastTable> past = PastTable.of(rights.current(view), environment);
     past.ifPresent(earlier -> checkCanReadPast(earlier, BoundTable.whole(view), mention));
-    int mentionsBefore = rights.pastMentions().size();
+    ViewReads ofView = ((StatementBindings) query.bindings()).access().reads;
     int before = concealed.size();
     return () -> {
       List<Table> hidden = concealed.subList(before, concealed.size());
-      if (hidden.isEmpty() || readerOf(view).equals(rights.role())) {
+      if (!ofView.hasConcealedTable() || readerOf(view).equals(rights.role())) {
         return Bindings.Barrier.NONE;
       }
-      past.ifPresent(
-          earlier ->
-              earlier.checkHidesAsToday(
-                  query, rights.pastMentions().stream().skip(mentionsBefore).toList()));
+      if (past.isPresent() && ofView.hasChangedRelation() && !readsOneTableRowByRow(query)) {
+        throw past.get()
+            .denied("Its tables have changed since, so it might show what it hides today.");
+      }
       List<Long> placed =
           new ArrayList<>(
               hidden.stream()
@@ -277,6 +311,15 @@ final class TableAccess {
       tablesWithPlacesShown(query).forEach(placed::remove);
       return placed.isEmpty() ? Bindings.Barrier.ROWS : Bindings.Barrier.ROWS_AND_ORDER;
     };
+  }
+
+  private static boolean readsOneTableRowByRow(ViewQuery view) {
+    StatementBindings bindings = (StatementBindings) view.bindings();
+    return view.rowByRowSource()
+        .filter(source -> bindings.stored(source).isPresent())
+        .filter(
+            source -> bindings.view(source).map(TableAccess::readsOneTableRowByRow).orElse(true))
+        .isPresent();
   }
 
   /** Returns the oids of the tables whose tiled column is, unchanged, a column of the view. */

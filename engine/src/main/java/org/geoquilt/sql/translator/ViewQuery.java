@@ -1,10 +1,16 @@
 package org.geoquilt.sql.translator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
@@ -17,6 +23,8 @@ import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * View expansion: a view's query, which is translated where it is used, with no name of that
@@ -93,6 +101,39 @@ public record ViewQuery(
             .toList();
     return OrderedPlan.project(
         PlanLimits.checked(rows.plan()), PlanBuilder.concat(typed, more), rows.order());
+  }
+
+  /**
+   * Returns the one relation that it reads, if it only filters that and computes values from single
+   * rows. Such a view shows nothing new when some of those rows are left out.
+   */
+  public Optional<TableName> rowByRowSource() {
+    RelNode node = root;
+    while (isRowByRow(node)) {
+      node = node.getInput(0);
+    }
+    return node instanceof TableScan scan
+        ? Optional.of(RelationTranslator.nameOf(scan))
+        : Optional.empty();
+  }
+
+  private static boolean isRowByRow(RelNode node) {
+    return switch (node) {
+      case LogicalProject list -> readOneRow(list.getProjects());
+      case LogicalFilter filter -> readOneRow(List.of(filter.getCondition()));
+      case LogicalSort sort -> sort.fetch == null && sort.offset == null;
+      default -> false;
+    };
+  }
+
+  private static boolean readOneRow(List<RexNode> values) {
+    return OpaqueCalls.find(
+            values,
+            call ->
+                call instanceof CallMeaning.Subquery
+                    || call instanceof CallMeaning.Windowed
+                    || call instanceof CallMeaning.DistinctOn)
+        .isEmpty();
   }
 
   List<Integer> positions() {
