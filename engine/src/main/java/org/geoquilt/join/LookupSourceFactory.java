@@ -132,6 +132,7 @@ public final class LookupSourceFactory {
               : new SubjoinSide(
                   geometries,
                   new SubjoinRows(scan, materialized, rows -> runSubjoin(rows, indexed.filter())),
+                  new SubjoinClasses(indexed, scan, subjoin, task.context),
                   candidates -> subjoin.forEach(join -> join.reduce(geometries, 0, candidates)),
                   outputs,
                   indexed.types(),

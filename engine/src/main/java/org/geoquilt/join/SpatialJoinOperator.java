@@ -10,9 +10,11 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.halo.Neighbourhood;
+import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.DistanceTest;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.IndexedSplit;
+import org.geoquilt.join.probe.JoinIndexLookup;
 import org.geoquilt.join.probe.JoinIndexes;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
@@ -100,6 +102,18 @@ public final class SpatialJoinOperator implements AutoCloseable {
             && points.segment.onlyPoints()
             && JoinIndexes.decide(plan, side(), points.segment)
         ? joinIndexes.of(points, side())
+        : null;
+  }
+
+  /**
+   * Looks stored shapes up among the side's rows that are held here. Returns null if no join index
+   * would do.
+   */
+  JoinIndexLookup lookUpHeldMatches(StoredColumn shapes) {
+    return !plan.atReferencePoint()
+            && ProbeStrategy.choose(plan, side(), shapes, task.context.ranges())
+                == ProbeStrategy.JOIN_INDEX
+        ? new JoinIndexLookup(shapes, joinIndexes.of(shapes, side()), new PairList())
         : null;
   }
 

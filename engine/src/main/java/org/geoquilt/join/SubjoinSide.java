@@ -63,6 +63,7 @@ final class SubjoinSide implements SideIndex {
 
   private final FilteredSegmentIndex geometries;
   private final SubjoinRows subjoin;
+  private final SubjoinClasses classes;
   private final IntConsumer reduction;
   private final Projection outputs;
   private final List<Type> types;
@@ -72,6 +73,9 @@ final class SubjoinSide implements SideIndex {
 
   /** For each slot, the position of its lists. The first slot is not used. */
   private final IntArrayList listsOfSlot = IntArrayList.of(-1);
+
+  /** For each slot, the row for which the subjoin ran. The others of its class share the slot. */
+  private final IntArrayList rowOfSlot = IntArrayList.of(-1);
 
   /** What is known of each row, in pages that are made when first written. */
   private final int[][] places;
@@ -87,12 +91,14 @@ final class SubjoinSide implements SideIndex {
   SubjoinSide(
       FilteredSegmentIndex geometries,
       SubjoinRows subjoin,
+      SubjoinClasses classes,
       IntConsumer reduction,
       Projection outputs,
       List<Type> types,
       MemoryReservation memory) {
     this.geometries = geometries;
     this.subjoin = subjoin;
+    this.classes = classes;
     this.reduction = reduction;
     places = new int[Math.ceilDiv(geometries.scan.segment.rows(), 1 << PAGE_SHIFT)][];
     this.outputs = outputs;
@@ -158,18 +164,33 @@ final class SubjoinSide implements SideIndex {
   }
 
   private void runSubjoin(int[] rows) {
-    try (BatchSource joined = subjoin.join(rows)) {
+    int[] representatives = classes.representatives(rows);
+    int[] distinct = new int[rows.length];
+    int count = 0;
+    for (int i = 0; i < rows.length; i++) {
+      distinct[count] = rows[i];
+      count += representatives[i] == rows[i] ? 1 : 0;
+    }
+    try (BatchSource joined = subjoin.join(Arrays.copyOf(distinct, count))) {
       if (!cacheLists(joined)) {
         for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
           markUncached(origins(batch));
         }
       }
     }
-    for (int row : rows) {
-      if (place(row) == NO_OUTPUT) {
-        geometries.live.remove(row);
+    for (int i = 0; i < rows.length; i++) {
+      int place = place(representatives[i]);
+      setPlace(rows[i], place);
+      if (place == NO_OUTPUT) {
+        geometries.live.remove(rows[i]);
       }
     }
+  }
+
+  @Override
+  public int representative(int row) {
+    int place = place(row);
+    return place > 0 ? rowOfSlot.getInt(place) : row;
   }
 
   /** The row of this segment that each joined row came from. */
@@ -204,6 +225,7 @@ final class SubjoinSide implements SideIndex {
       if (place(origins[i]) == NO_OUTPUT) {
         setPlace(origins[i], listsOfSlot.size());
         listsOfSlot.add(cached.size());
+        rowOfSlot.add(origins[i]);
       }
       slots[i] = place(origins[i]) - firstSlot;
     }

@@ -16,6 +16,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.preaggregate.GroupJoinOperator;
 import org.geoquilt.join.preaggregate.PreAggregation;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
@@ -51,6 +52,11 @@ final class JoinPipeline implements BatchSource {
   private BatchSource rows;
 
   JoinPipeline(Plan plan, JoinContext task) {
+    this(plan, null, task);
+  }
+
+  /** Leaves out the points that a group join takes. */
+  JoinPipeline(Plan plan, GroupJoinOperator groupJoin, JoinContext task) {
     this.task = task;
     Plan below = plan;
     while (below instanceof SpatialJoin(Plan input, JoinEdge edge)) {
@@ -58,7 +64,7 @@ final class JoinPipeline implements BatchSource {
       below = input;
     }
     source = below;
-    reader = new SplitReader(joins, task.context);
+    reader = new SplitReader(joins, groupJoin, task.context);
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.preaggregate.GroupJoinOperator;
 import org.geoquilt.join.preaggregate.IndexedEdge;
 import org.geoquilt.join.preaggregate.PreAggregation;
 import org.geoquilt.join.preaggregate.RollupReader;
@@ -41,11 +42,16 @@ final class SplitReader implements AutoCloseable {
   private final List<SpatialJoinOperator> joins;
   private final TaskContext context;
   private final IdentityHashMap<SideIndex, ShapeCodes> codes = new IdentityHashMap<>(4);
+
+  /** It is offered the blocks of {@link #rows} first. Null if there is none. */
+  private final GroupJoinOperator groupJoin;
+
   private MemoryReservation memory;
   private RollupReader rollups;
 
-  SplitReader(List<SpatialJoinOperator> joins, TaskContext context) {
+  SplitReader(List<SpatialJoinOperator> joins, GroupJoinOperator groupJoin, TaskContext context) {
     this.joins = joins;
+    this.groupJoin = groupJoin;
     this.context = context;
   }
 
@@ -67,10 +73,12 @@ final class SplitReader implements AutoCloseable {
         exact.add(window);
       }
     }
+    boolean offersBlocks = groupJoin != null && startGroupJoin(split, geometry);
     Iterator<int[]> passing =
-        exact.isEmpty()
+        exact.isEmpty() && !offersBlocks
             ? split.passing(rows)
-            : new SelectedRows(new BlockCursor(split, rows, exact), split.rowsInBatch());
+            : new SelectedRows(
+                new BlockCursor(split, rows, exact), split.rowsInBatch(), offersBlocks);
     return Iterators.transform(passing, some -> split.batch(some, context.ranges()));
   }
 
@@ -139,6 +147,25 @@ final class SplitReader implements AutoCloseable {
     return new PreAggregation.Joins(classifies ? edges : null, !windows.isEmpty(), inDoubt);
   }
 
+  /** Returns false unless join indexes decide every join of the split. */
+  private boolean startGroupJoin(SegmentScan split, int geometry) {
+    List<List<IndexedSplit>> sides = new ArrayList<>();
+    KeyRanges inDoubt = KeyRanges.NONE;
+    for (SpatialJoinOperator join : joins) {
+      List<IndexedSplit> indexes =
+          join.plan.probesWith(geometry) && isOrderedByPoints(split, geometry)
+              ? join.pointIndexes(split.geometry(new int[0]))
+              : null;
+      if (indexes == null) {
+        return false;
+      }
+      sides.add(indexes);
+      inDoubt = inDoubt.union(join.keysInDoubt());
+    }
+    groupJoin.startSegment(split, sides, inDoubt);
+    return true;
+  }
+
   private static boolean isOrderedByPoints(SegmentScan split, int geometry) {
     return geometry >= 0
         && split.segment.onlyPoints()
@@ -170,8 +197,7 @@ final class SplitReader implements AutoCloseable {
     for (IndexedSplit split : splits) {
       indexes.add(split.lookup());
       coded.add(
-          codes.computeIfAbsent(
-              split.side(), _ -> new ShapeCodes(join.plan, split.shapes(), context)));
+          codes.computeIfAbsent(split.side(), _ -> new ShapeCodes(join.plan, split, context)));
     }
     return new IndexedEdge(join.plan, indexes, coded);
   }
@@ -180,11 +206,13 @@ final class SplitReader implements AutoCloseable {
   private final class SelectedRows extends AbstractIterator<int[]> {
     private final BlockCursor cursor;
     private final int mostRows;
+    private final boolean offersBlocks;
     private final IntArrayList rows = new IntArrayList();
     private int handedOn;
 
-    SelectedRows(BlockCursor cursor, int mostRows) {
+    SelectedRows(BlockCursor cursor, int mostRows, boolean offersBlocks) {
       this.cursor = cursor;
+      this.offersBlocks = offersBlocks;
       this.mostRows = mostRows;
     }
 
@@ -208,8 +236,12 @@ final class SplitReader implements AutoCloseable {
       handedOn = 0;
       while (cursor.hasNext() && rows.size() <= mostRows / 2) {
         context.checkpoint();
-        int first = cursor.next() * BlockRows.SIZE;
+        int block = cursor.next();
         int count = cursor.select();
+        if (count == 0 || (offersBlocks && groupJoin.tryAdd(block, cursor.rows, count))) {
+          continue;
+        }
+        int first = block * BlockRows.SIZE;
         int at = rows.size();
         rows.size(at + count);
         int[] offsets = cursor.rows.offsets();

@@ -3,6 +3,7 @@ package org.geoquilt.join.preaggregate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.Segment;
@@ -12,11 +13,11 @@ import org.geoquilt.storage.Segment;
  * has their stored lanes as its digits, so rows with the same tuple have the very same values. For
  * one thread.
  */
-final class PackedTuples {
+public final class PackedTuples {
   private final List<PackedColumn> columns;
 
   /** A number above all tuples. */
-  final int bound;
+  public final int bound;
 
   private long[] lanes = {};
   private long[] nulls = {};
@@ -27,7 +28,7 @@ final class PackedTuples {
   }
 
   /** Returns null unless these columns of the scan are packed, and have at most so many tuples. */
-  static PackedTuples of(Scan scan, List<Integer> wanted, Segment segment, int mostTuples) {
+  public static PackedTuples of(Scan scan, List<Integer> wanted, Segment segment, int mostTuples) {
     List<PackedColumn> narrow = new ArrayList<>();
     long tuples = 1;
     for (int column : wanted) {
@@ -52,15 +53,29 @@ final class PackedTuples {
 
   /** Writes the tuples of the rows [from, to). */
   void read(int from, int to, int[] tuples) {
-    int count = to - from;
+    combine(to - from, (numbers, read) -> numbers.copy(from, to, read, 0), tuples);
+  }
+
+  /** Returns the tuples of some ascending rows, of which there is at least one. */
+  public int[] of(int[] rows) {
+    int[] tuples = new int[rows.length];
+    combine(
+        rows.length,
+        (numbers, read) ->
+            numbers.read(0, rows, rows.length, rows[0], rows[rows.length - 1] + 1, read),
+        tuples);
+    return tuples;
+  }
+
+  private void combine(int count, BiConsumer<PackedColumn.Lanes, long[]> reader, int[] tuples) {
     if (lanes.length < count && !columns.isEmpty()) {
       lanes = new long[count];
       nulls = new long[count];
     }
     Arrays.fill(tuples, 0, count, 0);
     for (PackedColumn column : columns) {
-      column.values().copy(from, to, lanes, 0);
-      column.nulls().copy(from, to, nulls, 0);
+      reader.accept(column.values(), lanes);
+      reader.accept(column.nulls(), nulls);
       int radix = radix(column);
       long beforeLeast = column.values().least() - 1;
       for (int i = 0; i < count; i++) {

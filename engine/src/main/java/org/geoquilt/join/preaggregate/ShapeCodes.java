@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.IndexedSplit;
+import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
@@ -37,6 +39,9 @@ public final class ShapeCodes {
   /** Whether the rows have no subjoin, and the join keeps every pair that the index has of them. */
   private final boolean standsAlone;
 
+  /** It tells which rows have the same output from a subjoin. Null if that is of no use. */
+  private final SideIndex subjoin;
+
   /** The columns that the outputs read, whose tuples are the codes; null if no code is shared. */
   private final PackedTuples columns;
 
@@ -48,15 +53,12 @@ public final class ShapeCodes {
   /** In the cache, the tuples of these columns of the table. */
   private record TuplesKey(List<Integer> columns) {}
 
-  public ShapeCodes(JoinEdge edge, FilteredSegmentIndex side, TaskContext context) {
-    this.side = side;
+  public ShapeCodes(JoinEdge edge, IndexedSplit split, TaskContext context) {
+    side = split.shapes();
 
     JoinSide.IndexedSide indexed = (JoinSide.IndexedSide) edge.side();
-    // Otherwise the join drops some of the index's pairs, and only the row's number can tell which.
-    boolean hasOwnPairs =
-        side.scan.isAllOfItsPart
-            || (!side.scan.segment.onlyPoints() && side.scan.speaksForItsCoverage());
-    standsAlone = indexed.edges().isEmpty() && hasOwnPairs;
+    standsAlone = indexed.edges().isEmpty() && hasOwnPairs(side);
+    subjoin = !standsAlone && hasOwnPairs(side) ? split.side() : null;
     anyMatchDecides =
         standsAlone && !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
     BitSet read = new BitSet();
@@ -78,6 +80,12 @@ public final class ShapeCodes {
                     _ -> (long) Character.BYTES * segment.rows());
   }
 
+  /** Whether a join of points keeps every live pair that an index has with this side. */
+  static boolean hasOwnPairs(FilteredSegmentIndex side) {
+    return side.scan.isAllOfItsPart
+        || (!side.scan.segment.onlyPoints() && side.scan.speaksForItsCoverage());
+  }
+
   LiveRows live() {
     return side.live;
   }
@@ -93,7 +101,12 @@ public final class ShapeCodes {
 
   /** Returns {@link #DEAD}, or any other number. */
   int of(int row) {
-    return -side.live.bit(row) & (chunks != null ? sharedCodeOf(row) : columns == null ? ~row : 1);
+    return -side.live.bit(row)
+        & (chunks != null ? sharedCodeOf(row) : columns == null ? ~representative(row) : 1);
+  }
+
+  private int representative(int row) {
+    return subjoin == null ? row : subjoin.representative(row);
   }
 
   private int sharedCodeOf(int row) {

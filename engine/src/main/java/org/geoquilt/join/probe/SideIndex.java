@@ -29,6 +29,11 @@ public interface SideIndex extends AutoCloseable {
             : geometries().search(ranges::intersects));
   }
 
+  /** Returns a row that is known to have the same output as this one, or else the row itself. */
+  default int representative(int row) {
+    return row;
+  }
+
   /** Pairs each {@code left[i]} with all the output of {@code rows[i]}. */
   Iterator<CandidatePairs> expand(int[] left, int[] rows);
 

@@ -9,6 +9,7 @@ import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Irregularities;
@@ -72,6 +73,21 @@ public final class Accumulators {
         && !ValueCounts.computes(call)
         && !HullAccumulator.computes(call)
         && CollectedResults.of(call) == null;
+  }
+
+  /**
+   * Returns the states of count, sum, avg, min or max of integers, for groups that were totalled
+   * elsewhere.
+   *
+   * @param totals the sums or the extremes, which are NULL where the count is 0
+   */
+  public static List<Vector> statesOfIntegers(String function, Vector counts, Vector totals) {
+    return switch (function) {
+      case "count" -> List.of(counts);
+      case "sum" -> List.of(totals, Vector.constant(Type.NUMERIC, null, totals.size()));
+      case "avg" -> List.of(totals, Vector.constant(Type.NUMERIC, null, totals.size()), counts);
+      default -> List.of(totals);
+    };
   }
 
   private static Accumulator distinctCount(Type integers, boolean mergesStates) {

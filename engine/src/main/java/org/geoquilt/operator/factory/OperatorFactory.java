@@ -40,6 +40,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.GroupJoin;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.IntermediateAggregate;
 import org.geoquilt.plan.IterativeDeepening;
@@ -114,6 +115,7 @@ public final class OperatorFactory {
       case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);
+      case PartialAggregate first when GroupJoin.of(first).isPresent() -> extended(plan);
       case PartialAggregate first ->
           new PartialAggregation(first, open(first.input()), this::open, context.memory());
       case FewRows few -> new FewRowsOperator(few, open(few.input()), context);

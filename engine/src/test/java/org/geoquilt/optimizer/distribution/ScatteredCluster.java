@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,6 +78,7 @@ public final class ScatteredCluster {
   /** Apart from the other choices, so that a new fast path changes no seed's tables or queries. */
   private final Random pathChoices;
 
+  private final Map<String, Long> counted = new ConcurrentHashMap<>();
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private Runnable atCheckpoints = () -> {};
 
@@ -97,6 +99,11 @@ public final class ScatteredCluster {
       }
     }
     shares.forEach(share -> workers.add(worker(KeyRanges.of(share), tables)));
+  }
+
+  /** Returns how many rows all tasks so far have handled in one way. */
+  public long rowsCounted(String way) {
+    return counted.getOrDefault(way, 0L);
   }
 
   private static void split(Cell cell, long[] keys, int mostRows, List<Cell> tiles) {
@@ -294,6 +301,11 @@ public final class ScatteredCluster {
     @Override
     public ExchangeLimits exchangeLimits() {
       return limits;
+    }
+
+    @Override
+    public void count(String way, long rows) {
+      counted.merge(way, rows, Long::sum);
     }
 
     @Override
