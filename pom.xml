@@ -30,6 +30,9 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- JUnit tags: "peers" need PostGIS or another program, "slow" take long. `./geoquilt test` has options for both. -->
     <excludedGroups>peers,slow</excludedGroups>
+    <!-- A test may run a whole cluster against deadlines, so each JVM gets eight cores, or all there are. -->
+    <test.forks>0.125C</test.forks>
+    <test.options></test.options>
     <!-- What a test prints goes to MODULE/target/surefire-reports/CLASS-output.txt. -->
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
@@ -385,11 +388,10 @@
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <!-- So that -Dtest=Name finds its module by itself. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- A test may run a whole cluster against deadlines, so each JVM gets eight cores, or all there are. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${test.forks}</forkCount>
           <!-- The same on every machine, and it starts the longest tests (peers, node) early. -->
           <runOrder>reversealphabetical</runOrder>
-          <argLine>-Xmx4g -Dorg.slf4j.simpleLogger.defaultLogLevel=warn --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>${test.options} -Xmx4g -Dorg.slf4j.simpleLogger.defaultLogLevel=warn --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
         </configuration>
       </plugin>
       <plugin>
@@ -421,7 +423,21 @@
         <maven.test.redirectTestOutputToFile>false</maven.test.redirectTestOutputToFile>
       </properties>
     </profile>
-    <!-- Formatting and Error Prone: on, unless the launcher only wants something to run. -->
+    <!-- The default suite, which must end within minutes on two cores. See TestSize, and journal/default-suite.md. -->
+    <profile>
+      <id>brief</id>
+      <activation>
+        <property>
+          <name>brief</name>
+        </property>
+      </activation>
+      <properties>
+        <!-- Its tests often wait for a cluster, and are too short to repay the optimizing compiler or a warm-up. -->
+        <test.forks>3</test.forks>
+        <test.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -Dgeoquilt.skipRehearsal=true</test.options>
+      </properties>
+    </profile>
+    <!-- Formatting and Error Prone: on, unless the launcher only wants something to run, or some of the tests. -->
     <profile>
       <id>checks</id>
       <activation>

@@ -29,12 +29,14 @@ import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.GeometryType;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Nothing that is stored may depend on what Java calls a class, a field or a constant, or on the
  * order of constants. {@code UpgradeTest} notices when that has done harm; this notices it sooner.
  */
+@Tag("slow")
 class StoredFormatTest {
   /** All that writes or reads what outlives a process, or decides where a row lies. */
   private static final DescribedPredicate<JavaClass> STORING =

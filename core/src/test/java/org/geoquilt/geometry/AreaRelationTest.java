@@ -1,6 +1,7 @@
 package org.geoquilt.geometry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
@@ -17,7 +18,7 @@ class AreaRelationTest {
   @Test
   void whatIsSureIsWhatRelateNgSays() {
     Multiset<AreaRelation> seen = EnumMultiset.create(AreaRelation.class);
-    for (int seed = 0; seed < 300; seed++) {
+    for (int seed = 0; seed < briefOrFull(60, 300); seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       AwkwardShapes shapes = new AwkwardShapes(random);
       for (int pair = 0; pair < 300; pair++) {
@@ -32,7 +33,8 @@ class AreaRelationTest {
         }
       }
     }
-    assertThat(AreaRelation.values()).allMatch(relation -> seen.count(relation) > 200);
+    assertThat(AreaRelation.values())
+        .allMatch(relation -> seen.count(relation) > briefOrFull(40, 200));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.geoquilt.geometry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.triangulate.polygon.PolygonTriangulator;
 
 class ArrangementTest {
-  private static final int PAIRS = Integer.getInteger("pairs", 3000);
+  private static final int PAIRS = Integer.getInteger("pairs", briefOrFull(500, 3000));
 
   private final Random random = new Random(1);
   private final AwkwardShapes lattice = new AwkwardShapes(random, 0, 1, false);

@@ -1,6 +1,7 @@
 package org.geoquilt.geometry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
@@ -34,7 +35,7 @@ class PreparedShapeTest {
     AwkwardShapes shapes = new AwkwardShapes(new Random(11));
     int enclosed = 0;
     int missedWithinBounds = 0;
-    for (int trial = 0; trial < 10_000; trial++) {
+    for (int trial = 0; trial < briefOrFull(2000, 10_000); trial++) {
       Geometry shape = shapes.shape();
       Box box = Box.of(shapes.point()).union(Box.of(shapes.point()));
       if (shape.isEmpty() || box.isEmpty() || !EdgeChains.suit(shape)) {
@@ -65,7 +66,7 @@ class PreparedShapeTest {
 
   @Test
   void shapesMeetExactlyWhenTheyIntersect() {
-    for (int seed = 0; seed < 300; seed++) {
+    for (int seed = 0; seed < briefOrFull(60, 300); seed++) {
       Random random = new Random(seed);
       AwkwardShapes awkward = new AwkwardShapes(random);
       List<Geometry> geometries = Stream.generate(awkward::shape).limit(25).toList();

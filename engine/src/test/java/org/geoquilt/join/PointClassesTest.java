@@ -1,6 +1,7 @@
 package org.geoquilt.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
 import static org.geoquilt.join.RandomTable.N;
@@ -40,7 +41,7 @@ import org.locationtech.jts.geom.Polygonal;
  * The reference is the same query with no fast path and no pre-aggregation.
  */
 class PointClassesTest {
-  private static final long SEEDS = Long.getLong("seeds", 100);
+  private static final long SEEDS = Long.getLong("seeds", briefOrFull(3, 100));
   private static final List<String> PREDICATES =
       List.of("st_intersects", "st_intersects", "st_contains", "st_covers", "st_touches");
   private static final List<JoinKind> KINDS =

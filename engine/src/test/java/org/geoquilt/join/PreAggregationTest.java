@@ -1,6 +1,7 @@
 package org.geoquilt.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
 import static org.geoquilt.join.RandomTable.N;
@@ -29,6 +30,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
@@ -44,6 +46,7 @@ class PreAggregationTest {
       List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
 
   @Test
+  @Tag("slow")
   void preAggregationChangesNoGroup() {
     long preAggregated =
         LongStream.range(0, 60)
@@ -90,7 +93,9 @@ class PreAggregationTest {
 
   @Test
   void aGroupedLeftJoinKeepsEveryLeftRow() {
-    LongStream.range(0, 40).parallel().forEach(PreAggregationTest::compareLeftJoins);
+    LongStream.range(0, briefOrFull(4, 40))
+        .parallel()
+        .forEach(PreAggregationTest::compareLeftJoins);
   }
 
   private static void compareLeftJoins(long seed) {
@@ -129,6 +134,7 @@ class PreAggregationTest {
   }
 
   @Test
+  @Tag("slow")
   void aComputedArgumentFailsOnlyForPointsThatAreJoined() {
     int failed = 0;
     for (long seed = 0; seed < 30; seed++) {

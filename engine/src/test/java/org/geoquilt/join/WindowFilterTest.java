@@ -1,6 +1,7 @@
 package org.geoquilt.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 
 import java.util.List;
@@ -29,7 +30,7 @@ class WindowFilterTest {
 
   @Test
   void testWindowsKeepThePointsThatTheirPredicatesKeep() {
-    for (int seed = 0; seed < 6; seed++) {
+    for (int seed = 0; seed < briefOrFull(3, 6); seed++) {
       Random random = new Random(seed);
       // On the finest lattice, neighbouring points are less than a float apart.
       double step = List.of(1e-6, 0.001, 0.25).get(seed % 3);

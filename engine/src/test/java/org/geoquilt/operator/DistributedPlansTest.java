@@ -31,6 +31,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -221,6 +222,7 @@ class DistributedPlansTest {
 
   @ParameterizedTest
   @EnumSource(JoinKind.class)
+  @Tag("slow")
   void joinsThatDoNotFitAreShuffledOrSpilled(JoinKind kind) {
     try (var cluster = new SimulatedCluster(directory, 1 << 19).withFaults()) {
       Scan left = table(cluster, 2500);

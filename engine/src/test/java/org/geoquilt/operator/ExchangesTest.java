@@ -1,6 +1,7 @@
 package org.geoquilt.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.operator.TestPlans.across;
 import static org.geoquilt.operator.TestPlans.call;
 import static org.geoquilt.operator.TestPlans.column;
@@ -31,6 +32,7 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,7 +47,7 @@ class ExchangesTest {
   @Test
   void randomPlansHaveThePlainTwinsRowsThoughFilesAreLost() {
     Set<String> stages = new HashSet<>();
-    for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", briefOrFull(50, 300)); seed++) {
       Random random = new Random(seed);
       ExchangeLimits limits = ExchangeLimits.ofRows(List.of(0, 6, 40, 200).get(random.nextInt(4)));
       try (var cluster =
@@ -89,6 +91,7 @@ class ExchangesTest {
   }
 
   @Test
+  @Tag("slow")
   void aHotKeyOnEitherSideChangesNoKindOfJoin() {
     for (JoinKind kind : JoinKind.values()) {
       try (var cluster =
@@ -135,6 +138,7 @@ class ExchangesTest {
 
   /** The draws are too many to broadcast, and their pairs too many to send back to the workers. */
   @Test
+  @Tag("slow")
   void aSideAtTheGatewayThatIsLargerThanMemoryIsJoinedThere() {
     for (JoinKind kind : JoinKind.values()) {
       try (var cluster =
@@ -299,12 +303,14 @@ class ExchangesTest {
   }
 
   @Test
+  @Tag("slow")
   void twoLevelsTakeFewStreams() {
     assertThat(mostStreams(400, (cluster, n) -> counts(table(cluster, n, id -> id), 0)))
         .isLessThanOrEqualTo(2 * 20);
   }
 
   @Test
+  @Tag("slow")
   void aHotKeyDoesNotCostTheOthersTheirSecondLevel() {
     Question join =
         (cluster, n) -> {

@@ -2,6 +2,7 @@ package org.geoquilt.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 
 import com.google.common.reflect.Reflection;
@@ -34,6 +35,7 @@ import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.write.TestSegments;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,13 +52,14 @@ class BlockRowsTest {
 
   @Test
   void testRandomConditionsOnSmallSegments() {
-    for (int seed = 0; seed < 150; seed++) {
+    for (int seed = 0; seed < briefOrFull(15, 150); seed++) {
       Random random = new Random(seed);
       checkRandomConditions(random, 1 + random.nextInt(1 << random.nextInt(15)), 40);
     }
   }
 
   @Test
+  @Tag("slow")
   void testRandomConditionsAcrossChunks() {
     checkRandomConditions(new Random(1), PostingsChunk.BLOCKS * BlockRows.SIZE + 9000, 30);
   }

@@ -1,6 +1,7 @@
 package org.geoquilt.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 
 import com.google.common.reflect.Reflection;
@@ -31,6 +32,7 @@ import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.write.TestSegments;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +49,7 @@ class KeyLookupTest {
   @Test
   void testRandomConditionsLoseNoRow() {
     alwaysIndexes = true;
-    for (int seed = 0; seed < 60; seed++) {
+    for (int seed = 0; seed < briefOrFull(10, 60); seed++) {
       Random random = new Random(seed);
       RandomFilters filters = new RandomFilters(random, 1 + random.nextInt(8000));
       store(RandomFilters.TYPES, filters.rows);
@@ -58,6 +60,7 @@ class KeyLookupTest {
   }
 
   @Test
+  @Tag("slow")
   void testIntegerIdsAcrossChunks() {
     checkFewRowsAreRead(Type.BIGINT, KeyIndex.CHUNK_ROWS + 70_000, id -> id);
     assertThat(cache.bytes()).isLessThan((long) (2.3 * segment.rows()));
@@ -69,6 +72,7 @@ class KeyLookupTest {
   }
 
   @Test
+  @Tag("slow")
   void testUuids() {
     checkFewRowsAreRead(Type.UUID, 50_000, id -> new UUID(id, id).toString());
   }

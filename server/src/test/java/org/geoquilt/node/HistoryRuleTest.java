@@ -1,6 +1,7 @@
 package org.geoquilt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Forks and forced recoveries at random, in a {@link SimulatedEnsemble}. */
 class HistoryRuleTest {
-  private static final int SEEDS = 2000;
+  private static final int SEEDS = briefOrFull(100, 2000);
 
   private static SimulatedEnsemble run(int seed, boolean comparesHistories, Harm... harms) {
     SimulatedEnsemble ensemble = new SimulatedEnsemble(seed, Set.of(harms), comparesHistories);

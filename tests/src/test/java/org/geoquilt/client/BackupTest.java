@@ -18,6 +18,7 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +137,7 @@ class BackupTest {
   }
 
   @Test
+  @Tag("slow")
   void viewsThatNoLongerWorkDoNotSpoilTheRest() throws Exception {
     atSource.run(
         """

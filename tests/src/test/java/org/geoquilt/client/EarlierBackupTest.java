@@ -11,9 +11,11 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Backups of format 1, with what earlier releases accepted and this one would not. */
+@Tag("slow")
 class EarlierBackupTest extends RestoreFixture {
   private final ObjectNode content = new ObjectMapper().createObjectNode();
   private final ArrayNode definitions = content.putArray("definitions");
@@ -137,6 +139,7 @@ class EarlierBackupTest extends RestoreFixture {
   }
 
   @Test
+  @Tag("slow")
   void definitionsMayExceedTheQuotaThatTheFirstReleaseLacked() throws Exception {
     String text = "x".repeat(1 << 20);
     for (int table = 0; table < 17; table++) {

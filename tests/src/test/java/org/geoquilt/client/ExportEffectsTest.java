@@ -12,10 +12,12 @@ import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An export changes no table, and one that fails changes no file. */
+@Tag("slow")
 class ExportEffectsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
 

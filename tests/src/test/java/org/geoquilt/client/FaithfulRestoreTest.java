@@ -17,11 +17,13 @@ import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a cluster has accepted comes back from its backup as it was. */
+@Tag("slow")
 class FaithfulRestoreTest extends RestoreFixture {
   @ParameterizedTest
   @ValueSource(
@@ -208,6 +210,7 @@ class FaithfulRestoreTest extends RestoreFixture {
   }
 
   @Test
+  @Tag("slow")
   void definitionsThatFillSeveralCatalogTransactionsComeBackInOne() throws Exception {
     for (int view = 0; view < 6; view++) {
       sql.run("CREATE VIEW v%d AS SELECT length('%s')".formatted(view, "\u20ac".repeat(1_000_000)));

@@ -32,6 +32,7 @@ import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -157,6 +158,7 @@ class LoadedValuesTest {
   }
 
   @Test
+  @Tag("slow")
   void gzipThatIsCutAnywhereButBetweenMembersFails() throws Exception {
     byte[] first = gzip("n\n1\n");
     byte[] whole = Bytes.concat(first, gzip("2\n"));

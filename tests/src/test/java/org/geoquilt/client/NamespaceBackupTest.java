@@ -6,11 +6,13 @@ import java.sql.Connection;
 import java.util.List;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schemas, indexes, and views whose tables have changed come back from a backup. */
+@Tag("slow")
 class NamespaceBackupTest extends RestoreFixture {
   @ParameterizedTest
   @ValueSource(

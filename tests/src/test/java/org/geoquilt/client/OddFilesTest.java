@@ -30,10 +30,12 @@ import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Files that could be read in more than one way are read as they were meant, or refused. */
+@Tag("slow")
 class OddFilesTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final Binary POINT_1_1 = wkb("0101000000000000000000f03f000000000000f03f");

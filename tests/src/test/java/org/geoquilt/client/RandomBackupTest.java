@@ -11,10 +11,12 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.geoquilt.data.format.Quoting;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Any schema and rows survive a backup and a restore. -Dbackup.seeds=N tries more. */
+@Tag("slow")
 class RandomBackupTest extends RestoreFixture {
   /** Each line has a type, and then values of it that may read the row's number, n. */
   private static final List<List<String>> TYPES =

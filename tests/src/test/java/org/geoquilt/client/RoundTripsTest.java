@@ -20,11 +20,13 @@ import org.apache.parquet.schema.Types;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.read.InputOptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code query} writes, or a typed file declares, comes back with the same meaning. */
+@Tag("slow")
 class RoundTripsTest extends FileCases {
   private static final String FIJI = "'POLYGON((177 -19,-179 -19,-179 -16,177 -16,177 -19))'";
   private static final String SUVA_AND_HARARE =

@@ -11,12 +11,14 @@ import org.geoquilt.client.read.DecimalMark;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.ValueOptions;
 import org.geoquilt.data.type.DateOrder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dates, numbers and missing values are read as their file proves, or the load asks. */
+@Tag("slow")
 class SpeltValuesTest extends FileCases {
   private static InputOptions given(DateOrder order, DecimalMark mark, String... textColumns) {
     return NO_HINTS.with(

@@ -1,6 +1,7 @@
 package org.geoquilt.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class RandomSqlTest {
   @Test
   void theClusterAnswersAsNestedLoopsDo() throws Exception {
-    assertThat(Trials.run(Dialect.REFERENCE, 4).failures()).isEmpty();
+    assertThat(Trials.run(Dialect.REFERENCE, briefOrFull(1, 4)).failures()).isEmpty();
   }
 
   /** Both must give the reference's rows, so this checks the reference as well. */

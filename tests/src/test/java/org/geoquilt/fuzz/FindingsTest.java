@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every input that once got something other than a clean error; and the seeds, lest they rot. */
+@Tag("slow")
 class FindingsTest {
   private static final Path FINDINGS = Path.of("tests/src/test/resources/org/geoquilt/fuzz");
 

@@ -50,6 +50,7 @@ class CopiedClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void aCopyOfAStoppedClusterNeitherReadsNorChangesItsWorkers() throws Exception {
     run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
     original.kill(WORKER);
@@ -120,6 +121,7 @@ class CopiedClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void testFalseMoveCannotCallTheOriginalsRunningWorker() throws Exception {
     run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
     Path directory = copy(COORDINATOR);
@@ -146,6 +148,7 @@ class CopiedClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void testCloneOfRunningClusterCannotCallTheOriginalsWorker() throws Exception {
     run(original, "CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
 
@@ -162,6 +165,7 @@ class CopiedClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void testCopyWithoutRecordedLocationCannotCallTheOriginalsWorker() throws IOException {
     Path directory = copy(COORDINATOR);
     Files.delete(directory.resolve(COORDINATOR).resolve(CoordinatorLocation.FILE));
@@ -195,6 +199,7 @@ class CopiedClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void testOriginalsWorkerDoesNotJoinAClone() throws IOException {
     Path directory = copy(COORDINATOR, WORKER);
 
@@ -205,6 +210,7 @@ class CopiedClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void testClonesWorkerDoesNotJoinTheOriginal() throws IOException {
     try (Node worker = workerIn(copy(WORKER), original, Relocation.CLONE)) {
       assertThatThrownBy(() -> Worker.start(worker)).hasMessageContaining("run no clone");

@@ -5,6 +5,7 @@ import static org.geoquilt.node.TestCluster.await;
 
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Members;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -25,6 +26,7 @@ class MembershipTest {
   }
 
   @Test
+  @Tag("slow")
   void anotherCoordinatorTakesOverFromTheController() {
     try (TestCluster cluster = new TestCluster(3, 0)) {
       await(() -> cluster.catalog().controller().isPresent());

@@ -19,6 +19,7 @@ import org.geoquilt.sql.tree.TableName;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Only its session can reach a temporary table, and it does not outlast that for good. */
@@ -142,6 +143,7 @@ class TemporaryTablesTest {
   }
 
   @Test
+  @Tag("slow")
   void itsGatewayDropsOneWhoseSessionIsGone() throws SQLException {
     String mine = stored().getFirst();
     leave(gateway.name());

@@ -137,6 +137,7 @@ class UpgradeTest {
   }
 
   @Test
+  @Tag("slow")
   void oneCoordinatorKeepsTheLayoutAndAWorkerNeedsEvidence() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     cluster = new TestCluster(directory, 1, 0);
@@ -184,6 +185,7 @@ class UpgradeTest {
 
   /** As release 0.1 left them after read errors that passed. */
   @Test
+  @Tag("slow")
   void filesThatTheFirstReleaseSetAsideComeBack() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     for (int worker = 1; worker <= 4; worker++) {
@@ -225,6 +227,7 @@ class UpgradeTest {
   }
 
   @Test
+  @Tag("slow")
   void aSegmentThatTheOtherReplicasContradictIsNeverServed() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     Path segments = directory.resolve("worker-4/segments");

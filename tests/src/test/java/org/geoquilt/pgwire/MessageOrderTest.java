@@ -18,12 +18,14 @@ import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements, portals and parameters mean what they do in PostgreSQL, in any order of messages. */
+@Tag("slow")
 class MessageOrderTest {
   private static final TestCluster CLUSTER = new TestCluster(2);
   private static final String IDS = "SELECT id FROM nests ORDER BY id";
@@ -267,6 +269,7 @@ class MessageOrderTest {
 
   /** An error at any of these would be taken for that of the COMMIT before it. */
   @Test
+  @Tag("slow")
   void messagesThatRunNothingCannotTimeOutAtABusyGateway() throws Exception {
     client.query("SET statement_timeout = 1");
     List<Connection> others = new ArrayList<>();

@@ -22,6 +22,7 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -243,6 +244,7 @@ class AdministrationTest {
   }
 
   @Test
+  @Tag("slow")
   void aQueryOverItsMemorySpillsUntilItsFilesAreTooLarge() throws SQLException {
     try (SqlClient hal = newReader("hal")) {
       administrator.run("ALTER ROLE hal SET geoquilt.memory_limit = '8MB'");
@@ -291,6 +293,7 @@ class AdministrationTest {
   }
 
   @Test
+  @Tag("slow")
   void definitionsCannotSwellTheCatalog() throws SQLException {
     String view = "CREATE VIEW %s AS SELECT '%s' AS a";
     assertThat(administrator.failure(view.formatted("wide", "€".repeat(6 << 20))))

@@ -9,11 +9,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A function with an effect acts when it is computed, and at no other time. */
+@Tag("slow")
 class EffectsTest {
   private static final TestCluster CLUSTER = new TestCluster(1, 1);
   private static final String SET = "set_config('app.tenant', 'new', false)";

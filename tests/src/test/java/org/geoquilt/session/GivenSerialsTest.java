@@ -7,11 +7,13 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value that is never stored uses up no serial column, and no number repeats one that is. */
+@Tag("slow")
 class GivenSerialsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String DRAW = "INSERT INTO t DEFAULT VALUES RETURNING id";
@@ -72,6 +74,7 @@ class GivenSerialsTest {
   }
 
   @Test
+  @Tag("slow")
   void aCommitThatConflictsMovesNoCounter() throws SQLException {
     try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
       ann.run("BEGIN; INSERT INTO t VALUES (2147483647); DELETE FROM u");

@@ -110,6 +110,7 @@ class GroupCommitTest {
   }
 
   @Test
+  @Tag("slow")
   void testEachKeyHasOneWinnerAndLosersLeaveNothing() throws Exception {
     Set<String> acknowledged = ConcurrentHashMap.newKeySet();
     concurrently(

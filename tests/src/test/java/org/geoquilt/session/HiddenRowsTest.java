@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -161,6 +162,7 @@ class HiddenRowsTest {
 
   @ParameterizedTest
   @MethodSource("relations")
+  @Tag("slow")
   void testHiddenRowsChangeNoAnswer(String relation) throws SQLException {
     assertThat(answer("hiding", "SELECT count(*) FROM " + relation)).isEqualTo("[400]");
     Set<String> differences = new LinkedHashSet<>();

@@ -18,6 +18,7 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.state.SessionMemory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +207,7 @@ class HostileSqlTest {
 
   @Test
   @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Tag("slow")
   void namesWhoseHashCodesCollideCostNoMoreThanOthers() throws SQLException {
     String names =
         IntStream.range(1 << 18, 1 << 19)
@@ -294,6 +296,7 @@ class HostileSqlTest {
 
   /** The optimizer makes one expression of them all, which a worker must be able to read. */
   @Test
+  @Tag("slow")
   void theLevelsOfChainedExpressionsAddUp() throws SQLException {
     assertThat(analyst.failure(chainOfSums(60))).isEqualTo("54001");
     assertThat(analyst.run(chainOfSums(19))).containsExactly("19999");

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * VALUES of plain literals take a short cut in the planner, which brackets around a value prevent.
  */
+@Tag("slow")
 class LiteralInsertsTest {
   private static final List<String> TYPES =
       List.of(

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ManySridsTest {
   private static final String JOIN =
       "SELECT a.i, b.i FROM one a JOIN many b ON ST_DWithin(a.geom, b.geom, 0.5)";

@@ -16,6 +16,7 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +121,7 @@ class NamespaceConflictsTest {
   }
 
   @Test
+  @Tag("slow")
   void testRandomDefinitionsSideBySide() throws Exception {
     List<Future<Integer>> committed = new ArrayList<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(4)) {

@@ -6,11 +6,13 @@ import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A {@code regclass} and its like print as names, and compare as numbers, wherever they go. */
+@Tag("slow")
 class OidAliasesTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static SqlClient client;

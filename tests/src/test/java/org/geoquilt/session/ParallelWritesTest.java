@@ -70,6 +70,7 @@ class ParallelWritesTest {
         "SELECT id, note, geom FROM track UNION ALL SELECT 0, 'at the gateway', ST_Point(1, 1)",
         "SELECT id, note, geom FROM track WHERE id < 0"
       })
+  @Tag("slow")
   void aTableHasTheRowsOfItsQuery(String query) throws SQLException {
     client.run("CREATE TABLE t AS " + query);
     assertThat(digest("TABLE t")).isEqualTo(digest(query));
@@ -153,6 +154,7 @@ class ParallelWritesTest {
   }
 
   @Test
+  @Tag("slow")
   void rewritesKeepTheOrderOfLoading() throws SQLException {
     client.run("CREATE TABLE t AS SELECT * FROM track ORDER BY id");
     client.run("ALTER TABLE t ADD speed int DEFAULT 1");
@@ -167,6 +169,7 @@ class ParallelWritesTest {
   }
 
   @Test
+  @Tag("slow")
   void updatesOfScatteredRowsGoOnWhenTheirIdsHaveGrownSparse() throws SQLException {
     client.run("CREATE TABLE t AS SELECT *, 0 AS round FROM track WHERE id <= 12000 ORDER BY id");
     for (int round = 1; round <= 18; round++) {

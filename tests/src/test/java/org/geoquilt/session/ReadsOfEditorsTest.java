@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What QGIS and GDAL read between an edit and its commit. An error would lose the edit. */
+@Tag("slow")
 class ReadsOfEditorsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
 

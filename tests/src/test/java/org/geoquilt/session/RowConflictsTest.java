@@ -14,6 +14,7 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,7 @@ class RowConflictsTest {
     "READ COMMITTED, false", "READ COMMITTED, true",
     "REPEATABLE READ, false", "REPEATABLE READ, true"
   })
+  @Tag("slow")
   void testDifferentRowsBothCommit(String level, boolean merged) throws SQLException {
     ann.run("BEGIN ISOLATION LEVEL " + level + "; UPDATE plots SET n = 1 WHERE id = 1");
     bob.run("UPDATE plots SET n = 2 WHERE id = 2");
@@ -90,6 +92,7 @@ class RowConflictsTest {
           DELETE FROM plots                   | DELETE FROM plots                      | false
           SET geoquilt.small_write_rows = 0; UPDATE plots SET n = 1 | DELETE FROM plots WHERE id = 5 | true
           """)
+  @Tag("slow")
   void testSameRowConflicts(String first, String second, boolean merged) throws SQLException {
 
     ann.run("BEGIN; " + first);
@@ -125,6 +128,7 @@ class RowConflictsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 6})
+  @Tag("slow")
   void testEveryAcknowledgedIncrementCounts(int rows) throws Exception {
     int editors = 6;
     int turns = 15;

@@ -10,6 +10,7 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +171,7 @@ class SavepointsTest {
   }
 
   @Test
+  @Tag("slow")
   void afterVeryManySavepointsWhatAddedNoRowsToTheirTableIsStillUndone() throws SQLException {
     insertOneByOne();
     assertThat(ann.failure("INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
@@ -182,6 +184,7 @@ class SavepointsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO t VALUES (0)", "TRUNCATE t"})
+  @Tag("slow")
   void whatCannotBeUndoneEndsTheSession(String unwanted) throws SQLException {
     insertOneByOne();
     ann.run(unwanted);
@@ -191,6 +194,7 @@ class SavepointsTest {
   }
 
   @Test
+  @Tag("slow")
   void theFirstOfVeryManySavepointsIsKept() throws SQLException {
     insertOneByOne();
     ann.run("SAVEPOINT s;".repeat(1000) + "ROLLBACK TO first; INSERT INTO t VALUES (3); COMMIT");

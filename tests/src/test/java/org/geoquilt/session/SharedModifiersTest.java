@@ -13,11 +13,13 @@ import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A choice among values keeps the type modifiers that all of them have. */
+@Tag("slow")
 class SharedModifiersTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String TWICE = "SELECT n FROM t UNION ALL SELECT n FROM t";

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.FutureTask;
 import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SystemTablesTest {
@@ -45,6 +46,7 @@ class SystemTablesTest {
   }
 
   @Test
+  @Tag("slow")
   void aQueryShowsHowFarItHasComeBeforeAnyTaskEnds() throws Exception {
     try (TestCluster cluster = new TestCluster(3);
         SqlClient ann = new SqlClient(cluster.connect());

@@ -141,6 +141,7 @@ class TransactionsTest {
   }
 
   @Test
+  @Tag("slow")
   void aLateTruncationRemovesEarlierLoadsIfItSeesThemAndOtherwiseFails() throws SQLException {
     ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO plots VALUES (5, NULL)");
     bob.run("INSERT INTO plots VALUES (3, NULL)");

@@ -11,6 +11,7 @@ import org.geoquilt.storage.layer.ChangeLog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +78,7 @@ class UniqueKeysTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 100_000, 1_100_000})
+  @Tag("slow")
   void testCopyIsCheckedAgainstItsTransaction(int rows) throws SQLException {
     ann.run("BEGIN");
     ann.copy("owners (id)", lines(10, rows));
@@ -169,6 +171,7 @@ class UniqueKeysTest {
           geometry    | 'POINT EMPTY'       | 'POINT EMPTY'       | 'SRID=3857;POINT(1 2)'
           geography   | 'POINT(1 1)'        | 'POINT(1 1)'        | 'POINT(1 2)'
           """)
+  @Tag("slow")
   void testKeysAreEqualAsInSql(String type, String value, String equal, String other)
       throws SQLException {
     String insert = "INSERT INTO typed VALUES (%s)";

@@ -10,6 +10,7 @@ import java.util.StringJoiner;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Which of equal values a group shows, on random rows: one of its own, and the same in whatever
  * order the rows arrive. An exchange relies on that when it makes a lost file again.
  */
+@Tag("slow")
 class EqualValuesTest {
   private static final int ROWS = 150;
 

@@ -36,6 +36,7 @@ class FlatValuesTest {
           "SELECT i FROM numbers ORDER BY $x NULLS FIRST, i DESC LIMIT 7");
 
   @Test
+  @Tag("slow")
   void testShortDecimals() throws SQLException {
     try (TestCluster cluster = new TestCluster(1);
         SqlClient analyst = new SqlClient(cluster.connect())) {

@@ -24,6 +24,7 @@ class HolisticQueriesTest {
   private static final List<Integer> GATHER_ROWS = List.of(0, 20, 1 << 18);
 
   @Test
+  @Tag("slow")
   void dividedAndUndividedAgree() throws SQLException {
     try (TestCluster cluster = new TestCluster(4);
         SqlClient reference = new SqlClient(cluster.connect());

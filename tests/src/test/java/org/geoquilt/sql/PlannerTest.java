@@ -31,6 +31,7 @@ import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -157,6 +158,7 @@ class PlannerTest {
 
   /** Any exception but a SqlException fails this. */
   @Test
+  @Tag("slow")
   void answersMangledStatementsWithSqlErrors() {
     List<List<Token>> corpus =
         Transcript.NAMES.stream()

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Where a plan runs a LIMIT more than once, it takes its rows by their logical order, and so the
  * same each time. These rows lie against that order, so those that arrive first are other ones.
  */
+@Tag("slow")
 class RepeatedLimitsTest {
   private static TestCluster cluster;
   private static Connection connection;

@@ -10,12 +10,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * What a statement takes from its session and leaves there: the time, serial numbers, and temporary
  * tables.
  */
+@Tag("slow")
 class SessionValuesTest {
   private static TestCluster cluster;
   private Connection connection;

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * The uses of a WITH query agree, because its rows depend on their logical order and never on
  * arrival. The two tables were loaded alike, and lie in opposite orders.
  */
+@Tag("slow")
 class WithQueriesTest {
   private static TestCluster cluster;
   private static Connection connection;

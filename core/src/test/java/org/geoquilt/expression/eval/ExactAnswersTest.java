@@ -1,6 +1,7 @@
 package org.geoquilt.expression.eval;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,7 @@ class ExactAnswersTest {
 
   private void judge(Supplier<Geometry> source) {
     List<Geometry> shapes = new ArrayList<>();
-    while (shapes.size() < Integer.getInteger("shapes", 32)) {
+    while (shapes.size() < Integer.getInteger("shapes", briefOrFull(12, 32))) {
       shapes.add(source.get());
     }
     judge(shapes);

@@ -1,6 +1,7 @@
 package org.geoquilt.tiling.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.tiling.placement.LayoutFigures.assertSound;
 import static org.geoquilt.tiling.placement.LayoutFigures.busiestReader;
 import static org.geoquilt.tiling.placement.LayoutFigures.fewestDomains;
@@ -83,7 +84,7 @@ class PlacementTest {
     SplittableRandom random = new SplittableRandom(1);
     Layout layout = Layout.UNPLACED;
     Sample stored = Sample.NONE;
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < briefOrFull(8, 100); round++) {
       Map<String, String> hosts = new HashMap<>();
       random
           .ints(1 + random.nextInt(12), 0, 12)

@@ -21,6 +21,7 @@ import org.geoquilt.tiling.Shard;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Clouds;
 import org.geoquilt.tiling.sampling.Sample;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,7 @@ class ShardMovesTest {
 
   @ParameterizedTest
   @CsvSource({"1,w3,w17", "1,w0,w1", "1,w9,w25", "3,w3,w16", "3,w4,w20", "3,w2,w29", "32,w5,w12"})
+  @Tag("slow")
   void testLosingOrDrainingTwoOfThirtyTwo(int domains, String first, String second) {
     Map<String, String> hosts = Clouds.hosts(32, domains);
     Layout before = fresh(hosts);
@@ -130,6 +132,7 @@ class ShardMovesTest {
 
   @ParameterizedTest
   @CsvSource({"1", "3"})
+  @Tag("slow")
   void testManyStepsDoNotWearTheLayoutOut(int domains) {
     SplittableRandom random = new SplittableRandom(domains);
     Map<String, String> hosts = Clouds.hosts(33, domains);

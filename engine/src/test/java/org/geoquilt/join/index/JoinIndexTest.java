@@ -1,6 +1,7 @@
 package org.geoquilt.join.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import com.google.common.reflect.Reflection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -141,7 +142,7 @@ class JoinIndexTest {
   @Test
   void testCarriedBlocksOfMergedShapesEqualBuiltOnes() {
     int carriedBlocks = 0;
-    for (int trial = 0; trial < 150; trial++) {
+    for (int trial = 0; trial < briefOrFull(30, 150); trial++) {
       RandomTable table = new RandomTable(3, random, shapes::shape, trial % 30 == 0 ? 500 : 20);
       long[] keys = table.homeKeys().toArray();
       Supplier<KeyRanges> coverage =
@@ -165,7 +166,7 @@ class JoinIndexTest {
         carriedBlocks += compareCarried(merged, sources, points, merged, kind);
       }
     }
-    assertThat(carriedBlocks).isGreaterThan(100);
+    assertThat(carriedBlocks).isGreaterThan(briefOrFull(20, 100));
   }
 
   /** Returns how many blocks could be carried. */

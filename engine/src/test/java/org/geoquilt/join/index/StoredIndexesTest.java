@@ -19,6 +19,7 @@ import org.geoquilt.storage.disk.CacheFiles;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.SegmentFile;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.locationtech.jts.geom.Geometry;
@@ -105,6 +106,7 @@ class StoredIndexesTest {
   }
 
   @Test
+  @Tag("slow")
   void testDamagedOrTruncatedFileGivesNoWrongBlockAndIsWrittenAgain() throws IOException {
     Path file = files().getFirst();
     byte[] sound = Files.readAllBytes(file);

@@ -18,6 +18,7 @@ import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,7 @@ class AlgebraCacheTest {
         "UPDATE t SET b = b + #, s = ? WHERE a = # OR a = $1",
         "DELETE FROM t USING t u WHERE t.a = # AND u.b = t.b + #"
       })
+  @Tag("slow")
   void testKeptAlgebraGivesTheFreshPlanOrError(String shape) {
     Random random = new Random(shape.hashCode());
     List<String> texts = Stream.generate(() -> filled(shape, random)).limit(300).toList();

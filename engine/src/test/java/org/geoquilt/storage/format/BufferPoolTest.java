@@ -19,6 +19,7 @@ import org.geoquilt.storage.buffer.Page;
 import org.geoquilt.storage.buffer.PooledFile;
 import org.geoquilt.storage.disk.LocalFile;
 import org.geoquilt.storage.disk.WatchedDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,7 @@ class BufferPoolTest {
   @TempDir Path directory;
 
   @Test
+  @Tag("slow")
   void readersThatEvictEachOthersPagesStillGetTheirOwnBytes() throws Exception {
     Path path = writeWordsThatHoldTheirPosition();
     PooledFile file =

@@ -1,6 +1,7 @@
 package org.geoquilt.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -35,7 +36,7 @@ abstract class DamagedReplicas {
   private final List<SegmentDescriptor> descriptors = new ArrayList<>();
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 4));
+    return IntStream.range(0, Integer.getInteger("seeds", briefOrFull(1, 4)));
   }
 
   @AfterEach

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,6 +59,7 @@ class RandomSalvageTest extends DamagedReplicas {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Tag("slow")
   void whateverIsLostWhatComesBackIsRight(int seed) throws IOException {
     Random random = new Random(seed);
     RandomRows rows = place(random, seed % 2 == 0);
@@ -107,6 +109,7 @@ class RandomSalvageTest extends DamagedReplicas {
   /** The first has lost ids and the next two places, so no file shows both for their rows. */
   @ParameterizedTest
   @MethodSource("seeds")
+  @Tag("slow")
   void testRowsAreMatchedByPosition(int seed) throws IOException {
     RandomRows rows = RandomRows.of(new Random(seed), 30_000, 0, true);
     long[] keys = rows.presences().stream().mapToLong(Presence::homeKey).sorted().toArray();

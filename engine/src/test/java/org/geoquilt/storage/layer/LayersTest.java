@@ -1,6 +1,7 @@
 package org.geoquilt.storage.layer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayOutputStream;
@@ -23,12 +24,13 @@ import org.geoquilt.storage.format.RandomRows;
 import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real stores are loaded, merged, copied and damaged at random, and compared with plain lists. */
 class LayersTest {
-  private static final int SEEDS = Integer.getInteger("layers.seeds", 20);
+  private static final int SEEDS = Integer.getInteger("layers.seeds", briefOrFull(2, 20));
   private static final int STEPS = 70;
 
   @TempDir Path directory;
@@ -64,6 +66,7 @@ class LayersTest {
   }
 
   @Test
+  @Tag("slow")
   void testThePresentDoesNotReadHistoryWhoseFilesStayFewAndExpire() throws IOException {
     try (ThreeStores stores = new ThreeStores(1, false)) {
       stores.oldest = stores.horizon;

@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -47,7 +48,7 @@ class SimulationTest {
 
   @Test
   void aSeedReplaysExactly() {
-    for (long seed = FIRST; seed < FIRST + Math.min(SEEDS, 20); seed++) {
+    for (long seed = FIRST; seed < FIRST + Math.min(SEEDS, briefOrFull(3, 20)); seed++) {
       assertThat(Run.of(seed)).isEqualTo(Run.of(seed));
     }
   }

@@ -18,6 +18,7 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +27,7 @@ class JitWarmUpTest {
   @TempDir Path directory;
 
   @Test
+  @Tag("slow")
   void everyTaskCompletesAloneAndCountsAsNoWork() {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (RpcServer server = new RpcServer("worker", loopback, Optional.empty());

@@ -58,6 +58,7 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -194,6 +195,7 @@ class LoadTest {
   }
 
   @Test
+  @Tag("slow")
   void receiptsFromDisksThatHaveFailedDoNotCount() {
     place("w0", "w1", "w2");
     try (Load load = begin()) {
@@ -207,6 +209,7 @@ class LoadTest {
   }
 
   @Test
+  @Tag("slow")
   void anAppendNeedsTwoReplicasOfItsRows() {
     place("w0", "w1", "w2");
     for (String source : List.of("first", "second")) {

@@ -11,9 +11,11 @@ import java.util.List;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasQuery;
 import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The whole system through pgJDBC, against PostGIS's answers. */
+@Tag("slow")
 class AtlasOnClusterTest {
   private static final Atlas ATLAS = new Atlas(0.00025, 1);
   private static final String[] NODES = {

@@ -21,6 +21,7 @@ import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.command.Machine;
 import org.geoquilt.security.LocalCertificates;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +60,7 @@ class LocalClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void dataSurvivesTheKillingOfEveryProcessAndTheLossOfADirectory() throws Exception {
     LocalCluster cluster = new LocalCluster(directory, System.out);
     try {
@@ -99,6 +101,7 @@ class LocalClusterTest {
   }
 
   @Test
+  @Tag("slow")
   void testZonesAreKeptForRestartedAndAddedWorkers() throws Exception {
     LocalCluster cluster = new LocalCluster(directory, System.out);
     try {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The commands work in UTC, whatever their machine calls its time zone. */
+@Tag("slow")
 class MachineZoneTest {
   @Test
   void aZoneThatOnlyJavaKnowsStopsNoCommand() throws Exception {

@@ -17,6 +17,7 @@ import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.RowVisitor;
 import org.geoquilt.data.type.Column;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,7 @@ class CsvBlocksTest {
           lon    | 400
           lon    | -0
           """)
+  @Tag("slow")
   void testOddValueMeansTheSame(String name, String value) throws IOException {
     String text = text(NAMES.indexOf(name), value.translateEscapes());
     InputFile inBlocks = write("blocks.csv", text);

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** With four workers no two files of a part are equal, so they mend each other value by value. */
+@Tag("slow")
 class UnequalReplicasTest {
   private static final String QUERY =
       "SELECT count(*), sum(id), sum(ST_X(geom) + ST_Y(geom)), md5(string_agg(note, '')) FROM places";

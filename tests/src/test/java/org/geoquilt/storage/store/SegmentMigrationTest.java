@@ -27,6 +27,7 @@ import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.store.SegmentMigration.Expectation;
 import org.geoquilt.storage.write.PartSorter;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +53,7 @@ class SegmentMigrationTest {
   }
 
   @Test
+  @Tag("slow")
   void itMayBeKilledAtEveryStep() throws IOException {
     Path done = copyOfOld("done");
     migrate(Volume.of(done), Map.of());

@@ -1,6 +1,7 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ class WindowedOverlayTest {
   @ValueSource(booleans = {false, true})
   void aGiantsStandInGivesTheSameOverlay(boolean onLattice) {
     int clipped = 0;
-    int rounds = Integer.getInteger("seeds", 2);
+    int rounds = Integer.getInteger("seeds", briefOrFull(1, 2));
     for (int seed = 0; seed < rounds; seed++) {
       RandomGenerator random = new SplittableRandom(seed);
       Geometry giant = onLattice ? patchwork(random) : ragged(random);
