@@ -132,7 +132,7 @@ public final class TableWriter extends ConcatenatedSource {
     PartFacts facts = sorter.finish(context::checkpoint);
     Spool spool =
         new Spool(context.node(), plan.id(), ThreadLocalRandom.current().nextLong(), Map.of());
-    spools.keep(spool, sorter);
+    spools.keep(spool, sorter, context::checkpoint);
     sorters.remove(sorter);
     return Optional.of(new WriteReceipt.Rows(spool, facts));
   }

@@ -41,18 +41,27 @@ public final class Spools implements AutoCloseable {
     return writes.computeIfAbsent(write, _ -> new Write()).blocksTaken++;
   }
 
-  /** Takes over a finished sorter. */
-  public synchronized void keep(Spool spool, PartSorter rows) {
-    writes.computeIfAbsent(spool.write(), _ -> new Write()).sorters.put(spool.id(), rows);
-  }
+  /** Takes over a finished sorter. Its runs are merged once now, and not for each replica. */
+public void keep(Spool spool, PartSorter rows, Runnable pause) {
+rows.runs().consolidate(pause);
+synchronized (this) {
+writes.computeIfAbsent(spool.write(), _ -> new Write()).sorters.put(spool.id(), rows);
+}
+}
 
   public synchronized Optional<PartSorter> find(Spool spool) {
     return Optional.ofNullable(writes.get(spool.write())).map(own -> own.sorters.get(spool.id()));
   }
 
-  /** Writes a spool's rows in some ranges as a segment, which counts only if this returns. */
-  public void export(
-      Spool spool, PartIdentity part, KeyRanges ranges, OutputStream out, Runnable pause) {
+  /**
+ * Writes a sorted run that has a spool's rows in some ranges, and perhaps others. It counts only if
+ * this returns.
+ */
+public void export(Spool spool, PartIdentity part, KeyRanges ranges, OutputStream out, Runnable pause) {
+SortedRuns runs = find(spool).orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "its sorted rows are gone")).runs();
+if (spool.firstNumbers().isEmpty() && runs.tryCopy(ranges, out, pause)) {
+return;
+}
     UnaryOperator<SegmentFields> numbering =
         fields -> {
           SegmentFields numbered = fields;
@@ -61,9 +70,7 @@ public final class Spools implements AutoCloseable {
           }
           return numbered;
         };
-    find(spool)
-        .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "its sorted rows are gone"))
-        .runs()
+runs
         .merge(part, ranges, numbering, out, pause);
   }
 
