@@ -11,15 +11,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * Asynchronous logging: standard error behind a queue, so that a log on a disk that hangs, or in a
  * pipe that nobody reads, stops no thread but the one that writes it. What does not fit in the
- * queue is dropped, and counted. That thread lasts only while there is something to write.
+ * queue is dropped, and counted. That thread ends after a second without a line.
  */
 final class AsyncLog extends OutputStream {
   static final int QUEUE_BYTES = 1 << 20;
+
+/** Starting a thread for each line would hold up all who log. */
+private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PrintStream target;
   private final ByteArrayOutputStream queue = new ByteArrayOutputStream();
   private long droppedBytes;
   private boolean hasThread;
+private boolean writing;
 
   AsyncLog(PrintStream target) {
     this.target = target;
@@ -37,7 +41,8 @@ final class AsyncLog extends OutputStream {
     } else {
       queue.write(bytes, offset, length);
     }
-    if (!hasThread) {
+    notifyAll();
+if (!hasThread) {
       try {
         Thread.ofPlatform().daemon().name("log").start(this::drain);
         hasThread = true;
@@ -64,6 +69,9 @@ final class AsyncLog extends OutputStream {
 
   /** Nothing, if the thread is to end. */
   private synchronized byte[] take() {
+writing = false;
+notifyAll();
+awaitLine();
     if (droppedBytes > 0) {
       queue.writeBytes(
           "%n%d bytes of the log were dropped here%n".formatted(droppedBytes).getBytes(UTF_8));
@@ -72,9 +80,20 @@ final class AsyncLog extends OutputStream {
     byte[] bytes = queue.toByteArray();
     queue.reset();
     hasThread = bytes.length > 0;
-    notifyAll();
-    return bytes;
-  }
+writing = hasThread;
+return bytes;
+}
+
+private synchronized void awaitLine() {
+long deadline = System.nanoTime() + LINGER_NANOS;
+try {
+while (isEmpty() && deadline - System.nanoTime() > 0) {
+TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+}
+} catch (InterruptedException _) {
+Thread.currentThread().interrupt();
+}
+}
 
   private boolean isEmpty() {
     return queue.size() == 0 && droppedBytes == 0;
@@ -83,7 +102,7 @@ final class AsyncLog extends OutputStream {
   /** Waits, so long at most, until all is written. */
   synchronized void awaitWritten(Duration limit) throws InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
-    while ((hasThread || !isEmpty()) && deadline - System.nanoTime() > 0) {
+    while ((writing || !isEmpty()) && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }
   }
