@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import java.util.HashMap;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class QuorumWriter {
   private Map<String, Member> members = Map.of();
   private Layout layout;
   private Map<String, KeyRanges> assigned;
-  private List<ReplicaSet> replicaSets;
+  private final Map<KeyRanges, List<ReplicaSet>> replicaSets = new HashMap<>();
   private Proof proof = Proof.EVERY_TILE;
   private long started;
 
@@ -168,7 +169,7 @@ final class QuorumWriter {
           patience
               .thirdReplica()
               .plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
-      if (awaited.isEmpty() && (!awaitsThird || !anyShipping() || waited.compareTo(grace) > 0)) {
+      if (awaited.isEmpty() && (!awaitsThird || !awaitsShipments() || waited.compareTo(grace) > 0)) {
         return;
       }
       boolean moved = absorbReports(awaited);
@@ -235,7 +236,7 @@ final class QuorumWriter {
     if (!current.equals(layout)) {
       layout = current;
       assigned = current.rangesByWorker();
-      replicaSets = current.replicaSets();
+      replicaSets.clear();
     }
     List<Member> all = catalog.members().all();
     if (!all.equals(allMembers)) {
@@ -247,7 +248,11 @@ final class QuorumWriter {
     }
   }
 
-  private ReplicaState stateOf(String worker) {
+  private List<ReplicaSet> setsAt(KeyRanges keys) {
+return replicaSets.computeIfAbsent(keys, layout::replicaSets);
+}
+
+private ReplicaState stateOf(String worker) {
     return replicas.computeIfAbsent(worker, _ -> new ReplicaState());
   }
 
@@ -288,7 +293,7 @@ final class QuorumWriter {
         .flatMap(
             each ->
                 WriteQuorum.shortfall(
-                    layout, each.part().footprint(), needed, worker -> has.apply(worker, each))
+                    layout, setsAt(each.part().footprint()), needed, worker -> has.apply(worker, each))
                     .stream())
         .findFirst();
   }
@@ -298,8 +303,7 @@ final class QuorumWriter {
    */
   private Optional<Tile> unreached(boolean hopeful) {
     return WriteQuorum.shortfall(
-        layout,
-        proof.keys(),
+        layout, setsAt(proof.keys()),
         proof.replicas(),
         worker -> {
           if (proof.replicas() > 1 && isSick(worker)) {
@@ -329,8 +333,9 @@ final class QuorumWriter {
             if (replica.isShipping(each.part().id())) {
               continue;
             }
-            KeyRanges lacking =
-                keys.intersection(each.part().footprint()).minus(synced(worker, each));
+            KeyRanges share = replica.share(each.part(), keys);
+KeyRanges synced = synced(worker, each);
+KeyRanges lacking = synced.equals(share) ? KeyRanges.NONE : share.minus(synced);
             if (!lacking.isEmpty()
                 && replica.lostSpool(each).isEmpty()
                 && replica.beginShipment(each.part().id(), lacking)) {
@@ -370,14 +375,10 @@ final class QuorumWriter {
         .toList();
   }
 
-  private boolean anyShipping() {
-    return members.values().stream()
-        .anyMatch(
-            member ->
-                member.up()
-                    && stateOf(member.name()).isShipping()
-                    && !transport.isLagging(member.name()));
-  }
+  /** Whether more workers are still writing than may be left behind. */
+private boolean awaitsShipments() {
+return members.values().stream().filter(member -> member.up() && stateOf(member.name()).isShipping() && !transport.isLagging(member.name())).count() > (int) (patience.stragglers() * members.size());
+}
 
   /**
    * Waits for a round at most, and says whether any segment got further. A decision takes time in
@@ -403,14 +404,14 @@ final class QuorumWriter {
       }
       due |=
           reports.isEmpty()
-              || (awaited.isEmpty() ? !anyShipping() : heardOfTile && !isAnyQuorumShipping());
+              || (awaited.isEmpty() ? !awaitsShipments() : heardOfTile && !isAnyQuorumShipping());
     }
     return transport.hasProgressed() || shipped;
   }
 
   /** Whether two replicas of some tile have yet to answer. */
   private boolean isAnyQuorumShipping() {
-    for (ReplicaSet set : replicaSets) {
+    for (ReplicaSet set : layout.replicaSets()) {
       int shipping = 0;
       for (String worker : set.replicas()) {
         shipping += stateOf(worker).isShipping() ? 1 : 0;

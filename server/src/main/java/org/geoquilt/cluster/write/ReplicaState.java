@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.catalog.Part;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,7 +23,10 @@ final class ReplicaState {
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private final Map<Long, KeyRanges> synced = new HashMap<>();
+  private record Share(KeyRanges assigned, KeyRanges keys) {}
+
+private final Map<Long, Share> shares = new HashMap<>();
+private final Map<Long, KeyRanges> synced = new HashMap<>();
   private final Set<Long> shipping = new HashSet<>();
   private final Map<Long, KeyRanges> offered = new HashMap<>();
   private final Map<Long, Spool.Loss> lostSpools = new HashMap<>();
@@ -40,7 +44,12 @@ final class ReplicaState {
   private SqlException failure;
   private int failedShipments;
 
-  /** What the member's present disk has synced of a part. */
+  /** Returns those of the worker's keys at which the part may have rows. It is cached. */
+KeyRanges share(Part part, KeyRanges assigned) {
+return shares.compute(part.id(), (_, known) -> known != null && known.assigned().equals(assigned) ? known : new Share(assigned, assigned.intersection(part.footprint()))).keys();
+}
+
+/** What the member's present disk has synced of a part. */
   KeyRanges synced(Member member, long part) {
     return member.incarnation() == incarnation
         ? synced.getOrDefault(part, KeyRanges.NONE)

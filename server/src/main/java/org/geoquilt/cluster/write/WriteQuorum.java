@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.tiling.ReplicaSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,25 +24,27 @@ final class WriteQuorum {
     return Math.clamp(workers, 1, WRITE_QUORUM);
   }
 
-  /** A tile where fewer than {@code needed} of its replicas have its share of the keys. */
-  static Optional<Tile> shortfall(
-      Layout layout, KeyRanges keys, int needed, Function<String, KeyRanges> has) {
-    Map<String, KeyRanges> lacking = new HashMap<>();
-    Function<String, KeyRanges> lacks =
-        worker -> lacking.computeIfAbsent(worker, _ -> keys.minus(has.apply(worker)));
-    // A set of replicas is mostly complete as a whole, and then none of its tiles is looked at.
-    return layout.replicaSets(keys).stream()
-        .filter(
-            set -> !isMet(set.replicas(), needed, worker -> has.apply(worker).contains(set.keys())))
-        .flatMap(set -> layout.touching(set.keys()).stream())
-        .filter(
-            tile ->
-                !isMet(
-                    tile.replicas(),
-                    needed,
-                    worker -> !lacks.apply(worker).intersects(tile.cell())))
-        .findFirst();
-  }
+  /** A tile where fewer than {@code needed} of its replicas have its share of the sets' keys. */
+static Optional<Tile> shortfall(Layout layout, List<ReplicaSet> sets, int needed, Function<String, KeyRanges> has) {
+// A set of replicas is mostly complete as a whole, and then none of its tiles is looked at.
+return sets.stream()
+.filter(set -> !isMet(set.replicas(), needed, worker -> covers(has.apply(worker), set.keys())))
+.flatMap(set -> shortfall(layout, set.keys(), needed, has).stream())
+.findFirst();
+}
+
+private static Optional<Tile> shortfall(Layout layout, KeyRanges keys, int needed, Function<String, KeyRanges> has) {
+Map<String, KeyRanges> lacking = new HashMap<>();
+Function<String, KeyRanges> lacks = worker -> lacking.computeIfAbsent(worker, _ -> keys.minus(has.apply(worker)));
+return layout.touching(keys).stream()
+.filter(tile -> !isMet(tile.replicas(), needed, worker -> !lacks.apply(worker).intersects(tile.cell())))
+.findFirst();
+}
+
+/** A mirror mostly has exactly the keys of its set, which is much quicker to see. */
+private static boolean covers(KeyRanges held, KeyRanges keys) {
+return held.equals(keys) || held.contains(keys);
+}
 
   private static boolean isMet(List<String> replicas, int needed, Predicate<String> isComplete) {
     // A tile that is changing hands lists both sets of replicas, and needs a quorum of each.
