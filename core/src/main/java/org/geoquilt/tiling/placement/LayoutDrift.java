@@ -37,6 +37,9 @@ public enum LayoutDrift {
 
   private static final double MOST_WEIGHT_ERROR = 0.1;
 
+  /** As a multiple of the rows that a region has. */
+  private static final double MOST_ABSORBED = 2;
+
   /**
    * Weights are compared for runs of this many tiles. Two samples of the same rows differ by a
    * tenth in single tiles, and new weights make every node read the whole layout again.
@@ -79,6 +82,22 @@ public enum LayoutDrift {
     }
     double error = Arrays.stream(errors).map(Math::abs).sum();
     return error > MOST_WEIGHT_ERROR * total ? WEIGHTS : NONE;
+  }
+
+  /**
+   * Whether rows that the workers have made may land on the layout as it is, because no region
+   * would grow more than threefold. Moving first would hold up their statement, and take tiles away
+   * from the workers that have the rows.
+   */
+  public static boolean canAbsorb(Layout layout, Sample incoming) {
+    double[] weights = incoming.weigh(layout.cells());
+    Map<List<String>, Double> room = new LinkedHashMap<>();
+    for (int position = 0; position < weights.length; position++) {
+      Tile tile = layout.tiles().get(position);
+      room.merge(
+          tile.replicas(), MOST_ABSORBED * tile.rowWeight() - weights[position], Double::sum);
+    }
+    return room.values().stream().allMatch(left -> left >= 0);
   }
 
   private static double[] loadsOfRegions(Layout layout, double[] weights, MirrorGroups groups) {

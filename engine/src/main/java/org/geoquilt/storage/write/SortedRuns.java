@@ -1,10 +1,9 @@
 package org.geoquilt.storage.write;
 
-import java.lang.foreign.MemorySegment;
-import org.geoquilt.storage.format.Blocks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,6 +14,7 @@ import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.disk.DiskErrors;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
 
@@ -89,48 +89,48 @@ public final class SortedRuns implements AutoCloseable {
   }
 
   /** Merges the finished runs into one. */
-void consolidate(Runnable pause) {
-if (runs.size() > 1) {
-mergeSmallest(runs.size(), pause);
-}
-}
+  void consolidate(Runnable pause) {
+    if (runs.size() > 1) {
+      mergeSmallest(runs.size(), pause);
+    }
+  }
 
-/**
- * Copies the only run as it is, if most of its rows have their homes in these ranges. Otherwise it
- * writes nothing, and returns false.
- */
-boolean tryCopy(KeyRanges ranges, OutputStream out, Runnable pause) {
-if (runs.size() != 1) {
-return false;
-}
-try (Arena arena = Arena.ofConfined()) {
-SpillStream.Reader run = runs.getFirst().bytes.reader(arena, FRAMES_A_RUN);
-if (!isMostlyIn(new SegmentFile(run, name()), ranges)) {
-return false;
-}
-byte[] block = new byte[Blocks.BLOCK_BYTES];
-for (long position = 0; position < run.size(); position += block.length) {
-pause.run();
-int length = (int) Math.min(block.length, run.size() - position);
-run.read(position, MemorySegment.ofArray(block).asSlice(0, length));
-out.write(block, 0, length);
-}
+  /**
+   * Copies the only run as it is, if most of its rows have their homes in these ranges. Otherwise
+   * it writes nothing, and returns false.
+   */
+  boolean tryCopy(KeyRanges ranges, OutputStream out, Runnable pause) {
+    if (runs.size() != 1) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      SpillStream.Reader run = runs.getFirst().bytes.reader(arena, FRAMES_A_RUN);
+      if (!isMostlyIn(new SegmentFile(run, name()), ranges)) {
+        return false;
+      }
+      byte[] block = new byte[Blocks.BLOCK_BYTES];
+      for (long position = 0; position < run.size(); position += block.length) {
+        pause.run();
+        int length = (int) Math.min(block.length, run.size() - position);
+        run.read(position, MemorySegment.ofArray(block).asSlice(0, length));
+        out.write(block, 0, length);
+      }
 
-return true;
-} catch (IOException e) {
-throw DiskErrors.of("copy a load", scratch.path(), e);
-}
-}
+      return true;
+    } catch (IOException e) {
+      throw DiskErrors.of("copy a load", scratch.path(), e);
+    }
+  }
 
-private static boolean isMostlyIn(SegmentFile run, KeyRanges ranges) {
-long rows = 0;
-for (int range = 0; range < ranges.size(); range++) {
-rows += run.firstRowFrom(ranges.endKey(range)) - run.firstRowFrom(ranges.firstKey(range));
-}
-return 2 * rows > run.rows();
-}
+  private static boolean isMostlyIn(SegmentFile run, KeyRanges ranges) {
+    long rows = 0;
+    for (int range = 0; range < ranges.size(); range++) {
+      rows += run.firstRowFrom(ranges.endKey(range)) - run.firstRowFrom(ranges.firstKey(range));
+    }
+    return 2 * rows > run.rows();
+  }
 
-/** What {@link #cache} would take of the heap. */
+  /** What {@link #cache} would take of the heap. */
   long bytes() {
     return runs.stream().mapToLong(run -> run.bytes.size()).sum();
   }

@@ -42,26 +42,30 @@ public final class Spools implements AutoCloseable {
   }
 
   /** Takes over a finished sorter. Its runs are merged once now, and not for each replica. */
-public void keep(Spool spool, PartSorter rows, Runnable pause) {
-rows.runs().consolidate(pause);
-synchronized (this) {
-writes.computeIfAbsent(spool.write(), _ -> new Write()).sorters.put(spool.id(), rows);
-}
-}
+  public void keep(Spool spool, PartSorter rows, Runnable pause) {
+    rows.runs().consolidate(pause);
+    synchronized (this) {
+      writes.computeIfAbsent(spool.write(), _ -> new Write()).sorters.put(spool.id(), rows);
+    }
+  }
 
   public synchronized Optional<PartSorter> find(Spool spool) {
     return Optional.ofNullable(writes.get(spool.write())).map(own -> own.sorters.get(spool.id()));
   }
 
   /**
- * Writes a sorted run that has a spool's rows in some ranges, and perhaps others. It counts only if
- * this returns.
- */
-public void export(Spool spool, PartIdentity part, KeyRanges ranges, OutputStream out, Runnable pause) {
-SortedRuns runs = find(spool).orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "its sorted rows are gone")).runs();
-if (spool.firstNumbers().isEmpty() && runs.tryCopy(ranges, out, pause)) {
-return;
-}
+   * Writes a sorted run that has a spool's rows in some ranges, and perhaps others. It counts only
+   * if this returns.
+   */
+  public void export(
+      Spool spool, PartIdentity part, KeyRanges ranges, OutputStream out, Runnable pause) {
+    SortedRuns runs =
+        find(spool)
+            .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "its sorted rows are gone"))
+            .runs();
+    if (spool.firstNumbers().isEmpty() && runs.tryCopy(ranges, out, pause)) {
+      return;
+    }
     UnaryOperator<SegmentFields> numbering =
         fields -> {
           SegmentFields numbered = fields;
@@ -70,8 +74,7 @@ return;
           }
           return numbered;
         };
-runs
-        .merge(part, ranges, numbering, out, pause);
+    runs.merge(part, ranges, numbering, out, pause);
   }
 
   /** The ids of the writes of which something is here. */

@@ -35,6 +35,7 @@ final class Epoch implements AutoCloseable {
   private Snapshot before;
 
   private Snapshot after;
+  private boolean closed;
 
   /** The loads must have been admitted together at this head. It closes the transport. */
   Epoch(
@@ -80,25 +81,38 @@ final class Epoch implements AutoCloseable {
             .count();
   }
 
+  /** Sorts the rows, and returns when a quorum has synced them. */
+  void replicate(EpochStatistics statistics) {
+    editsByTable.forEach((id, edits) -> sort(writes.edit(id).table(), edits, statistics));
+    committer.replicateEpoch();
+  }
+
   /**
    * Returns the version that shows the loads.
    *
    * @param check is given each head that the epoch is about to follow, and throws to give up
    */
-  long commit(EpochStatistics statistics, Consumer<Snapshot> check) {
-    editsByTable.forEach((id, edits) -> sort(writes.edit(id).table(), edits, statistics));
-    return committer.commitUnchecked(
+  long commit(Consumer<Snapshot> check) {
+    return committer.commitEpoch(
         decide ->
             catalog.commitEpoch(
                 lease,
                 requests,
                 head -> {
                   check.accept(head);
+                  noteCheckedAt(head);
                   CatalogChange change = decide.apply(head);
                   before = head;
                   after = countKeyWrites(change.next());
                   return new CatalogChange(after, change.reliedOn());
                 }));
+  }
+
+  /** The loads conflict with no deletion up to this head, such as those of overlapping epochs. */
+  private void noteCheckedAt(Snapshot head) {
+    for (long table : editsByTable.keySet()) {
+      writes.put(writes.edit(table).havingSeen(head.table(table).orElseThrow()));
+    }
   }
 
   private void sort(Table table, List<SmallLoad.Edit> edits, EpochStatistics statistics) {
@@ -147,6 +161,10 @@ final class Epoch implements AutoCloseable {
 
   @Override
   public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
     transport.close();
     lease.close();
     committer.retractUnlessVisible();

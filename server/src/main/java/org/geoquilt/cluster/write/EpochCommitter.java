@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Group commit, as the committer sees it: it turns waiting loads into an {@link Epoch}. It keeps
  * nothing that safety depends on, so any number of committers may run, and any may die at any
- * moment. It is only fastest if all gateways use the same one. For one thread.
+ * moment. It is only fastest if all gateways use the same one.
+ *
+ * <p>Epochs are pipelined. One thread calls {@link #begin} and {@link #finish}, which make all
+ * decisions. Between the two, any thread may {@linkplain Round#replicate replicate} an epoch, so
+ * that waiting for its workers holds up no other. Epochs may finish in any order.
  */
 final class EpochCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(EpochCommitter.class);
@@ -40,6 +46,8 @@ final class EpochCommitter {
   private final SortSpace room;
   private final EpochValidator validator;
   private final EpochStatistics statistics = new EpochStatistics();
+  private final List<Round> unfinished = new ArrayList<>();
+  private final List<Submission> putOff = new ArrayList<>();
 
   EpochCommitter(
       Catalog catalog,
@@ -53,49 +61,92 @@ final class EpochCommitter {
     validator = new EpochValidator(catalog);
   }
 
-  /** Commits one epoch, and returns the loads that must wait for the next. It never fails. */
-  List<Submission> commit(List<Submission> waiting) {
+  /** Admits those of the loads that can commit together. It never fails. */
+  Round begin(List<Submission> waiting) {
     Round round = new Round(waiting);
-    try {
-      round.run();
-    } catch (RuntimeException | VirtualMachineError failure) {
-      round.fail(failure);
-    }
+    round.attempt(round::begin);
+    unfinished.add(round);
+    return round;
+  }
+
+  /**
+   * Commits a replicated epoch, and returns the loads that were put off and may now try again. It
+   * never fails.
+   */
+  List<Submission> finish(Round round) {
+    round.attempt(round::commit);
+    unfinished.remove(round);
+    Collection<Submission> waiting = round.byTicket.values();
     for (Submission each : waiting) {
       if (++each.rounds == MAX_ROUNDS) {
         each.verdict.complete(new CommitVerdict.Declined());
       }
     }
-    return waiting.stream().filter(each -> !each.verdict.isDone()).toList();
+    waiting.stream().filter(each -> !each.verdict.isDone()).forEach(putOff::add);
+    if (round.isEmpty() && !unfinished.isEmpty()) {
+      // The loads that they collide with are still in flight.
+      return List.of();
+    }
+    List<Submission> due = List.copyOf(putOff);
+    putOff.clear();
+    return due;
   }
 
   /** The work for one epoch. Only the first verdict that a load is given counts. */
-  private final class Round {
+  final class Round {
     private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
     private List<SmallLoad> admitted = List.of();
     private long checkedVersion;
     private int attempts;
     private long token;
+    private Snapshot base;
     private Epoch epoch;
+    private boolean failed;
 
     /** Whether another commit, or a revoked token, has made an admitted load unfit. */
     private boolean overtaken;
 
-    Round(List<Submission> waiting) {
+    private Round(List<Submission> waiting) {
       waiting.forEach(each -> byTicket.put(each.load.ticket().id(), each));
     }
 
-    void run() {
-      List<SmallLoad> loads = byTicket.values().stream().map(each -> each.load).toList();
-      Snapshot head = readHead(loads);
-      admitted = admit(loads, head);
-      if (admitted.isEmpty()) {
-        return;
+    private void attempt(Runnable step) {
+      try {
+        if (!failed) {
+          step.run();
+        }
+      } catch (RuntimeException | VirtualMachineError failure) {
+        fail(failure);
       }
-      epoch = new Epoch(catalog, head, admitted, preparation, transports.get(), room);
-      try (Epoch _ = epoch) {
-        settle(new CommitVerdict.Committed(epoch.commit(statistics, this::requireStillFit)));
+    }
+
+    private void begin() {
+      List<SmallLoad> loads = byTicket.values().stream().map(each -> each.load).toList();
+      base = readHead(loads);
+      admitted =
+          admit(loads, unfinished.stream().flatMap(each -> each.admitted.stream()).toList(), base);
+    }
+
+    private boolean isEmpty() {
+      return admitted.isEmpty();
+    }
+
+    /** Returns when a quorum has synced the rows, or the loads have been told that none has. */
+    void replicate() {
+      if (!isEmpty()) {
+        attempt(
+            () -> {
+              epoch = new Epoch(catalog, base, admitted, preparation, transports.get(), room);
+              epoch.replicate(statistics);
+            });
+      }
+    }
+
+    private void commit() {
+      if (!isEmpty()) {
+        settle(new CommitVerdict.Committed(epoch.commit(this::requireStillFit)));
         epoch.reportTo(validator);
+        epoch.close();
       }
     }
 
@@ -113,8 +164,8 @@ final class EpochCommitter {
       return catalog.latest();
     }
 
-    private List<SmallLoad> admit(List<SmallLoad> loads, Snapshot head) {
-      EpochValidator.Decision decision = validator.decide(loads, head, token);
+    private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head) {
+      EpochValidator.Decision decision = validator.decide(loads, inFlight, head, token);
       decision
           .rejected()
           .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
@@ -127,7 +178,8 @@ final class EpochCommitter {
       long checkedToken = token;
       boolean unchanged = attempts++ == 0 && head.version() == checkedVersion;
       token = catalog.fence().readToken();
-      if ((!unchanged || token != checkedToken) && admit(admitted, head).size() < admitted.size()) {
+      if ((!unchanged || token != checkedToken)
+          && admit(admitted, List.of(), head).size() < admitted.size()) {
         overtaken = true;
         throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the epoch was overtaken");
       }
@@ -138,7 +190,8 @@ final class EpochCommitter {
     }
 
     /** Any one load may be the cause, so each is left to commit, or to fail, by itself. */
-    void fail(Throwable failure) {
+    private void fail(Throwable failure) {
+      failed = true;
       if (epoch != null && epoch.mayBeVisible()) {
         settle(new CommitVerdict.InDoubt());
       }
@@ -149,6 +202,9 @@ final class EpochCommitter {
             byTicket.size(),
             failure.getMessage(),
             failure instanceof SqlException ? null : failure);
+      }
+      if (epoch != null) {
+        epoch.close();
       }
     }
   }

@@ -7,7 +7,7 @@ import java.time.Duration;
  * segment, so a feed's loads are gathered for an {@link #INTERVAL}. But waiting is useless once all
  * the writers are waiting, and their number is taken to be the most loads that were recently at the
  * committer at once. So a lone writer never waits, and nor do a few that each wait for their
- * answers.
+ * answers. An epoch that outlasts the interval does not hold up the next.
  */
 final class EpochPacing {
   /** A steady feed makes about 18 epochs a second. */
@@ -15,6 +15,9 @@ final class EpochPacing {
 
   /** So many loads share an epoch's cost well enough. */
   static final int AMPLE_LOADS = 40;
+
+  /** Further epochs would only lengthen the queues of workers that are already behind. */
+  static final int MAX_IN_FLIGHT = 3;
 
   /** The number of writers is remembered for one or two such periods. */
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
@@ -44,10 +47,13 @@ final class EpochPacing {
     lastStart = now;
   }
 
-  /** Returns how much longer so many loads should wait for others. */
-  long delay(long now, int waiting) {
+  /** Returns how much longer so many loads should wait, while so many epochs are in flight. */
+  long delay(long now, int waiting, int inFlight) {
+    if (inFlight >= MAX_IN_FLIGHT) {
+      return INTERVAL.toNanos();
+    }
     int writers = Math.max(peak, previousPeak);
-    return waiting >= Math.min(writers, AMPLE_LOADS)
+    return inFlight == 0 && waiting >= Math.min(writers, AMPLE_LOADS)
         ? 0
         : Math.max(0, lastStart + INTERVAL.toNanos() - now);
   }

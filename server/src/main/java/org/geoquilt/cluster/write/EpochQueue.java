@@ -6,25 +6,30 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.UnaryOperator;
 import org.geoquilt.runtime.FailStop;
 
 /**
  * The loads that wait for a gateway's {@link EpochCommitter}, and the thread that runs it while
- * there are any. Each sender bounds what it has outstanding, and so bounds the queue.
+ * there are any. Each epoch waits for its workers on a thread of its own. Each sender bounds what
+ * it has outstanding, and so bounds the queue.
  */
 final class EpochQueue {
   private static final int MAX_EPOCH_LOADS = 1024;
   private static final long MAX_EPOCH_BYTES = 4 * UnsortedRows.MAX_BYTES;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
 
-  private final UnaryOperator<List<EpochCommitter.Submission>> committer;
+  private final EpochCommitter committer;
+  private final ExecutorService replicators =
+      Executors.newCachedThreadPool(threads("replicate epochs").factory());
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition due = lock.newCondition();
   private final Deque<EpochCommitter.Submission> waiting = new ArrayDeque<>();
+  private final Deque<EpochCommitter.Round> replicated = new ArrayDeque<>();
   private final EpochPacing pacing = new EpochPacing(System.nanoTime());
 
   /** How many loads have not had their verdicts. */
@@ -32,9 +37,15 @@ final class EpochQueue {
 
   private boolean running;
 
-  /** The function is {@link EpochCommitter#commit}. */
-  EpochQueue(UnaryOperator<List<EpochCommitter.Submission>> committer) {
+  /** How many epochs have begun, and are not finished. */
+  private int inFlight;
+
+  EpochQueue(EpochCommitter committer) {
     this.committer = committer;
+  }
+
+  private static Thread.Builder threads(String name) {
+    return Thread.ofPlatform().daemon().name(name).uncaughtExceptionHandler(FailStop::stop);
   }
 
   /** Waits for the load's verdict. Every step of an epoch has a time limit. */
@@ -43,17 +54,13 @@ final class EpochQueue {
     lock.lock();
     try {
       if (!running) {
-        Thread.ofPlatform()
-            .daemon()
-            .name("commit epochs")
-            .uncaughtExceptionHandler(FailStop::stop)
-            .start(this::run);
+        threads("commit epochs").start(this::run);
         running = true;
       }
       waiting.add(submission);
       long now = System.nanoTime();
       pacing.arrived(now, unanswered.incrementAndGet());
-      if (waiting.size() == 1 || pacing.delay(now, waiting.size()) == 0) {
+      if (waiting.size() == 1 || pacing.delay(now, waiting.size(), inFlight) == 0) {
         due.signal();
       }
     } finally {
@@ -65,44 +72,72 @@ final class EpochQueue {
   }
 
   private void run() {
-    List<EpochCommitter.Submission> epoch = next(List.of());
-    while (!epoch.isEmpty()) {
-      epoch = next(committer.apply(epoch));
+    for (Runnable step = nextStep(); step != null; step = nextStep()) {
+      step.run();
     }
   }
 
-  /**
-   * Returns the loads of the next epoch, those that were put off first, or none to end the thread.
-   */
-  private List<EpochCommitter.Submission> next(List<EpochCommitter.Submission> putOff) {
+  /** Waits until an epoch can be finished or begun. Returns null to end the thread. */
+  private Runnable nextStep() {
     lock.lock();
     try {
-      if (putOff.isEmpty()) {
-        awaitDue();
+      long idleUntil = System.nanoTime() + IDLE_LIMIT.toNanos();
+      while (replicated.isEmpty()) {
+        long now = System.nanoTime();
+        if (waiting.isEmpty() && inFlight == 0 && now - idleUntil >= 0) {
+          running = false;
+          return null;
+        }
+        long delay =
+            waiting.isEmpty() ? IDLE_LIMIT.toNanos() : pacing.delay(now, waiting.size(), inFlight);
+        if (delay == 0) {
+          pacing.started(now);
+          inFlight++;
+          List<EpochCommitter.Submission> loads = takeLoads();
+          return () -> begin(loads);
+        }
+        boolean _ = Uninterruptibles.awaitUninterruptibly(due, Duration.ofNanos(delay));
       }
-      List<EpochCommitter.Submission> epoch = new ArrayList<>(putOff);
-      long bytes = putOff.stream().mapToLong(each -> each.load.bytes()).sum();
-      while (!waiting.isEmpty() && epoch.size() < MAX_EPOCH_LOADS && bytes < MAX_EPOCH_BYTES) {
-        epoch.add(waiting.remove());
-        bytes += epoch.getLast().load.bytes();
-      }
-      pacing.started(System.nanoTime());
-      running = !epoch.isEmpty();
-      return epoch;
+      EpochCommitter.Round round = replicated.remove();
+      return () -> finish(round);
     } finally {
       lock.unlock();
     }
   }
 
-  private void awaitDue() {
-    long idleUntil = System.nanoTime() + IDLE_LIMIT.toNanos();
-    while (true) {
-      long now = System.nanoTime();
-      long delay = waiting.isEmpty() ? idleUntil - now : pacing.delay(now, waiting.size());
-      if (delay <= 0) {
-        return;
-      }
-      boolean _ = Uninterruptibles.awaitUninterruptibly(due, Duration.ofNanos(delay));
+  private List<EpochCommitter.Submission> takeLoads() {
+    List<EpochCommitter.Submission> loads = new ArrayList<>();
+    long bytes = 0;
+    while (!waiting.isEmpty() && loads.size() < MAX_EPOCH_LOADS && bytes < MAX_EPOCH_BYTES) {
+      loads.add(waiting.remove());
+      bytes += loads.getLast().load.bytes();
+    }
+    return loads;
+  }
+
+  private void begin(List<EpochCommitter.Submission> loads) {
+    EpochCommitter.Round round = committer.begin(loads);
+    replicators.execute(
+        () -> {
+          round.replicate();
+          lock.lock();
+          try {
+            replicated.add(round);
+            due.signal();
+          } finally {
+            lock.unlock();
+          }
+        });
+  }
+
+  private void finish(EpochCommitter.Round round) {
+    List<EpochCommitter.Submission> putOff = committer.finish(round);
+    lock.lock();
+    try {
+      inFlight--;
+      putOff.reversed().forEach(waiting::addFirst);
+    } finally {
+      lock.unlock();
     }
   }
 }

@@ -13,6 +13,7 @@ import org.geoquilt.data.vector.Batch;
  * The sketches of a committer's recent epochs. They go to the catalog only once they have seen a
  * noticeable share of their table, since merging and storing them costs more than the rest of an
  * epoch's change. Sketches are estimates, so it does no harm if those that wait here are lost.
+ * Thread-safe.
  */
 final class EpochStatistics {
   /** Sketches wait until they have seen one of so many of their table's rows. */
@@ -35,7 +36,7 @@ final class EpochStatistics {
   private final LinkedHashMap<Long, Waiting> byTable = new LinkedHashMap<>();
 
   /** Adds new rows of the table, and returns the sketches that are now due. */
-  Optional<TableStatistics> add(Table table, Batch rows) {
+  synchronized Optional<TableStatistics> add(Table table, Batch rows) {
     Waiting waiting = byTable.remove(table.id());
     if (waiting == null || !waiting.columns.equals(table.columns())) {
       waiting = new Waiting(table.columns());

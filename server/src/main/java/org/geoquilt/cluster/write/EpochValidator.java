@@ -62,8 +62,12 @@ final class EpochValidator {
     this.catalog = catalog;
   }
 
-  /** Decides which loads may follow the head together. The token was read after the head. */
-  Decision decide(List<SmallLoad> loads, Snapshot head, long token) {
+  /**
+   * Decides which loads may follow the head together. The token was read after the head.
+   *
+   * @param inFlight the loads of other epochs, which will probably commit first
+   */
+  Decision decide(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head, long token) {
     LabelLookup labels =
         catalog
             .loadRecords()
@@ -74,6 +78,9 @@ final class EpochValidator {
                     .toList());
     Decision decision = new Decision(new ArrayList<>(), new LinkedHashMap<>());
     Set<Claim> taken = new HashSet<>();
+    inFlight.stream()
+        .filter(load -> load.edits().stream().allMatch(edit -> tableFor(edit, head).isPresent()))
+        .forEach(load -> taken.addAll(claims(load, head)));
     for (SmallLoad load : loads) {
       Optional<CommitVerdict> objection =
           load.ticket().token() != token
@@ -113,9 +120,15 @@ final class EpochValidator {
     }
   }
 
+  /** Returns the edit's table, unless it has been dropped or defined otherwise. */
+  private static Optional<Table> tableFor(SmallLoad.Edit edit, Snapshot head) {
+    return head.table(edit.table().id())
+        .filter(table -> SmallLoad.Definition.of(table).equals(edit.table()));
+  }
+
   private Optional<CommitVerdict> check(SmallLoad.Edit edit, Snapshot head) {
-    Table table = head.table(edit.table().id()).orElse(null);
-    if (table == null || !SmallLoad.Definition.of(table).equals(edit.table())) {
+    Table table = tableFor(edit, head).orElse(null);
+    if (table == null) {
       return Optional.of(new CommitVerdict.Declined());
     }
     History history = historyAt(table);

@@ -16,6 +16,7 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.placement.LayoutDrift;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.slf4j.Logger;
@@ -146,10 +147,18 @@ final class LoadCommitter {
     return committed;
   }
 
-  /** Commits the rows of an epoch, whose loads were checked against each other and the head. */
-  <T> T commitUnchecked(CommitPoint<T> point) {
+  /** Gets an epoch's rows synced, without announcing them to the controller. */
+  void replicateEpoch() {
     sorters.sealAll();
-    return replicateAndPublish(staged(), point);
+    replicate(staged());
+  }
+
+  /**
+   * Commits an epoch that was replicated. Its commit point finds conflicts, in place of queries.
+   */
+  <T> T commitEpoch(CommitPoint<T> point) {
+
+    return publishReplicated(staged(), point);
   }
 
   private LoadRecord validateAndPublish(
@@ -163,7 +172,8 @@ final class LoadCommitter {
         runQueries(staged, request.label(), queries);
       }
       try {
-        return replicateAndPublish(staged, decide -> catalog.commit(lease, request, decide));
+        replicate(staged);
+        return publishReplicated(staged, decide -> catalog.commit(lease, request, decide));
       } catch (StaleValidationException _) {
         LOG.debug("load {} is validated again", lease.id());
       }
@@ -229,9 +239,8 @@ final class LoadCommitter {
     throw overtaken();
   }
 
-  private <T> T replicateAndPublish(List<StagedPart> staged, CommitPoint<T> point) {
+  private <T> T publishReplicated(List<StagedPart> staged, CommitPoint<T> point) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
-      replicate(staged);
       writer.confirm(staged, writes::keptLogs);
       if (!hasPriority) {
         preparation.yieldToCutover();
@@ -240,6 +249,7 @@ final class LoadCommitter {
         return publish(staged, point);
       } catch (QuorumLostException _) {
         LOG.debug("load {} was overtaken by a move or a restart", lease.id());
+        replicate(staged);
       }
     }
     throw overtaken();
@@ -280,7 +290,9 @@ final class LoadCommitter {
   /** Has a quorum sync some parts now, while their spools last. */
   void replicateSpooled(List<StagedPart> staged, Sample rows, Runnable checkpoint) {
     if (!staged.isEmpty()) {
-      prepare(rows.weight(), () -> rows);
+      if (!LayoutDrift.canAbsorb(catalog.layout(), rows)) {
+        prepare(rows.weight(), () -> rows);
+      }
       writer.replicate(staged, catalog::latest, writes::keptLogs, checkpoint);
     }
   }

@@ -39,7 +39,7 @@ public final class LoadFactory {
     EpochCommitter own =
         new EpochCommitter(catalog, preparation, () -> new EpochTransport(client, openBytes), room);
     locator = new CommitterLocator(catalog.members(), "small loads");
-    committers = new RpcCommitters(locator, client, new EpochQueue(own::commit));
+    committers = new RpcCommitters(locator, client, new EpochQueue(own));
     lockServers = new RpcLockServers(client, catalog.members());
   }
 

@@ -1,11 +1,11 @@
 package org.geoquilt.cluster.write;
 
-import java.util.HashMap;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,7 +169,8 @@ final class QuorumWriter {
           patience
               .thirdReplica()
               .plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
-      if (awaited.isEmpty() && (!awaitsThird || !awaitsShipments() || waited.compareTo(grace) > 0)) {
+      if (awaited.isEmpty()
+          && (!awaitsThird || !awaitsShipments() || waited.compareTo(grace) > 0)) {
         return;
       }
       boolean moved = absorbReports(awaited);
@@ -249,10 +250,10 @@ final class QuorumWriter {
   }
 
   private List<ReplicaSet> setsAt(KeyRanges keys) {
-return replicaSets.computeIfAbsent(keys, layout::replicaSets);
-}
+    return replicaSets.computeIfAbsent(keys, layout::replicaSets);
+  }
 
-private ReplicaState stateOf(String worker) {
+  private ReplicaState stateOf(String worker) {
     return replicas.computeIfAbsent(worker, _ -> new ReplicaState());
   }
 
@@ -293,7 +294,10 @@ private ReplicaState stateOf(String worker) {
         .flatMap(
             each ->
                 WriteQuorum.shortfall(
-                    layout, setsAt(each.part().footprint()), needed, worker -> has.apply(worker, each))
+                    layout,
+                    setsAt(each.part().footprint()),
+                    needed,
+                    worker -> has.apply(worker, each))
                     .stream())
         .findFirst();
   }
@@ -303,7 +307,8 @@ private ReplicaState stateOf(String worker) {
    */
   private Optional<Tile> unreached(boolean hopeful) {
     return WriteQuorum.shortfall(
-        layout, setsAt(proof.keys()),
+        layout,
+        setsAt(proof.keys()),
         proof.replicas(),
         worker -> {
           if (proof.replicas() > 1 && isSick(worker)) {
@@ -334,8 +339,8 @@ private ReplicaState stateOf(String worker) {
               continue;
             }
             KeyRanges share = replica.share(each.part(), keys);
-KeyRanges synced = synced(worker, each);
-KeyRanges lacking = synced.equals(share) ? KeyRanges.NONE : share.minus(synced);
+            KeyRanges synced = synced(worker, each);
+            KeyRanges lacking = synced.equals(share) ? KeyRanges.NONE : share.minus(synced);
             if (!lacking.isEmpty()
                 && replica.lostSpool(each).isEmpty()
                 && replica.beginShipment(each.part().id(), lacking)) {
@@ -376,9 +381,16 @@ KeyRanges lacking = synced.equals(share) ? KeyRanges.NONE : share.minus(synced);
   }
 
   /** Whether more workers are still writing than may be left behind. */
-private boolean awaitsShipments() {
-return members.values().stream().filter(member -> member.up() && stateOf(member.name()).isShipping() && !transport.isLagging(member.name())).count() > (int) (patience.stragglers() * members.size());
-}
+  private boolean awaitsShipments() {
+    return members.values().stream()
+            .filter(
+                member ->
+                    member.up()
+                        && stateOf(member.name()).isShipping()
+                        && !transport.isLagging(member.name()))
+            .count()
+        > (int) (patience.stragglers() * members.size());
+  }
 
   /**
    * Waits for a round at most, and says whether any segment got further. A decision takes time in

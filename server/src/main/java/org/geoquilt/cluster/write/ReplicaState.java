@@ -1,12 +1,12 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.catalog.Part;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -25,8 +25,8 @@ final class ReplicaState {
 
   private record Share(KeyRanges assigned, KeyRanges keys) {}
 
-private final Map<Long, Share> shares = new HashMap<>();
-private final Map<Long, KeyRanges> synced = new HashMap<>();
+  private final Map<Long, Share> shares = new HashMap<>();
+  private final Map<Long, KeyRanges> synced = new HashMap<>();
   private final Set<Long> shipping = new HashSet<>();
   private final Map<Long, KeyRanges> offered = new HashMap<>();
   private final Map<Long, Spool.Loss> lostSpools = new HashMap<>();
@@ -45,11 +45,18 @@ private final Map<Long, KeyRanges> synced = new HashMap<>();
   private int failedShipments;
 
   /** Returns those of the worker's keys at which the part may have rows. It is cached. */
-KeyRanges share(Part part, KeyRanges assigned) {
-return shares.compute(part.id(), (_, known) -> known != null && known.assigned().equals(assigned) ? known : new Share(assigned, assigned.intersection(part.footprint()))).keys();
-}
+  KeyRanges share(Part part, KeyRanges assigned) {
+    return shares
+        .compute(
+            part.id(),
+            (_, known) ->
+                known != null && known.assigned().equals(assigned)
+                    ? known
+                    : new Share(assigned, assigned.intersection(part.footprint())))
+        .keys();
+  }
 
-/** What the member's present disk has synced of a part. */
+  /** What the member's present disk has synced of a part. */
   KeyRanges synced(Member member, long part) {
     return member.incarnation() == incarnation
         ? synced.getOrDefault(part, KeyRanges.NONE)

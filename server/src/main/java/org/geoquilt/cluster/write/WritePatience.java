@@ -12,23 +12,29 @@ import java.time.Duration;
  * @param stragglers the share of all workers, rounded down, whose third replicas are not awaited
  */
 record WritePatience(
-    Duration unreachable, Duration stall, Duration witnesses, Duration thirdReplica, double stragglers) {
+    Duration unreachable,
+    Duration stall,
+    Duration witnesses,
+    Duration thirdReplica,
+    double stragglers) {
   /** A load outwaits a worker's restart or a small repair. */
   static final WritePatience LOAD =
       new WritePatience(
           Duration.ofSeconds(8),
           Duration.ofSeconds(18),
           Duration.ofMillis(300),
-          Duration.ofMillis(500), 0);
+          Duration.ofMillis(500),
+          0);
 
   /**
- * All small loads wait behind an epoch, so it soon leaves its loads to commit by themselves. Among
- * many workers some are always slow, and their rows arrive although nobody waits for them.
- */
+   * All small loads wait behind an epoch, so it soon leaves its loads to commit by themselves.
+   * Among many workers some are always slow, and their rows arrive although nobody waits for them.
+   */
   static final WritePatience EPOCH =
       new WritePatience(
           Duration.ofSeconds(1),
           Duration.ofMillis(2500),
           Duration.ofMillis(50),
-          Duration.ofMillis(30), 0.1);
+          Duration.ofMillis(30),
+          0.1);
 }

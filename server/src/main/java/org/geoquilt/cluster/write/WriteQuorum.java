@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.tiling.ReplicaSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.placement.Placement;
 
@@ -25,26 +25,35 @@ final class WriteQuorum {
   }
 
   /** A tile where fewer than {@code needed} of its replicas have its share of the sets' keys. */
-static Optional<Tile> shortfall(Layout layout, List<ReplicaSet> sets, int needed, Function<String, KeyRanges> has) {
-// A set of replicas is mostly complete as a whole, and then none of its tiles is looked at.
-return sets.stream()
-.filter(set -> !isMet(set.replicas(), needed, worker -> covers(has.apply(worker), set.keys())))
-.flatMap(set -> shortfall(layout, set.keys(), needed, has).stream())
-.findFirst();
-}
+  static Optional<Tile> shortfall(
+      Layout layout, List<ReplicaSet> sets, int needed, Function<String, KeyRanges> has) {
+    // A set of replicas is mostly complete as a whole, and then none of its tiles is looked at.
+    return sets.stream()
+        .filter(
+            set -> !isMet(set.replicas(), needed, worker -> covers(has.apply(worker), set.keys())))
+        .flatMap(set -> shortfall(layout, set.keys(), needed, has).stream())
+        .findFirst();
+  }
 
-private static Optional<Tile> shortfall(Layout layout, KeyRanges keys, int needed, Function<String, KeyRanges> has) {
-Map<String, KeyRanges> lacking = new HashMap<>();
-Function<String, KeyRanges> lacks = worker -> lacking.computeIfAbsent(worker, _ -> keys.minus(has.apply(worker)));
-return layout.touching(keys).stream()
-.filter(tile -> !isMet(tile.replicas(), needed, worker -> !lacks.apply(worker).intersects(tile.cell())))
-.findFirst();
-}
+  private static Optional<Tile> shortfall(
+      Layout layout, KeyRanges keys, int needed, Function<String, KeyRanges> has) {
+    Map<String, KeyRanges> lacking = new HashMap<>();
+    Function<String, KeyRanges> lacks =
+        worker -> lacking.computeIfAbsent(worker, _ -> keys.minus(has.apply(worker)));
+    return layout.touching(keys).stream()
+        .filter(
+            tile ->
+                !isMet(
+                    tile.replicas(),
+                    needed,
+                    worker -> !lacks.apply(worker).intersects(tile.cell())))
+        .findFirst();
+  }
 
-/** A mirror mostly has exactly the keys of its set, which is much quicker to see. */
-private static boolean covers(KeyRanges held, KeyRanges keys) {
-return held.equals(keys) || held.contains(keys);
-}
+  /** A mirror mostly has exactly the keys of its set, which is much quicker to see. */
+  private static boolean covers(KeyRanges held, KeyRanges keys) {
+    return held.equals(keys) || held.contains(keys);
+  }
 
   private static boolean isMet(List<String> replicas, int needed, Predicate<String> isComplete) {
     // A tile that is changing hands lists both sets of replicas, and needs a quorum of each.

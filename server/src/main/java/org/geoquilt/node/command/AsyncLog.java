@@ -16,14 +16,14 @@ import java.util.concurrent.TimeUnit;
 final class AsyncLog extends OutputStream {
   static final int QUEUE_BYTES = 1 << 20;
 
-/** Starting a thread for each line would hold up all who log. */
-private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Starting a thread for each line would hold up all who log. */
+  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PrintStream target;
   private final ByteArrayOutputStream queue = new ByteArrayOutputStream();
   private long droppedBytes;
   private boolean hasThread;
-private boolean writing;
+  private boolean writing;
 
   AsyncLog(PrintStream target) {
     this.target = target;
@@ -42,7 +42,7 @@ private boolean writing;
       queue.write(bytes, offset, length);
     }
     notifyAll();
-if (!hasThread) {
+    if (!hasThread) {
       try {
         Thread.ofPlatform().daemon().name("log").start(this::drain);
         hasThread = true;
@@ -69,9 +69,9 @@ if (!hasThread) {
 
   /** Nothing, if the thread is to end. */
   private synchronized byte[] take() {
-writing = false;
-notifyAll();
-awaitLine();
+    writing = false;
+    notifyAll();
+    awaitLine();
     if (droppedBytes > 0) {
       queue.writeBytes(
           "%n%d bytes of the log were dropped here%n".formatted(droppedBytes).getBytes(UTF_8));
@@ -80,20 +80,20 @@ awaitLine();
     byte[] bytes = queue.toByteArray();
     queue.reset();
     hasThread = bytes.length > 0;
-writing = hasThread;
-return bytes;
-}
+    writing = hasThread;
+    return bytes;
+  }
 
-private synchronized void awaitLine() {
-long deadline = System.nanoTime() + LINGER_NANOS;
-try {
-while (isEmpty() && deadline - System.nanoTime() > 0) {
-TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-}
-} catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-}
-}
+  private synchronized void awaitLine() {
+    long deadline = System.nanoTime() + LINGER_NANOS;
+    try {
+      while (isEmpty() && deadline - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
 
   private boolean isEmpty() {
     return queue.size() == 0 && droppedBytes == 0;

@@ -15,6 +15,7 @@ final class Link implements MetadataStore {
   private final World world;
   private final MemoryEnsemble.Client client;
   private long cutUntil;
+  private boolean shared;
 
   Link(World world, MemoryEnsemble.Client client) {
     this.world = world;
@@ -34,6 +35,12 @@ final class Link implements MetadataStore {
         : MemoryEnsemble.Fault.LOSE_REQUEST;
   }
 
+  /** Lets several actors use it at once. They read members under a lock, and so without a pause. */
+  Link shared() {
+    shared = true;
+    return this;
+  }
+
   void cut(long duration) {
     cutUntil = world.time().now() + duration;
   }
@@ -43,8 +50,11 @@ final class Link implements MetadataStore {
     client.expire();
   }
 
-  private void travel() {
-    long latency = world.latency();
+  private void travel(String path) {
+    travel(shared && (path.contains("/members") || path.contains("/alive")) ? 0 : world.latency());
+  }
+
+  private void travel(long latency) {
     if (latency > 0) {
       world.time().sleep(latency);
     }
@@ -58,14 +68,14 @@ final class Link implements MetadataStore {
   public Optional<Entry> read(String path) {
     // Whether an immutable chunk is read again depends on the garbage collector, not on the seed.
     if (!path.contains("/chunks/")) {
-      travel();
+      travel(path);
     }
     return path.endsWith("right-of-way") ? Optional.empty() : client.read(path);
   }
 
   @Override
   public List<String> list(String path) {
-    travel();
+    travel(path);
     // Pins have random names, so they are listed in the order of their owners.
     return client.list(path).stream()
         .sorted(
@@ -75,7 +85,7 @@ final class Link implements MetadataStore {
 
   @Override
   public Outcome apply(List<StoreOperation> steps) {
-    travel();
+    travel(world.latency());
     Outcome outcome = client.apply(steps);
     world.referee().observe();
     return outcome;

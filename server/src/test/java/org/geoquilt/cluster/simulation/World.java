@@ -98,6 +98,10 @@ public final class World implements Replicas {
     return new Catalog(connect());
   }
 
+  public Catalog newSharedCatalog() {
+    return new Catalog(connect().shared());
+  }
+
   /** Whether a message comes to grief. */
   public boolean loses() {
     return random.nextDouble() < lossRate;

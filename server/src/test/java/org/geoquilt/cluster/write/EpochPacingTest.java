@@ -32,7 +32,7 @@ class EpochPacingTest {
       }
       answered = now >= end ? committing : 0;
       committing -= answered;
-      if (committing == 0 && waiting > 0 && pacing.delay(now, waiting) == 0) {
+      if (committing == 0 && waiting > 0 && pacing.delay(now, waiting, 0) == 0) {
         pacing.started(now);
         committing = waiting;
         loads += waiting;
@@ -49,6 +49,17 @@ class EpochPacingTest {
   void testWritersWhoAwaitTheirAnswersAreNeverDelayed(int writers) {
     assertThat(run(writers, 0).loads())
         .isGreaterThanOrEqualTo(writers * (1000 / (COMMIT_MILLIS + 1)));
+  }
+
+  @Test
+  void testSlowEpochIsOverlappedAfterTheInterval() {
+    EpochPacing pacing = new EpochPacing(0);
+    long interval = EpochPacing.INTERVAL.toNanos();
+    pacing.started(0);
+
+    assertThat(pacing.delay(1, EpochPacing.AMPLE_LOADS, 1)).isEqualTo(interval - 1);
+    assertThat(pacing.delay(interval, 1, 1)).isZero();
+    assertThat(pacing.delay(9 * interval, 1, EpochPacing.MAX_IN_FLIGHT)).isPositive();
   }
 
   @Test

@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.write;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -57,10 +59,14 @@ public final class SimulatedCommitters {
     gateways.forEach(gateway -> gateway.catalog.maintain());
   }
 
+  private record Replicated(EpochCommitter.Round round, List<EpochCommitter.Submission> loads) {}
+
   private final class Gateway implements LoadPreparation {
-    private final Catalog catalog = world.newCatalog();
+    private final Catalog catalog = world.newSharedCatalog();
     private final List<EpochCommitter.Submission> waiting = new ArrayList<>();
     private EpochCommitter committer = start();
+    private final Deque<Replicated> replicated = new ArrayDeque<>();
+    private int inFlight;
     private boolean running;
 
     private EpochCommitter start() {
@@ -80,23 +86,46 @@ public final class SimulatedCommitters {
     }
 
     private void commitAll() {
-      while (!waiting.isEmpty()) {
-        time.sleep(world.random().nextLong(200));
-        List<EpochCommitter.Submission> epoch = List.copyOf(waiting);
-        waiting.clear();
-        if (world.loses()) {
-          committer = start();
-          continue;
-        }
-        waiting.addAll(0, committer.commit(epoch));
-        if (epoch.stream()
-                .filter(each -> each.verdict.getNow(null) instanceof CommitVerdict.Committed)
-                .count()
-            > 1) {
-          count.accept("epochs of several loads");
+      while (!waiting.isEmpty() || inFlight > 0) {
+        if (!replicated.isEmpty()) {
+          finish(replicated.remove());
+        } else if (!waiting.isEmpty() && inFlight < EpochPacing.MAX_IN_FLIGHT) {
+          time.sleep(world.random().nextLong(200));
+          begin();
+        } else {
+          time.sleep(POLL);
         }
       }
       running = false;
+    }
+
+    private void begin() {
+      List<EpochCommitter.Submission> loads = List.copyOf(waiting);
+      waiting.clear();
+      if (inFlight == 0 && world.loses()) {
+        committer = start();
+        return;
+      }
+      EpochCommitter.Round round = committer.begin(loads);
+      if (++inFlight > 1) {
+        count.accept("overlapping epochs");
+      }
+      time.spawn(
+          () -> {
+            round.replicate();
+            replicated.add(new Replicated(round, loads));
+          });
+    }
+
+    private void finish(Replicated epoch) {
+      waiting.addAll(0, committer.finish(epoch.round()));
+      inFlight--;
+      if (epoch.loads().stream()
+              .filter(each -> each.verdict.getNow(null) instanceof CommitVerdict.Committed)
+              .count()
+          > 1) {
+        count.accept("epochs of several loads");
+      }
     }
 
     @Override
