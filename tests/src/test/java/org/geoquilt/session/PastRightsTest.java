@@ -276,6 +276,24 @@ class PastRightsTest {
   }
 
   @Test
+  void testForgedSnapshotNameIsRefused() throws SQLException {
+    try (SqlClient exporter = new SqlClient(history.cluster().connect());
+        SqlClient forger = new SqlClient(history.cluster().connect())) {
+      exporter.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      String name = exporter.run("SELECT pg_export_snapshot()").getFirst();
+      String join = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'";
+      String unsigned = name.replaceFirst("(-\\d+)-.*", "$1");
+      String postdated = name.replaceFirst("-\\d+", "-9000000000000000");
+      for (String forged : List.of(unsigned, postdated)) {
+        assertThat(forger.failure(join.formatted(forged))).as(forged).isEqualTo("22023");
+        forger.run("ROLLBACK");
+      }
+      forger.run(join.formatted(name));
+      assertThat(forger.run("SELECT now()")).isEqualTo(exporter.run("SELECT now()"));
+    }
+  }
+
+  @Test
   void testViewCallsTodaysFunction() throws SQLException {
     String create =
         "CREATE OR REPLACE FUNCTION blur(x numeric) RETURNS numeric LANGUAGE sql AS '%s'";

@@ -199,7 +199,8 @@ public final class Transaction implements AutoCloseable {
    * A name by which other transactions, at any gateway, can share its snapshot while it is open.
    */
   public String exportSnapshot() {
-    return new SnapshotName(snapshots.export(), started).text();
+    return new SnapshotName(snapshots.export(), started)
+        .text(services.catalog().users().known().secret());
   }
 
   /** Takes over an exported snapshot, and with it the time that {@code now()} gives. */
@@ -211,7 +212,7 @@ public final class Transaction implements AutoCloseable {
       throw SqlException.unsupported("importing a snapshot at any level but REPEATABLE READ");
     }
     access.confirm();
-    SnapshotName exported = SnapshotName.parse(name);
+    SnapshotName exported = SnapshotName.parse(name, services.catalog().users().known().secret());
     snapshots.adopt(
         services.catalog().pin(exported.version()).orElseThrow(() -> SnapshotName.invalid(name)));
     started = exported.started();
