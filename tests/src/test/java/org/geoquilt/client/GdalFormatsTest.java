@@ -102,6 +102,25 @@ class GdalFormatsTest extends FileCases {
   }
 
   @Test
+  void testShapefileThatContradictsItselfIsRefused() throws Exception {
+    Path file = convert(file("a.json", FEATURES), "a.shp");
+    // The first record and the index's first entry begin at byte 100, which is word 50.
+    assertDamageRefused(file, "a.shx", 108, 50, "shape 2 has the record number 1");
+    assertDamageRefused(file, "a.shx", 104, 2, "shape 1 has 20 bytes, but 4 by its .shx");
+    assertDamageRefused(file, "a.shp", 108, 0, "shape 1 is neither null nor of the file's type");
+  }
+
+  private void assertDamageRefused(Path file, String part, int offset, int value, String message)
+      throws Exception {
+    byte[] whole = Files.readAllBytes(file.resolveSibling(part));
+    byte[] damaged = whole.clone();
+    ByteBuffer.wrap(damaged).putInt(offset, value);
+    Files.write(file.resolveSibling(part), damaged);
+    assertRefused(null, withRejects(file), message);
+    Files.write(file.resolveSibling(part), whole);
+  }
+
+  @Test
   void testZeroFilledAttributesAreRefused() throws Exception {
     Path file = convert(file("a.json", FEATURES), "a.shp");
     byte[] table = Files.readAllBytes(file.resolveSibling("a.dbf"));
