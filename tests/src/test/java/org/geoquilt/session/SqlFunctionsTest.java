@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,6 +45,14 @@ class SqlFunctionsTest {
     String join = "EXPLAIN SELECT count(*) FROM nests a JOIN nests b ON ";
     assertThat(sql.run(join + "near(a.geom, b.geom)"))
         .isEqualTo(sql.run(join + "ST_DWithin(a.geom, b.geom, 2)"));
+  }
+
+  @Test
+  @KnownBug(name = "grouping-by-a-function", failsWith = "GROUP BY")
+  void testGroupByFunctionWhoseBodyIsAQuery() throws SQLException {
+    assertThat(
+            sql.run("SELECT above(id / 5), count(*) FROM nests GROUP BY above(id / 5) ORDER BY 1"))
+        .containsExactly("8|5", "9|4");
   }
 
   @Test
