@@ -23,15 +23,8 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.Project;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.Sort;
 import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
@@ -41,13 +34,11 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.parser.PolicyText;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
-import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.planner.TimeLiterals;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.SequenceClauses;
@@ -100,7 +91,7 @@ public final class DdlStatements {
               ? createAs(view.rows(), "CREATE MATERIALIZED VIEW", true)
               : createView(view);
       case Statement.Refresh refresh -> refresh(refresh.view());
-      case Statement.AlterTable alter -> alter(alter);
+      case Statement.AlterTable alter -> new TableAlteration(context, writes, names).run(alter);
       case Statement.CreateSequence create -> sequences.create(create, temporary);
       case Statement.CreateFunction create -> new FunctionStatements(context).create(create);
       case Statement.AlterSequence alter -> sequences.alter(alter);
@@ -218,7 +209,7 @@ public final class DdlStatements {
     if (names.isFree(schema, name.name(), ifNotExists)) {
       Table table = definition.get().withIdentity(context.newIdentity(schema, name.name()));
       Table numbered = columnSequences().define(table, identities.get());
-      requireValid(create(load, names.withIndexesNamed(load, numbered, false)));
+      RowRules.requireValid(create(load, names.withIndexesNamed(load, numbered, false)), context);
     }
     return new StatementResult.Done("CREATE TABLE");
   }
@@ -231,7 +222,7 @@ public final class DdlStatements {
         new Table(0, name.name(), columns, List.of()).withIdentity(identity).withRules(rules));
   }
 
-  private static Table create(Load load, Table definition) {
+  static Table create(Load load, Table definition) {
     List<Column> columns = definition.columns();
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
@@ -240,10 +231,6 @@ public final class DdlStatements {
         definition.identity(),
         definition.kind() == RelationKind.VIEW ? columns : PlannedQuery.lasting(columns),
         definition.rules());
-  }
-
-  private void requireValid(Table table) {
-    RowRules.requireValid(table, context);
   }
 
   private Table definitionOf(Statement.CreateTable create) {
@@ -391,108 +378,5 @@ public final class DdlStatements {
       load.redefine(table.withRules(rules));
     }
     return new StatementResult.Done("COMMENT");
-  }
-
-  private StatementResult alter(Statement.AlterTable alter) {
-    Load load = context.transaction().load("ALTER TABLE");
-    if (names.find(alter.table(), alter.ifExists()).isPresent()) {
-      Table table = context.writable(alter.table());
-      TableBuilder builder = new TableBuilder(table);
-      alter.changes().forEach(change -> change.accept(builder));
-      dependents.requireUnaffected(table, builder.table());
-      if (builder.retypes()) {
-        context.noteRowsOf(table);
-      }
-      dependents.keepRestorable(
-          List.of(table),
-          () -> {
-            redefine(load, table, builder);
-            dependents.rebindWholeRows(load, table.oid());
-            new OwnerStatements(new RightsEditor(context, load, names))
-                .giveSequencesTo(table.oid(), table.owner());
-          });
-    }
-    return answer(alter);
-  }
-
-  private static StatementResult answer(Statement.AlterTable alter) {
-    if (alter.answer() == null) {
-      return new StatementResult.Done(alter.tag());
-    }
-    Batch row = new Batch(1, List.of(Vector.of(Type.TEXT, alter.answer().text())));
-    return new StatementResult.Rows(
-        alter.answer().columns(), BatchSource.of(List.of(row)), false, _ -> alter.tag());
-  }
-
-  /**
-   * Segments never change, so dropped columns or new types mean a copy that takes the table's
-   * place.
-   */
-  private void redefine(Load load, Table table, TableBuilder builder) {
-    Table stated =
-        TimeLiterals.ofRules(
-            PolicyText.following(table, builder.table()), builder.stated(), context);
-    Table altered =
-        names.withIndexesNamed(load, columnSequences().alter(stated, builder.identities()), false);
-    for (Column column : ColumnSequences.awaitingSequences(stated)) {
-      if (builder.adds(column.name())) {
-        builder.fill(
-            column.name(),
-            SequenceLiterals.sql(altered.defaultOf(column.name()).orElseThrow(), context));
-      }
-    }
-    Table holder = table;
-    Optional<Table> inPlace =
-        builder.rewrites() || numbersAnew(table, altered)
-            ? Optional.empty()
-            : ColumnAddition.inPlace(table, altered, builder, context);
-    if (inPlace.isEmpty()) {
-      Namespace namespace = context.snapshot().namespace();
-      String copyName = namespace.freeName(table.schema(), table.name() + " (altered)");
-      holder =
-          create(
-              load,
-              altered
-                  .withRules(List.of())
-                  .withIdentity(context.newIdentity(namespace.schemaOf(table), copyName)));
-      Statement.Insert copying =
-          builder.copy(context.names().fullName(table), context.names().fullName(holder));
-      if (copying.query().tokens().stream()
-          .skip(1)
-          .anyMatch(token -> token.is("select") || token.is("table"))) {
-        throw SqlException.unsupported("a subquery in ALTER TABLE");
-      }
-      PlannedQuery copy = context.unrestricted(() -> context.plan(copying));
-      if (!keepsEachRow(copy.plan())) {
-        throw SqlException.unsupported(
-            "a subquery, an aggregate or a set-returning function in ALTER TABLE");
-      }
-      writes.copyAll(load, holder.definedAs(altered), copy);
-      load.dropCopied(table.id(), holder.id());
-    }
-    requireValid(altered);
-    load.redefine(holder.definedAs(inPlace.orElse(altered)));
-    context.transaction().noteAlterationOf(table.id());
-  }
-
-  /**
-   * Whether a column is numbered by another sequence than before. That must learn of the stored
-   * values, or its numbers would be taken for new keys. A copy tells it of them.
-   */
-  private static boolean numbersAnew(Table table, Table altered) {
-    return altered.columns().stream()
-        .filter(Column::serial)
-        .anyMatch(
-            column ->
-                !altered
-                    .sequenceOf(column)
-                    .equals(
-                        table.column(altered.columnId(column.name())).flatMap(table::sequenceOf)));
-  }
-
-  private static boolean keepsEachRow(Plan plan) {
-    return (plan instanceof Project || plan instanceof Sort)
-        ? keepsEachRow(plan.inputs().getFirst())
-        : plan instanceof Scan;
   }
 }
