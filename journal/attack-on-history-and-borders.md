@@ -51,10 +51,10 @@ Four of these are in `QueryInliner`, which rewrites tokens and knows no scopes. 
 
 ## What stays
 
-- A row that is hidden by an update and then deleted can be read in the versions before the update. So can a row without a key whose update changed a second column. This is the known issue `hidden-row-loses-its-identity`.
+- A row that is hidden by an update and then deleted can be read in the versions before the update. So can a row without a key whose update changed a second column. It was [mended later](bugs/hidden-row-loses-its-identity.md).
 - Of the 15 races, 14 insert one key twice. `MERGE` restarts and succeeds where PostgreSQL fails, or the failure is reported at another statement. In the last, `ON CONFLICT DO NOTHING` does not wait for an uncommitted `DELETE`. Each outcome is that of some serial order.
 - `GROUP BY f(k)` fails with 42803 if the body of `f` is a query.
-- A `.shx` entry that points at another record, and a shape whose type has become 0, load without a word. The format has no checksum.
+- A `.shx` entry that points at another record, and a shape whose type has become 0, load without a word. The format has no checksum. Both were later refused, by comparing the numbers, lengths and types that it states twice.
 - For rings that cross themselves or overlap, `ST_Intersects` with points differs from PostGIS's in 59 of 200 random polygons. The manual gives our rule. On a sample, joins and the scalar function agreed.
 
 ## Wrong guesses

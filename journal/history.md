@@ -49,7 +49,7 @@ Today's grants and policies are put on the old definitions, by oid and column id
 
 I first refused only views with `security_barrier`. A review by another model showed the same leak through plain and materialised views. It also found a replaced function, a retyped key, and a restore into a table that another role had made under the old name.
 
-**Still open:** a row that was hidden and then deleted, or that cannot be matched, shows in the versions before it was hidden. Closing that needs a scan of all rows added since, dead ones included.
+Matching rows still leaked, so the second, fourth and fifth of these rules were replaced by [one that guesses no identity](bugs/hidden-row-loses-its-identity.md).
 
 ## Restores and backups
 
