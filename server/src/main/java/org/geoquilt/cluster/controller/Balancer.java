@@ -34,6 +34,9 @@ final class Balancer {
   /** In a move that nobody waits for, one worker in this many fetches at a time. */
   private static final int WORKERS_PER_FETCHER = 4;
 
+  /** The mirrors of a new group fetch together, since its cutover needs them all. */
+  private static final int LEAST_FETCHERS = Placement.REPLICAS;
+
   /** Of the rows of one worker. So few are not worth asking every worker for its weights. */
   private static final double NEGLIGIBLE = 0.001;
 
@@ -167,7 +170,7 @@ final class Balancer {
   }
 
   private CopyRate unhurried(EligibleWorkers eligible) {
-    return CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / WORKERS_PER_FETCHER));
+    return CopyRate.throttled(catalog, Math.max(LEAST_FETCHERS, eligible.hosts().size() / WORKERS_PER_FETCHER));
   }
 
   private boolean correct(Snapshot snapshot, Sample rows, Inputs inputs) {
@@ -208,7 +211,7 @@ final class Balancer {
     catalog.pin().close();
     Snapshot snapshot = look();
     EligibleWorkers eligible = detector.eligibleNow(snapshot.layout());
-    CopyRate rate = CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / 2));
+    CopyRate rate = CopyRate.throttled(catalog, Math.max(LEAST_FETCHERS, eligible.hosts().size() / 2));
     return !eligible.hosts().isEmpty()
         && place(snapshot.layout(), weigh(snapshot), Sample.NONE, eligible, rate);
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -118,7 +119,7 @@ class WorkerFanOut {
     return worker.isAlive() && !silent.containsKey(worker.name());
   }
 
-  /** Only so many workers make their copies at once. A sick one would only keep its peers busy. */
+  /** Only so many workers fetch at once, but any number warm up. A sick one would only keep its peers busy. */
   void copy(Map<String, List<Replicas.Copy>> copies, CopyRate rate) {
     copy(copies, rate, () -> {});
   }
@@ -133,13 +134,15 @@ class WorkerFanOut {
         WORK_LIMIT,
         worker -> {
           permits.acquireUninterruptibly();
+          AtomicBoolean hasTurn = new AtomicBoolean(true);
+          Runnable endTurn = () -> permits.release(hasTurn.getAndSet(false) ? 1 : 0);
           try {
             if (!Thread.currentThread().isInterrupted()) {
-              replicas.copy(worker, copies.get(worker), rate.bytesPerSecond());
+              replicas.copy(worker, copies.get(worker), rate.bytesPerSecond(), endTurn);
             }
             return worker;
           } finally {
-            permits.release();
+            endTurn.run();
           }
         },
         meanwhile);

@@ -30,12 +30,20 @@ public final class RemoteReplicas implements Replicas {
 
   @Override
   public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
+    copy(worker, copies, bytesPerSecond, () -> {});
+  }
+
+  @Override
+  public void copy(String worker, List<Copy> copies, long bytesPerSecond, Runnable fetched) {
     SegmentProtocol.Fetch order = new SegmentProtocol.Fetch(copies, bytesPerSecond);
     explained(
         worker,
         () -> {
           try (var call = routes.open(worker, SegmentProtocol.COPY, order)) {
-            return call.next();
+            while (call.next() != null) {
+              fetched.run();
+            }
+            return null;
           }
         });
   }

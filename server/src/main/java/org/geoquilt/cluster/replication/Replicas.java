@@ -76,6 +76,14 @@ public interface Replicas {
   /** Copies as much as the peers have, no faster than this in all. */
   void copy(String worker, List<Copy> copies, long bytesPerSecond);
 
+  /**
+   * The same. A worker warms up after a throttled copy, and {@code fetched} is called before that,
+   * as soon as it needs its peers no more.
+   */
+  default void copy(String worker, List<Copy> copies, long bytesPerSecond, Runnable fetched) {
+    copy(worker, copies, bytesPerSecond);
+  }
+
   /** The next inventory says how far the worker got. */
   void checkpoint(String worker, Checkpoints order);
 

@@ -97,7 +97,10 @@ public final class SegmentProtocol {
   static final RpcMethod.Unary<FileExtent, RawBytes> READ =
       new RpcMethod.Unary<>("segment/Read", FileExtent.class, RawBytes.class);
 
-  /** It ends without an answer. As a stream, it lets the worker notice that the caller has gone. */
+  /**
+   * A throttled copy answers once when its rows are here, and ends when the worker has warmed up.
+   * As a stream, it lets the worker notice that the caller has gone.
+   */
   static final RpcMethod.ServerStreaming<Fetch, EmptyMessage> COPY =
       new RpcMethod.ServerStreaming<>("segment/Copy", Fetch.class, EmptyMessage.class);
 

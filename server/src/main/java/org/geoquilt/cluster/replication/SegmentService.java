@@ -238,7 +238,7 @@ public final class SegmentService implements AutoCloseable {
     return new SegmentProtocol.Held(store.incarnation(), store.held(logs.logs()));
   }
 
-  private void copy(SegmentProtocol.Fetch order, IncomingCall<?, ?> call) {
+  private void copy(SegmentProtocol.Fetch order, IncomingCall<?, EmptyMessage> call) {
     SegmentFetch fetching = new SegmentFetch(store, peers, order);
     call.onCancel(fetching::cancel);
     store
@@ -250,6 +250,7 @@ public final class SegmentService implements AutoCloseable {
                         .limit(Math.min(THREADS_A_FETCH, order.copies().size()))
                         .toArray(CompletableFuture<?>[]::new)));
     if (fetching.isThrottled()) {
+      call.send(new EmptyMessage());
       on(warmers, () -> prepareForCutover(order.copies(), fetching));
     }
   }
