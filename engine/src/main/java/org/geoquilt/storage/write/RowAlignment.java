@@ -1,5 +1,6 @@
 package org.geoquilt.storage.write;
 
+import static org.geoquilt.storage.Segment.RUN_ROWS;
 import static org.geoquilt.storage.write.DamagedCopy.tryRead;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
@@ -15,8 +16,8 @@ import org.geoquilt.storage.format.SegmentFile;
  *
  * <p>The borders of all the files' coverages cut the keys into ranges. The files that cover a range
  * have the same rows with homes in it, in the same order. So it is enough to learn where each range
- * begins in each file: from its keys, from the range's length in another file, or from an id that
- * can be read in both.
+ * begins in each file: from its keys, from the range's length in another file, from an id that can
+ * be read in both, or from the stored key of one of its runs.
  */
 final class RowAlignment {
   private static final int UNKNOWN = -1;
@@ -84,7 +85,8 @@ final class RowAlignment {
         int length = positions[other][range + 1] - positions[other][range];
         if (locateByLength(copy, range, length)
             || (length > 0 && locateById(copy, range, other, 0))
-            || (length > 1 && locateById(copy, range, other, length - 1))) {
+            || (length > 1 && locateById(copy, range, other, length - 1))
+            || locateByRunKey(copy, range, other)) {
           return true;
         }
       }
@@ -118,6 +120,30 @@ final class RowAlignment {
     }
     positions[copy][range] = found[0] - offset;
     return locateByLength(copy, range, positions[other][range + 1] - positions[other][range]);
+  }
+
+  /** Looks for a run that begins with a key which just one row of the other file has. */
+  private boolean locateByRunKey(int copy, int range, int other) {
+    DamagedCopy damaged = copies.get(copy);
+    SegmentFile located = copies.get(other).file;
+    for (int run = 0; run < damaged.runs(); run++) {
+      int number = run;
+      Optional<Integer> rowThere =
+          tryRead(() -> damaged.file.runKey(number))
+              .filter(key -> borders[range] <= key && key < borders[range + 1])
+              .flatMap(key -> onlyRowAt(located, key));
+      if (rowThere.isPresent()) {
+        int offset = rowThere.get() - positions[other][range];
+        positions[copy][range] = run * RUN_ROWS - offset;
+        return locateByLength(copy, range, positions[other][range + 1] - positions[other][range]);
+      }
+    }
+    return false;
+  }
+
+  private static Optional<Integer> onlyRowAt(SegmentFile file, long key) {
+    Optional<Integer> end = tryRead(() -> file.firstRowFrom(key + 1));
+    return tryRead(() -> file.firstRowFrom(key)).filter(row -> end.equals(Optional.of(row + 1)));
   }
 
   private boolean showsRange(int copy, int range) {
