@@ -263,6 +263,7 @@ public final class LayerCompactor {
         table.settled =
             unchanged.compareTo(MergePolicy.SETTLED) >= 0
                 && joining == MergePolicy.Joining.ALL_SHAPES
+                && !keepsSurplus(table)
                 && !merging.containsKey(table.storage)
                 && !rests.containsKey(table.storage);
         merge(table, () -> table.checkpoint, MergePolicy.onDisk(unchanged, joining), pause);
@@ -280,6 +281,8 @@ public final class LayerCompactor {
    */
   public boolean mergeLoaded(long storage, Runnable pause) {
     TableLayers table = set.table(storage);
+    // A warm-up follows, so this is the cheapest moment to be rid of rows that have moved away.
+    table.keepsSurplusUntil = set.now();
     if (table.checkpoint != null) {
       merge(
           table,
@@ -291,14 +294,18 @@ public final class LayerCompactor {
   }
 
   /**
-   * Joins the copies of a log's rows, if the worker has had no checkpoint of that table. Then no
-   * query reads it here yet, so nothing that was derived is lost.
+   * Joins the copies of a log's rows, unless a checkpoint has given the worker keys. Until then no
+   * query reads the table here yet, so nothing that was derived is lost.
    */
   public void mergeCopied(ChangeLog log, Runnable pause) {
     TableLayers table = set.table(log.storage());
     TableCheckpoint copied = new TableCheckpoint(log, 0);
     MergePolicy policy = MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.ALL_SHAPES);
-    merge(table, () -> table.checkpoint == null ? copied : null, policy, pause);
+    merge(
+        table,
+        () -> table.checkpoint == null ? copied : assigned.isEmpty() ? table.checkpoint : null,
+        policy,
+        pause);
   }
 
   /** Asks for the order before each merge, and stops if that is null. */
@@ -380,7 +387,7 @@ public final class LayerCompactor {
         .or(
             () ->
                 sound.stream()
-                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files))
+                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files, keepsSurplus(table)))
                     .map(rewriting)
                     .filter(isAffordable)
                     .findFirst())
@@ -388,6 +395,10 @@ public final class LayerCompactor {
             () ->
                 MergePolicy.chooseBlank(slices, files::size)
                     .map(layer -> MergePlan.unchanged(log, layer)));
+  }
+
+  private boolean keepsSurplus(TableLayers table) {
+    return table.keepsSurplusUntil - set.now() > 0;
   }
 
   private Layer rewritten(ChangeLog log, Layer layer, boolean inMemory, Runnable pause) {

@@ -310,6 +310,11 @@ public final class LayerStore {
 
   /** Gives up a storage's other keys, if the order is still good at the moment when they go. */
   public void keepOnly(long storage, KeyRanges kept, BooleanSupplier stillGood) {
+    TableLayers table = set.table(storage);
+    if (!table.synced.stream().map(Layer::keys).allMatch(kept::contains)) {
+      long now = set.now();
+      table.keepsSurplusUntil = now + MergePolicy.consolidationDelay(now).toNanos();
+    }
     shrink(storage, layer -> Stream.of(layer.within(kept)), stillGood);
   }
 

@@ -97,7 +97,7 @@ record MergePolicy(
   }
 
   /**
-   * Returns how long large segments of shapes stay apart after a copy at this time. Mirrors copy
+   * Returns how long large segments stay as they are after a move at this time. Mirrors move
    * together, and the spread keeps them from losing their derived data together.
    */
   static Duration consolidationDelay(long now) {
@@ -243,13 +243,16 @@ record MergePolicy(
   /**
    * Whether a layer should be rewritten for the room that it wastes. In a large cluster a move
    * takes a little from many workers, and it would cost as much as a load if each rewrote its all.
+   *
+   * @param justMoved whether a large segment should wait, if the disk has room
    */
-  static boolean isWorthShrinking(Layer layer, LayerFiles files) {
+  static boolean isWorthShrinking(Layer layer, LayerFiles files, boolean justMoved) {
     for (Piece piece : layer.pieces()) {
       LayerFiles.Size size = files.size(piece);
       boolean hasSurplus =
           size.surplusRows() > 0 || !layer.keys().contains(files.coverage(piece.part()));
       if (hasSurplus
+          && !(justMoved && size.bytes() > LARGE_BYTES && !files.isShortOfSpace())
           && (size.bytes() <= SMALL_BYTES || size.surplusRows() > MOST_SURPLUS * size.rows())) {
         return layer.pieces().stream()
             .map(files::size)

@@ -35,6 +35,9 @@ final class TableLayers {
   volatile long copiedAt;
   volatile Duration consolidationDelay = MergePolicy.SETTLED;
 
+  /** Until this time, no large segment is rewritten to be rid of rows that have moved away. */
+  volatile long keepsSurplusUntil;
+
   /** Whether no merge on disk will be due until something changes. */
   volatile boolean settled;
 
@@ -42,5 +45,6 @@ final class TableLayers {
     this.storage = storage;
     changedAt = now;
     copiedAt = now;
+    keepsSurplusUntil = now;
   }
 }

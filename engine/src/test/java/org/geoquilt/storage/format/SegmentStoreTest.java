@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -168,6 +169,21 @@ class SegmentStoreTest {
 
     keepOnly(KeyRanges.of(0, keys[48_000]));
     assertThat(store.bytes()).isLessThan(bytes * 2 / 3);
+  }
+
+  @Test
+  void testLargeSegmentKeepsItsSurplusJustAfterAMove() {
+    RandomRows many = RandomRows.of(random, 20_000, 0, true);
+    add(many, 1, KeyRanges.ALL);
+    long[] keys = many.presences().stream().mapToLong(Presence::homeKey).sorted().toArray();
+    TestLayers.checkpoint(store, LOG);
+    long bytes = store.bytes();
+
+    store.layers().keepOnly(LOG.storage(), KeyRanges.of(0, keys[5_000]), () -> true);
+    store.compactor().mergeSynced(() -> {});
+
+    assumeFalse(store.compactor().report().shortOfSpace());
+    assertThat(store.bytes()).isEqualTo(bytes);
   }
 
   @Test
