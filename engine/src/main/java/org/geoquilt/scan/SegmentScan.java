@@ -51,6 +51,10 @@ public sealed class SegmentScan permits SecondaryScan {
   /** These leave the hidden rows out, for a reader that tests the scan's whole filter itself. */
   public final DeletedRows trulyDeleted;
 
+  /** The rows that {@link StoredTable#surplus} leaves out. None is at home in the split. */
+  public final BitSet surplus;
+
+  private final DeletedRows surplusRows;
   private SegmentFilter filter;
   private long[] bitmap;
   private int[] selected;
@@ -62,6 +66,8 @@ public sealed class SegmentScan permits SecondaryScan {
     segment = split.segment();
     ranges = split.ranges();
     trulyDeleted = table.deleted(split);
+    surplus = table.surplus(split);
+    surplusRows = DeletedRows.of(surplus);
     Optional<DeletedRows> unseen = HiddenRows.plusDeleted(trulyDeleted, scan, segment, context);
     this.terms = unseen.isPresent() ? terms.withoutFirstTerm() : terms;
     deleted = unseen.orElse(trulyDeleted);
@@ -78,6 +84,8 @@ public sealed class SegmentScan permits SecondaryScan {
     ranges = KeyRanges.ALL;
     deleted = DeletedRows.NONE;
     trulyDeleted = deleted;
+    surplus = new BitSet(0);
+    surplusRows = DeletedRows.NONE;
     isAllOfItsPart = split.isAllOfItsPart;
   }
 
@@ -93,7 +101,11 @@ public sealed class SegmentScan permits SecondaryScan {
   /** Whether the segment has a row, and that is neither deleted nor of another version. */
   public boolean has(long homeKey, long rowId) {
     int row = SegmentIndex.find(segment, homeKey, rowId);
-    return row >= 0 && !deleted.anyIn(row, row + 1);
+    return row >= 0 && areLive(row, row + 1);
+  }
+
+  private boolean areLive(int from, int to) {
+    return !deleted.anyIn(from, to) && !surplusRows.anyIn(from, to);
   }
 
   /** Whether a row that passes once may fail when it is tested again. */
@@ -107,7 +119,7 @@ public sealed class SegmentScan permits SecondaryScan {
 
   /** Whether the rows of [from, to) are known to pass without a test. */
   public boolean passesAll(int from, int to) {
-    return filter().passesAll() && !deleted.anyIn(from, to);
+    return filter().passesAll() && areLive(from, to);
   }
 
   SegmentFilter filter() {
@@ -115,7 +127,7 @@ public sealed class SegmentScan permits SecondaryScan {
     return filter;
   }
 
-  /** Whether every row that is not {@link #deleted} is known to pass without a test. */
+  /** Whether every row at home that is not {@link #deleted} is known to pass without a test. */
   boolean passesUnlessDeleted() {
     return filter().passesAll();
   }
@@ -176,9 +188,10 @@ public sealed class SegmentScan permits SecondaryScan {
     return Bitmaps.toOffsets(bitmap, words, first, selected);
   }
 
-  /** Clears the deleted rows from a bitmap that begins at this row. */
+  /** Clears the deleted and surplus rows from a bitmap that begins at this row. */
   void keepLive(int firstRow, long[] rows, int words) {
     deleted.clearFrom(firstRow, rows, words);
+    surplusRows.clearFrom(firstRow, rows, words);
   }
 
   /** The rows whose home is in the ranges, less those that are deleted. */

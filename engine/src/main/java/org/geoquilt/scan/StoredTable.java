@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,20 +76,26 @@ public final class StoredTable {
   }
 
   /**
-   * The rows to leave out: those of other versions, those that are deleted, and those of which that
-   * cannot be known here. Around a move a segment covers more than it speaks for, and a row that is
-   * present only in that surplus may have no tombstone here.
+   * Returns the rows of which it cannot be known here whether they are deleted. After a move a
+   * segment covers more than it speaks for, and a row that is present only in that surplus may have
+   * no tombstone here. They can be a third of a large segment, so they are kept apart from the
+   * deleted rows, which change with every correction. The set must not be changed.
    */
+  BitSet surplus(Split split) {
+    Segment segment = split.segment();
+    // No task looks for points at keys that are not held.
+    boolean matters =
+        !split.ranges().contains(segment.coverage())
+            && (!segment.onlyPoints()
+                || segment.coverage().minus(split.ranges()).intersects(view.held()));
+    return matters ? derived(segment).absentFrom(split.ranges()) : new BitSet(0);
+  }
+
+  /** Returns the rows of other versions, and those that are deleted. */
   DeletedRows deleted(Split split) {
     Segment segment = split.segment();
     DeletedRows deleted =
         DeletedRows.of(segment.foreignRows()).union(DeletedRows.of(split.hidden()));
-    // No task looks for points at keys that are not held.
-    if (!split.ranges().contains(segment.coverage())
-        && (!segment.onlyPoints()
-            || segment.coverage().minus(split.ranges()).intersects(view.held()))) {
-      deleted = deleted.union(DeletedRows.of(derived(segment).absentFrom(split.ranges())));
-    }
     if (!cutTombstones.isEmpty()) {
       deleted =
           deleted.union(CutTombstones.deleted(segment, cutTombstones, context.memory().cache()));

@@ -76,6 +76,28 @@ class RollupTest {
     }
   }
 
+  @Test
+  void testRollupServesSegmentsThatHaveGivenKeysAway() {
+    tables.removeLast();
+    addTable(
+        2,
+        points.stream()
+            .map(Geometry::getCoordinate)
+            .map(at -> new Envelope(at.x - 0.001, at.x + 0.001, at.y - 0.001, at.y + 0.001))
+            .map(Geometries.factory(0)::toGeometry)
+            .toList());
+    long[] keys = presences(points).stream().mapToLong(Presence::homeKey).sorted().toArray();
+    KeyRanges kept = KeyRanges.of(0, keys[POINTS * 2 / 3]);
+    worker.ranges = kept;
+    worker.tables.replaceAll(
+        (_, all) ->
+            new TableSegments(
+                kept, List.of(new Split(all.rows().getFirst().segment(), kept)), List.of()));
+
+    assertThat(count(">=", 0)).isEqualTo(POINTS * 2 / 3);
+    assertThat(worker.counts).containsKey("rollup");
+  }
+
   private void addTable(long id, List<Geometry> shapes) {
     long[] ids = LongStream.range(0, shapes.size()).toArray();
     List<Presence> presences = presences(shapes);

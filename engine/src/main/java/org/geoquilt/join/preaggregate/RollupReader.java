@@ -88,7 +88,7 @@ public final class RollupReader {
    *
    * @param digest of the plan with no filter of the points but a policy, and of the sides' deleted
    *     rows
-   * @param sides each edge's predicate, and the identities of its side's segments
+   * @param sides each edge's predicate, and the identities and surplus rows of its side's segments
    */
   private record JoinsKey(HashCode digest, List<Object> sides) {}
 
@@ -250,6 +250,7 @@ public final class RollupReader {
       for (ShapeCodes codes : edge.codes()) {
         SegmentScan side = codes.scan();
         sides.add(context.memory().cache().identity(side.segment));
+        sides.add(mayMatchSurplus(side) ? side.surplus : new BitSet(0));
         for (int row : side.deleted.rowsIn(0, side.segment.rows())) {
           digest.putInt(row);
         }
@@ -257,6 +258,16 @@ public final class RollupReader {
       }
     }
     return new JoinsKey(digest.hash(), sides);
+  }
+
+  /**
+   * A shape is present at the key of every point that it matches. So the shapes that have moved
+   * away seldom matter, and the chunks that have stayed keep their rollups.
+   */
+  private boolean mayMatchSurplus(SegmentScan side) {
+    return !side.surplus.isEmpty()
+        && (side.segment.onlyPoints()
+            || side.segment.coverage().minus(side.ranges).intersects(context.ranges()));
   }
 
   /** Plans are compared by their bytes, since equal constants may differ in an SRID or a scale. */
