@@ -387,7 +387,8 @@ public final class LayerCompactor {
         .or(
             () ->
                 sound.stream()
-                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files, keepsSurplus(table)))
+                    .filter(
+                        layer -> MergePolicy.isWorthShrinking(layer, files, keepsSurplus(table)))
                     .map(rewriting)
                     .filter(isAffordable)
                     .findFirst())

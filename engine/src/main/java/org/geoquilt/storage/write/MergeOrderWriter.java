@@ -93,7 +93,9 @@ final class MergeOrderWriter {
       }
     }
 
-    /** Expands the runs in place. It begins with the last, and so overwrites none that is unread. */
+    /**
+     * Expands the runs in place. It begins with the last, and so overwrites none that is unread.
+     */
     private void decode(int chunk) {
       decodedChunk = -1;
       int firstRun = firstRuns.getInt(chunk);

@@ -31,5 +31,4 @@ class PartialSalvageTest extends DamagedReplicas {
 
     assertThat(salvage(rows)).isEqualTo(assigned.get(3).union(assigned.get(4)));
   }
-
 }

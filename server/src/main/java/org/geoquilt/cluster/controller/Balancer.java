@@ -170,7 +170,8 @@ final class Balancer {
   }
 
   private CopyRate unhurried(EligibleWorkers eligible) {
-    return CopyRate.throttled(catalog, Math.max(LEAST_FETCHERS, eligible.hosts().size() / WORKERS_PER_FETCHER));
+    return CopyRate.throttled(
+        catalog, Math.max(LEAST_FETCHERS, eligible.hosts().size() / WORKERS_PER_FETCHER));
   }
 
   private boolean correct(Snapshot snapshot, Sample rows, Inputs inputs) {
@@ -211,7 +212,8 @@ final class Balancer {
     catalog.pin().close();
     Snapshot snapshot = look();
     EligibleWorkers eligible = detector.eligibleNow(snapshot.layout());
-    CopyRate rate = CopyRate.throttled(catalog, Math.max(LEAST_FETCHERS, eligible.hosts().size() / 2));
+    CopyRate rate =
+        CopyRate.throttled(catalog, Math.max(LEAST_FETCHERS, eligible.hosts().size() / 2));
     return !eligible.hosts().isEmpty()
         && place(snapshot.layout(), weigh(snapshot), Sample.NONE, eligible, rate);
   }

@@ -119,7 +119,10 @@ class WorkerFanOut {
     return worker.isAlive() && !silent.containsKey(worker.name());
   }
 
-  /** Only so many workers fetch at once, but any number warm up. A sick one would only keep its peers busy. */
+  /**
+   * Only so many workers fetch at once, but any number warm up. A sick one would only keep its
+   * peers busy.
+   */
   void copy(Map<String, List<Replicas.Copy>> copies, CopyRate rate) {
     copy(copies, rate, () -> {});
   }
