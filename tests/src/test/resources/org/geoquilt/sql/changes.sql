@@ -62,3 +62,21 @@ TRUNCATE TABLE summary, empty
   -- changed 0
 DROP TABLE IF EXISTS log, summary, empty, nope CASCADE
   -- changed 0
+CREATE TABLE qualified (id int PRIMARY KEY, n int)
+  -- changed 0
+INSERT INTO public.qualified VALUES (1, 1), (2, 2) RETURNING public.qualified.id
+  -- (id int4) [1, 2]
+INSERT INTO public.qualified VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET n = public.qualified.n + excluded.n RETURNING public.qualified.*
+  -- (id int4, n int4) [1|6]
+UPDATE qualified SET n = public.qualified.n + 1 WHERE public.qualified.id = 2 RETURNING public.qualified.n
+  -- (n int4) [3]
+INSERT INTO qualified VALUES (3, 3) RETURNING pg_catalog.qualified.n
+  -- error 42P01
+UPDATE qualified SET n = 0 RETURNING pg_catalog.qualified.n
+  -- error 42P01
+DELETE FROM qualified q RETURNING public.q.n
+  -- error 42P01
+DELETE FROM public.qualified RETURNING public.qualified.n
+  -- (n int4) [3, 6]
+DROP TABLE qualified
+  -- changed 0

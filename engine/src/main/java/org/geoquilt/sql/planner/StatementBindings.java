@@ -43,6 +43,7 @@ import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.Literals;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TableReference;
 
 /** The symbol table of one statement. A table that it names twice has the same rows twice. */
 final class StatementBindings implements Bindings {
@@ -161,6 +162,9 @@ final class StatementBindings implements Bindings {
    */
   void checkQualifiers(NodeFactory nodes) {
     for (TableName qualifier : viewDepth > 0 ? Set.<TableName>of() : nodes.qualifiers()) {
+      if (nodes.references().stream().anyMatch(each -> isChangedRows(each, qualifier.name()))) {
+        continue;
+      }
       Set<String> meant =
           nodes.references().stream()
               .filter(each -> each.alias() == null && each.label().equals(qualifier.name()))
@@ -177,6 +181,15 @@ final class StatementBindings implements Bindings {
             "invalid reference to FROM-clause entry for table \"" + qualifier.name() + "\"");
       }
     }
+  }
+
+  /**
+   * Whether the reference stands for the rows that a statement has changed in the table of this
+   * name. The qualifiers of its RETURNING list were checked when that was planned over the table.
+   */
+  private static boolean isChangedRows(TableReference reference, String table) {
+    return reference.name().name().equals(Statement.OverRows.NAME)
+        && reference.label().equals(table);
   }
 
   /** Makes a name mean these rows from now on, and returns them. */
