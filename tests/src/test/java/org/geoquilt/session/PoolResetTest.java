@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What pools send when they take a connection back. Some pass its error on to the caller, who would
@@ -40,6 +41,18 @@ class PoolResetTest {
       client.run("CREATE TABLE " + pool + " AS SELECT 1 AS n");
       client.run(reset);
       assertThat(client.run("TABLE " + pool)).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SET SESSION AUTHORIZATION DEFAULT", "RESET SESSION AUTHORIZATION", "DISCARD ALL"})
+  void testResetEndsTheRole(String reset) throws SQLException {
+    try (SqlClient client = new SqlClient(CLUSTER.connect())) {
+      client.run("SET ROLE reader");
+      assertThat(client.run("SELECT current_user")).containsExactly("reader");
+      client.run(reset);
+      assertThat(client.run("SELECT current_user")).containsExactly("geoquilt");
     }
   }
 

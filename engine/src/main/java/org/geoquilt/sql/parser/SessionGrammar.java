@@ -21,6 +21,9 @@ final class SessionGrammar {
   /** Bound while the text within a call is parsed, whose depth no {@link Tokens} counts. */
   private static final ScopedValue<Boolean> DEFINING = ScopedValue.newInstance();
 
+  /** The session's user never changes, so resetting it only ends a SET ROLE. */
+  private static final Statement.Set RESET_ROLE = new Statement.Set("role", null, false);
+
   private SessionGrammar() {}
 
   static Statement set(Tokens tokens) {
@@ -29,7 +32,7 @@ final class SessionGrammar {
       return new Statement.SetModes(modes("default_transaction_", tokens));
     }
     if (tokens.accept("session", "authorization", "default")) {
-      return new Statement.NoOp("SET", List.of());
+      return new Statement.SetModes(List.of(RESET_ROLE));
     }
     tokens.refuse("session", "authorization");
     boolean local = !tokens.accept("session") && tokens.accept("local");
@@ -58,7 +61,9 @@ final class SessionGrammar {
 
   static Statement reset(Tokens tokens) {
     tokens.expect("reset");
-    return new Statement.Set(settingName(tokens), null, false);
+    return tokens.accept("session", "authorization")
+        ? RESET_ROLE
+        : new Statement.Set(settingName(tokens), null, false);
   }
 
   static Statement show(Tokens tokens) {

@@ -332,7 +332,7 @@ public sealed interface Statement {
   /** Its modes are given as the settings that they stand for. */
   record Begin(List<Set> modes) implements Statement {}
 
-  /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
+  /** SET TRANSACTION, SET SESSION CHARACTERISTICS or SET SESSION AUTHORIZATION DEFAULT. */
   record SetModes(List<Set> modes) implements Statement {}
 
   /** SET TRANSACTION SNAPSHOT. */
