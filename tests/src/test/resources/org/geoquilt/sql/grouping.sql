@@ -194,3 +194,5 @@ SELECT id, s FROM keyed GROUP BY id, ROLLUP (s COLLATE "default")
   -- (id int4, s text) [1|null, 1|x, 2|null, 2|y, 3|null, 3|x]
 SELECT percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY v) FROM a GROUP BY k, ROLLUP (k + 1)
   -- (percentile_cont float8) [12.5, 12.5, 20, 20, null, null, null, null]
+SELECT n, ST_ClusterKMeans(g, 1) OVER () AS one, ST_ClusterKMeans(g, 0) OVER () AS zero FROM (VALUES (1, NULL::geometry), (2, 'POINT EMPTY'), (3, 'POINT(1 1)')) v (n, g)
+  -- (n int4, one int4, zero int4) [1|-1|null, 2|-1|null, 3|0|null]

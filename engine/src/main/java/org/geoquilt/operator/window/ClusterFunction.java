@@ -54,12 +54,14 @@ final class ClusterFunction implements WindowFunction {
   public Vector results(int from, int to) {
     long[] values = new long[to - from];
     boolean[] nulls = new boolean[to - from];
+    // As in PostGIS, a shape in no cluster gets -1 from k-means, and NULL from DBSCAN.
+    long leastValue = call.function().equals("st_clusterkmeans") ? KMeans.NONE : 0;
     for (int row = from; row < to; row++) {
       if (partitions.at(row).start() == row) {
         results = compute(RowNumbers.range(row, partitions.end()));
       }
       values[row - from] = results[row - partitions.start()];
-      nulls[row - from] = values[row - from] < 0;
+      nulls[row - from] = values[row - from] < leastValue;
     }
     return new LongVector(values, nulls);
   }
@@ -99,7 +101,7 @@ final class ClusterFunction implements WindowFunction {
 
   private static long[] allNull(int[] members) {
     long[] none = new long[members.length];
-    Arrays.fill(none, -1);
+    Arrays.fill(none, Long.MIN_VALUE);
     return none;
   }
 
