@@ -2,7 +2,7 @@ package org.geoquilt.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -21,7 +21,8 @@ final class RecentRuns {
   private static final Duration OF_AN_IDLE_USER = Duration.ofHours(12);
 
   private final Map<String, Queue<HashCode>> byUser =
-      CacheBuilder.newBuilder()
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
           .expireAfterAccess(OF_AN_IDLE_USER)
           .<String, Queue<HashCode>>build()
           .asMap();

@@ -1,7 +1,7 @@
 package org.geoquilt.metadata;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,7 +45,7 @@ public final class CommitTimes {
 
   /** Each statement of a session asks for the same time. */
   private final Cache<Instant, Long> answers =
-      CacheBuilder.newBuilder().maximumSize(REMEMBERED_ANSWERS).build();
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(REMEMBERED_ANSWERS).build();
 
   CommitTimes(CatalogEntries entries) {
     this(entries, EXACT_PAGES, VERSIONS_A_PAGE);

@@ -1,7 +1,7 @@
 package org.geoquilt.cluster.write;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,7 +15,7 @@ import org.geoquilt.tiling.Tile;
 /** Greedy set cover: few workers whose answers would prove that every tile can be reached. */
 final class Witnesses {
   private static final Cache<Layout, Set<String>> LATEST =
-      CacheBuilder.newBuilder().weakKeys().maximumSize(8).concurrencyLevel(1).build();
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(8).build();
 
   private final Set<String> chosen = new HashSet<>();
 
