@@ -71,8 +71,6 @@ public final class Namespace {
   private final TreePSet<Dependency> dependencies;
   private final History history;
 
-  private final Object definitionStamp;
-
   /** The values of {@link #byStorage}, once somebody has asked for them. */
   private volatile List<Table> tables;
 
@@ -84,15 +82,6 @@ public final class Namespace {
     byStorage = built.byStorage;
     dependencies = built.dependencies;
     history = built.history;
-    definitionStamp = built.definitionStamp;
-  }
-
-  /**
-   * Returns a value that two namespaces share only if they differ in nothing but the rows of their
-   * tables. Every change of a definition, an owner, a grant or a policy replaces it.
-   */
-  public Object definitionStamp() {
-    return definitionStamp;
   }
 
   public Optional<Schema> schema(long oid) {
@@ -315,7 +304,6 @@ public final class Namespace {
     private TreePMap<Long, Table> byStorage = TreePMap.empty();
     private TreePSet<Dependency> dependencies = TreePSet.empty();
     private History history;
-    private Object definitionStamp;
 
     Builder() {}
 
@@ -327,7 +315,6 @@ public final class Namespace {
       byStorage = from.byStorage;
       dependencies = from.dependencies;
       history = from.history;
-      definitionStamp = from.definitionStamp;
     }
 
     boolean has(CatalogObject object) {
@@ -349,7 +336,6 @@ public final class Namespace {
     }
 
     Builder add(CatalogObject object) {
-      definitionStamp = new Object();
       history = new History(object.oid(), history);
       switch (object) {
         case Schema schema -> {
@@ -373,7 +359,6 @@ public final class Namespace {
 
     /** Removes whatever has the object's oid now. */
     void remove(CatalogObject object) {
-      definitionStamp = new Object();
       history = new History(object.oid(), history);
       switch (object instanceof Schema ? schemas.get(object.oid()) : relations.get(object.oid())) {
         case Schema schema -> {

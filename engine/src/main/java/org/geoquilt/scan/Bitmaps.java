@@ -42,21 +42,6 @@ final class Bitmaps {
     }
   }
 
-  /** Where the set bits begin if they are consecutive, and otherwise -1. Their count is not 0. */
-  static int onlyRun(long[] bitmap, int words, int count) {
-    int first = 0;
-    int last = words - 1;
-    while (bitmap[first] == 0) {
-      first++;
-    }
-    while (bitmap[last] == 0) {
-      last--;
-    }
-    int from = first * Long.SIZE + Long.numberOfTrailingZeros(bitmap[first]);
-    int to = (last + 1) * Long.SIZE - Long.numberOfLeadingZeros(bitmap[last]);
-    return to - from == count ? from : -1;
-  }
-
   /**
    * Writes {@code first} plus the number of each set bit, ascending, and returns their count. Four
    * are written at a time, needed or not, since a loop's exit is mispredicted once for each word.

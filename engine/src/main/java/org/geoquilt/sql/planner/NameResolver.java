@@ -11,7 +11,6 @@ import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -225,10 +224,5 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
   /** The same in SQL. */
   public String qualifiedName(Relation relation) {
     return fullName(relation).sql();
-  }
-
-  /** See {@link ListedName}. */
-  public String listedName(Relation relation) {
-    return fullName(relation).listed();
   }
 }

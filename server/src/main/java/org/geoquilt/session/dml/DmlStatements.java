@@ -72,13 +72,8 @@ public final class DmlStatements {
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
-
     Load load = context.transaction().load("COPY FROM");
-    // The restore of an earlier release fills materialised views in this way.
-    Table table =
-        context.table(copy.table()).awaitsRows()
-            ? fill(load, context.noteRowsOf(context.table(copy.table())))
-            : target(context, copy.table());
+    Table table = target(context, copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");

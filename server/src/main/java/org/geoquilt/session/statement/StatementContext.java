@@ -33,7 +33,6 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.security.Accounts;
-import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.activity.ConfigHoisting;
 import org.geoquilt.session.activity.SignalFunctions;
@@ -172,17 +171,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public StatementRights rights() {
     return rights;
-  }
-
-  /**
-   * Returns a value that stays equal for as long as the role, all memberships, and all definitions,
-   * grants and policies stay the same. A plan may be used again only under an equal one.
-   */
-  public Object rightsStamp() {
-    Object definitions =
-        transaction.mayLag() ? new Object() : snapshot().namespace().definitionStamp();
-    AccessControl access = transaction.access();
-    return List.of(definitions, access.name(), access.role(), access.roles());
   }
 
   /** Does work that must reach every row whatever the policies are, as a table's copy must. */
