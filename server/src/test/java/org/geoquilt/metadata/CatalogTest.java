@@ -27,6 +27,7 @@ import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -97,6 +98,7 @@ class CatalogTest {
   }
 
   @Test
+  @Tag("slow")
   void underAnyFaultsAnAcknowledgedLoadIsThereOnceAndAFailedOneIsAbsent() {
     for (int seed = 0; seed < 300; seed++) {
       new CatalogTest().loadUnderFaults(seed);

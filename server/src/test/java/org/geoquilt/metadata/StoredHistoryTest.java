@@ -25,6 +25,7 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks that the catalog's history gives back earlier versions, and does not grow with a feed. */
@@ -86,6 +87,7 @@ class StoredHistoryTest {
   }
 
   @Test
+  @Tag("slow")
   void testEveryKeptVersionHasItsTablesAndNothingStaysAfterExpiry() {
     Random random = new Random(1);
     Map<Long, List<String>> expected = new HashMap<>();

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A load stores what its files say, or fails. */
+@Tag("slow")
 class LoadedValuesTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final InputOptions NO_HINTS = new InputOptions(null, null, null, null);

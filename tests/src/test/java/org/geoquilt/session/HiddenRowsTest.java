@@ -324,6 +324,7 @@ class HiddenRowsTest {
 
   /** After some scans the workers keep the hidden rows of a large segment as a bitmap. */
   @Test
+  @Tag("slow")
   void testPolicyOnLargeSegmentsAgreesWithCondition() throws SQLException {
     administrator.run(
         """

@@ -29,6 +29,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 /** What a user can try with SQL alone. Each gets an error, and the connection goes on. */
+@Tag("slow")
 class HostileSqlTest {
   private static final TestCluster CLUSTER = new TestCluster(2);
   private static final int DEEP = 100_000;

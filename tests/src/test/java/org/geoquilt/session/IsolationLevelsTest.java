@@ -8,6 +8,7 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -202,6 +203,7 @@ class IsolationLevelsTest {
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"
             + " | TRUNCATE nests"
       })
+  @Tag("slow")
   void norHoweverItWasCopiedOrIsReplaced(String before, String after) throws SQLException {
     ann.run("BEGIN; " + before);
     bob.run("INSERT INTO nests VALUES (2, NULL)");

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Transactions that change schemas and relations side by side leave a whole namespace. */
+@Tag("slow")
 class NamespaceConflictsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
 

@@ -105,6 +105,7 @@ class ParallelWritesTest {
   }
 
   @Test
+  @Tag("slow")
   void testWorkersNumberSeveralColumnsAndExplicitCalls() throws SQLException {
     client.run("CREATE SEQUENCE down INCREMENT -3");
     client.run("CREATE TABLE t AS SELECT nextval('down') AS n, id FROM track ORDER BY id");

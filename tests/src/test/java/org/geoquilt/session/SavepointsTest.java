@@ -145,6 +145,7 @@ class SavepointsTest {
   }
 
   @Test
+  @Tag("slow")
   void aLongLoopOfSmallWritesCanGoBack() throws SQLException {
     ann.run("BEGIN; CREATE TABLE u (id int, geom geometry)");
     List<String> unwanted = List.of("SELECT 1", "TRUNCATE u", "DELETE FROM u", "DROP TABLE u");

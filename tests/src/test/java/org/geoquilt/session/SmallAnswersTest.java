@@ -8,12 +8,14 @@ import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rare questions about a session, its catalogs and its views, answered as by PostgreSQL. */
+@Tag("slow")
 class SmallAnswersTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String WITH_INDEX =

@@ -109,6 +109,7 @@ class PlannerTest {
   }
 
   @Test
+  @Tag("slow")
   void refusesStatementsThatAreTooDeepOrWouldExplode() {
     String doubling =
         IntStream.range(0, 40)

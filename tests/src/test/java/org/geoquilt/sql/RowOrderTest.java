@@ -8,11 +8,13 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Orders that PostgreSQL keeps under some of its plans, and Geoquilt under all. */
+@Tag("slow")
 class RowOrderTest {
   private static TestCluster cluster;
   private static SqlClient analyst;

@@ -64,6 +64,7 @@ class ShardMovesTest {
 
   @ParameterizedTest
   @CsvSource({"4,5,1", "8,10,1", "12,15,3", "32,40,1", "32,40,3", "96,120,3"})
+  @Tag("slow")
   void testGrowthByAQuarterCopiesNearTheLeast(int from, int to, int domains) {
     Layout before = fresh(Clouds.hosts(from, domains));
 
