@@ -52,8 +52,8 @@ class GroupJoinTest {
   void testGroupJoinChangesNoAnswerOrError() {
     List<Trial> trials =
         LongStream.range(0, SEEDS).parallel().mapToObj(seed -> new Trial(seed).run()).toList();
-    assertThat(trials.stream().mapToLong(trial -> trial.groupJoined).sum())
-        .isGreaterThan(2 * SEEDS);
+    assertThat(trials.stream().mapToLong(trial -> trial.groupJoined).sum()).isPositive();
+
     assertThat(trials.stream().mapToLong(trial -> trial.failed).sum()).isBetween(1L, 2 * SEEDS);
   }
 
@@ -103,6 +103,10 @@ class GroupJoinTest {
               .as("seed %d, query %d, %s", seed, query, paths)
               .isEqualTo(expected);
         }
+        // Small blocks are indexed only after a few visits.
+        assertThat(outcome(grouping, FastPaths.ALWAYS))
+            .as("seed %d, query %d", seed, query)
+            .isEqualTo(expected);
         groupJoined += cluster.rowsCounted("group join") > before ? 1 : 0;
         failed += expected.startsWith("22") ? 1 : 0;
         cluster.evictAtRandom();

@@ -1,8 +1,8 @@
 package org.geoquilt.join.preaggregate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.scan.BlockRows;
@@ -15,7 +15,7 @@ import org.geoquilt.scan.BlockRows;
 final class BlockSlots {
   static final int MOST_SLOTS = 1 << 14;
 
-  private final List<JoinIndex.Lookup> indexes;
+  private final List<JoinIndex.Lookup> indexes = new ArrayList<>();
   private final JoinIndexBlock[] blocks;
 
   /** For each index, what its digit is multiplied by. */
@@ -31,11 +31,7 @@ final class BlockSlots {
   private int lastVarying;
 
   BlockSlots(List<IndexedEdge> edges, int mostRows) {
-    this(edges.stream().flatMap(edge -> edge.indexes().stream()), mostRows);
-  }
-
-  BlockSlots(Stream<JoinIndex.Lookup> lookups, int mostRows) {
-    indexes = lookups.toList();
+    edges.forEach(edge -> indexes.addAll(edge.indexes()));
     blocks = new JoinIndexBlock[indexes.size()];
     strides = new int[blocks.length];
     slots = new int[mostRows];

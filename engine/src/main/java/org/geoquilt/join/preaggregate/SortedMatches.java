@@ -1,8 +1,8 @@
 package org.geoquilt.join.preaggregate;
 
 import com.google.common.primitives.Booleans;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -14,6 +14,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.join.probe.JoinIndexLookup;
@@ -25,8 +26,8 @@ import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * The matches of one block's selected points along one arm of a {@link GroupJoin}. Points in the
- * same {@linkplain BlockSlots slot} share a <em>match set</em>, which is looked up and sorted once.
+ * The matches of one block's selected points along one arm of a {@link GroupJoin}. Points with the
+ * same lists in the join indexes share a <em>match set</em>, which is looked up and sorted once.
  * The shapes that pass a point's comparisons are then a range of its set's <em>entries</em>, and
  * are found by binary search.
  */
@@ -49,7 +50,7 @@ final class SortedMatches {
   private final List<Evaluator> pointValues;
   private final PairList scratch = new PairList();
   private final IntArrayList representatives = new IntArrayList();
-  private final IntArrayList usedSlots = new IntArrayList();
+  private final Int2IntOpenHashMap setOfKey = new Int2IntOpenHashMap();
 
   // Neighbouring points with the same set are a run.
   private final char[] runStarts = new char[BlockRows.SIZE + 1];
@@ -58,10 +59,6 @@ final class SortedMatches {
 
   private SegmentScan scan;
   private List<IndexedSplit> sides;
-  private BlockSlots slots;
-
-  /** One more than each slot's set. It is all 0 between blocks. */
-  private int[] setOfSlot = {};
 
   /** Each set's first entry, and then the number of entries. */
   private int[] starts;
@@ -79,10 +76,6 @@ final class SortedMatches {
   void startSegment(SegmentScan points, List<IndexedSplit> indexed) {
     scan = points;
     sides = indexed;
-    slots =
-        new BlockSlots(
-            indexed.stream().map(IndexedSplit::lookup),
-            Math.min(BlockRows.SIZE, points.segment.rows()));
   }
 
   int[] starts() {
@@ -105,11 +98,7 @@ final class SortedMatches {
   /** Finds each point's entries. Returns false if the block must be joined pair by pair. */
   boolean find(int block, int[] offsets, Batch points) {
     int count = points.size();
-    if (!slots.open(block, count) || !indexesHaveOnlyOwnPairs()) {
-      return false;
-    }
-    numberSets(block * BlockRows.SIZE, offsets, count);
-    if (!readSets()) {
+    if (!findSets(block, offsets, count) || !readSets()) {
       return false;
     }
     for (int run = 0; run < runs; run++) {
@@ -126,35 +115,49 @@ final class SortedMatches {
     return true;
   }
 
-  /** Where segments overlap, two points with the same lists may have different matches. */
-  private boolean indexesHaveOnlyOwnPairs() {
-    for (int side = 0; side < sides.size(); side++) {
-      if (!slots.block(side).isEmpty() && !ShapeCodes.hasOwnPairs(sides.get(side).shapes())) {
+  /**
+   * Gives each point a key whose digits are its lists in the indexes, and numbers those keys.
+   * Returns false if an index lacks the block, or if segments overlap so that equal lists prove
+   * nothing.
+   */
+  private boolean findSets(int block, int[] offsets, int count) {
+    int[] keys = from;
+    Arrays.fill(keys, 0, count, 0);
+    int bound = 1;
+    for (IndexedSplit side : sides) {
+      JoinIndexBlock lists = side.lookup().block(block, count);
+      if (lists == null || (!lists.isEmpty() && !ShapeCodes.hasOwnPairs(side.shapes()))) {
         return false;
+      } else if (lists.lists() > 1) {
+        if ((long) bound * lists.lists() > Integer.MAX_VALUE
+            || !side.lookup().context().takesFastPath(true)) {
+          numberSets(keys, block, offsets, count);
+          for (int run = 0; run < runs; run++) {
+            Arrays.fill(keys, runStarts[run], runStarts[run + 1], setOfRun[run]);
+          }
+          bound = representatives.size();
+        }
+        lists.addLists(offsets, count, bound, keys);
+        bound *= lists.lists();
       }
     }
+    numberSets(keys, block, offsets, count);
     return true;
   }
 
-  /** Finds the runs, and a point of each set. */
-  private void numberSets(int firstRow, int[] offsets, int count) {
-    setOfSlot = IntArrays.grow(setOfSlot, slots.bound(), 0);
-    int[] known = setOfSlot;
-    int[] slotOfRow = slots.of(offsets, count);
+  /** Finds the runs of equal keys, and a point of each set. */
+  private void numberSets(int[] keys, int block, int[] offsets, int count) {
+    setOfKey.clear();
     representatives.clear();
     runs = 0;
     for (int row = 0; row < count; row = runStarts[runs]) {
-      int slot = slotOfRow[row];
-      if (known[slot] == 0) {
-        usedSlots.add(slot);
-        representatives.add(firstRow + offsets[row]);
-        known[slot] = usedSlots.size();
+      int set = setOfKey.getOrDefault(keys[row], representatives.size());
+      if (set == representatives.size()) {
+        setOfKey.put(keys[row], set);
+        representatives.add(block * BlockRows.SIZE + offsets[row]);
       }
-      setOfRun[runs++] = (char) (known[slot] - 1);
-      runStarts[runs] = (char) RowNumbers.runEnd(slotOfRow, row, count);
-    }
-    while (!usedSlots.isEmpty()) {
-      known[usedSlots.popInt()] = 0;
+      setOfRun[runs++] = (char) set;
+      runStarts[runs] = (char) RowNumbers.runEnd(keys, row, count);
     }
   }
 
