@@ -7,6 +7,7 @@ import org.geoquilt.data.type.Type;
 /** A relation, as the operator that computes it from other relations. */
 public sealed interface Plan
     permits RemoteProbe,
+        FragmentScan,
         HaloScan,
         SpatialJoin,
         Aggregate,

@@ -17,6 +17,8 @@ public final class ReferencedTables {
   private static void collect(Plan plan, Set<Long> tables) {
     if (plan instanceof Scan scan) {
       tables.add(scan.table());
+    } else if (plan instanceof FragmentScan fragments) {
+      tables.add(fragments.table());
     } else if (plan instanceof Exchange.Pull pull) {
       pull.fetches().forEach(fetch -> collect(fetch.read(), tables));
     } else if (plan instanceof Exchange.Read read) {

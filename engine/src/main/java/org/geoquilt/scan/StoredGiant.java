@@ -1,4 +1,5 @@
 package org.geoquilt.scan;
+import org.geoquilt.operator.TaskContext;
 
 import java.util.List;
 import java.util.Optional;
@@ -15,12 +16,9 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * A stored giant as one task's overlays see it. It is clipped from the fragments that are held
- * here. A window beyond those is clipped at the giant's home, so the whole seldom travels.
+ * here or next door, so the whole seldom travels.
  */
 final class StoredGiant implements GiantShape {
-  /** After so many windows that lie elsewhere, fetching the whole is cheaper than asking on. */
-  private static final int MOST_REMOTE_WINDOWS = 256;
-
   private static final Expr SHAPE = new Expr.Input(0, Type.GEOMETRY);
 
   /** What the fragments do not tell. */
@@ -30,10 +28,12 @@ final class StoredGiant implements GiantShape {
   private final Segment segment;
   private final int row;
   private final Box box;
+  private final TaskContext context;
   private Header header;
-  private int remoteWindows;
+  private GiantFragments fragments;
 
-  StoredGiant(StoredTable table, Segment segment, int row) {
+  StoredGiant(StoredTable table, Segment segment, int row, TaskContext context) {
+    this.context = context;
     this.table = table;
     this.segment = segment;
     this.row = row;
@@ -58,23 +58,22 @@ final class StoredGiant implements GiantShape {
     if (!header.isFlatArea) {
       return Optional.empty();
     }
-    if (holds(window)) {
-      WindowClip clip = new WindowClip(table.shape(segment, row, box), window);
-      if (holds(clip.frame())) {
-        return clip.clipped(Geometries.factory(header.srid));
-      }
+    if (fragments == null) {
+      fragments = new GiantFragments(table, segment, row, context);
     }
-    if (isAtHome() || ++remoteWindows > MOST_REMOTE_WINDOWS) {
-      PreparedShape all = table.wholeShape(segment, row);
-      return new WindowClip(all, window).clipped(Geometries.factory(header.srid));
+    WindowClip clip = cover(window) ? new WindowClip(fragments.known(), window) : null;
+    if (clip != null && !fragments.covers(clip.frame())) {
+      clip = cover(clip.frame()) ? new WindowClip(fragments.known(), window) : null;
     }
-    Expr clip = Expressions.call("window_clip", SHAPE, new Expr.Constant(window, Type.BOX2D));
-    return Optional.ofNullable((Geometry) table.atHome(segment, row, List.of(clip)).getFirst());
+    if (clip == null) {
+      clip = new WindowClip(table.wholeShape(segment, row), window);
+    }
+    return clip.clipped(Geometries.factory(header.srid));
   }
 
-  private boolean holds(Box window) {
-    Box needed = window.intersection(box);
-    return needed.isEmpty() || table.view.held().contains(needed);
+  /** Gets the fragments in the window, or returns false if the whole giant is the better source. */
+  private boolean cover(Box window) {
+    return fragments.covers(window) || (!isAtHome() && fragments.pull(window));
   }
 
   private boolean isAtHome() {

@@ -66,6 +66,28 @@ class GiantOverlaysTest {
     }
   }
 
+  /** Each plot on a border between workers used to cost a task at the giant's home. */
+  @Test
+  void testPlotsOnBordersShareTheirCalls() throws SQLException {
+    try (TestCluster cluster = new TestCluster(12);
+        SqlClient analyst = new SqlClient(cluster.connect())) {
+      analyst.run(
+          """
+          CREATE TABLE plots AS
+            SELECT ST_Expand(ST_Point(i % 150 * 0.4 + 20.1, i / 150 * 0.4 + 20.1), 0.25) AS g FROM generate_series(0, 22499) i;
+          CREATE TABLE giants AS SELECT ST_Expand(ST_Point(i * 0.001, -20), 0.01) AS g FROM generate_series(1, 5000) i;
+          INSERT INTO giants VALUES (ST_Buffer(ST_Point(50, 50), 45, 5000))
+          """);
+      cluster.catalog().setMinTiles(512);
+      analyst.run("CALL system.rebalance()");
+      String query =
+          "SELECT round(sum(ST_Area(ST_Intersection(a.g, b.g)))) FROM plots a JOIN giants b ON ST_Intersects(a.g, b.g)";
+      assertThat(analyst.run(query)).containsExactly("5625");
+      assertThat(String.join("\n", analyst.run("EXPLAIN ANALYZE " + query)))
+          .containsPattern(", tasks: \\d{1,2}\\b");
+    }
+  }
+
   private static Geometry shape(String hex) {
     return (Geometry) TextFormat.parse(Type.GEOMETRY, hex);
   }

@@ -1,4 +1,6 @@
 package org.geoquilt.join.pipeline;
+import org.geoquilt.scan.GiantFragments;
+import org.geoquilt.plan.FragmentScan;
 
 import java.util.function.Function;
 import org.geoquilt.data.vector.BatchSource;
@@ -41,6 +43,7 @@ public final class StoredTableOperators {
       case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
       case PartialAggregate grouping -> groupJoin(grouping, task);
       case BorderScan border -> BorderRows.open(border, context);
+      case FragmentScan fragments -> GiantFragments.serve(fragments, context);
       case NearestSearch search -> new NearestJoinOperator(search, task);
       case SpatialExchange.Step step -> new SpatialExchangeOperators(context, opener).open(step);
       case HaloScan halo ->

@@ -1,4 +1,5 @@
 package org.geoquilt.optimizer.distribution;
+import org.geoquilt.plan.FragmentScan;
 
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
@@ -61,7 +62,7 @@ public final class ExchangePlanner {
       case IterativeDeepening _ -> Placed.atGateway(plan.mapInputs(ExchangePlanner::plan));
       case Union union -> UnionPlacement.place(union);
       case SpatialJoin _, NearestSearch _, NearestJoin _ -> SpatialPlacement.place(plan);
-      case DistributedPlan _, RemoteProbe _, HaloScan _ ->
+      case DistributedPlan _, RemoteProbe _, HaloScan _, FragmentScan _ ->
           throw new IllegalArgumentException("the plan is already distributed");
     };
   }

@@ -1,4 +1,5 @@
 package org.geoquilt.optimizer.explain;
+import org.geoquilt.plan.FragmentScan;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
@@ -113,6 +114,7 @@ public record PlanPrinter(Snapshot snapshot) {
           NearestJoin _,
           NearestSearch _,
           SpatialJoin _,
+          FragmentScan _,
           HaloScan _,
           RemoteProbe _ ->
           plan.getClass().getSimpleName();

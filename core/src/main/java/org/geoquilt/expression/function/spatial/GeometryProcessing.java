@@ -103,11 +103,6 @@ public final class GeometryProcessing {
   private static void defineOverlays(FunctionRegistry registry) {
     windowed(registry, "st_intersection", OverlayNG.INTERSECTION, Overlays::intersection);
     windowed(registry, "st_difference", OverlayNG.DIFFERENCE, Overlays::difference);
-    // What a worker asks of a giant's home.
-    registry
-        .define("window_clip", GEOMETRY, Type.BOX2D)
-        .returns(
-            GEOMETRY, row -> new IndexedGiant(row.shape(0)).within((Box) row.get(1)).orElse(null));
     registry
         .define("st_union", GEOMETRY_ARRAY)
         .returns(
