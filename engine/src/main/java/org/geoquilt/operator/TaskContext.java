@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.OperatorContext;
@@ -115,4 +116,7 @@ public interface TaskContext extends OperatorContext {
   default KeyRanges localKeys(Plan plan) {
     return KeyRanges.NONE;
   }
+
+  /** Suggests that these keys should become {@link #localKeys} for later tasks with such a plan. */
+  default void wantLocally(Plan plan, Supplier<KeyRanges> keys) {}
 }

@@ -1,23 +1,23 @@
 package org.geoquilt.scan;
-import org.geoquilt.operator.TaskContext;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import org.geoquilt.geometry.Fragment;
-import org.geoquilt.storage.Segment;
-import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.geometry.PreparedFragment;
-import java.util.TreeMap;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.data.vector.ObjectVector;
-import org.geoquilt.data.codec.RecordCodec;
-import org.geoquilt.geometry.Cell;
-import org.geoquilt.plan.FragmentScan;
-import org.geoquilt.geometry.PreparedShape;
-import java.util.ArrayDeque;
-import org.geoquilt.data.vector.Batch;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.Fragment;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PreparedFragment;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.FragmentScan;
+import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
 /**

@@ -204,7 +204,8 @@ public final class StoredTable {
   }
 
   StoredGiant deferred(Segment segment, int row) {
-    return deferred.computeIfAbsent(segment.rowId(row), _ -> new StoredGiant(this, segment, row, context));
+    return deferred.computeIfAbsent(
+        segment.rowId(row), _ -> new StoredGiant(this, segment, row, context));
   }
 
   <V> V giant(Segment segment, int row, Class<V> form, Supplier<V> make, ToLongFunction<V> bytes) {

@@ -1,6 +1,4 @@
 package org.geoquilt.join.pipeline;
-import org.geoquilt.scan.GiantFragments;
-import org.geoquilt.plan.FragmentScan;
 
 import java.util.function.Function;
 import org.geoquilt.data.vector.BatchSource;
@@ -15,6 +13,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.PartialAggregation;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.plan.BorderScan;
+import org.geoquilt.plan.FragmentScan;
 import org.geoquilt.plan.GroupJoin;
 import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.NearestSearch;
@@ -25,6 +24,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.scan.BorderRows;
+import org.geoquilt.scan.GiantFragments;
 
 /** The operator factory for the plan nodes that read stored tables. */
 public final class StoredTableOperators {

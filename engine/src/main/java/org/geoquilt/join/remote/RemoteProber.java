@@ -18,7 +18,6 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.BatchIndex;
@@ -37,9 +36,6 @@ import org.geoquilt.scan.StoredColumn;
  * kept of each pair that several of them witness.
  */
 public final class RemoteProber {
-  /** Cells this much finer than a probe ask for little that it does not touch. */
-  private static final int DETAIL = 1;
-
   /** Stands for this task among the witnesses; the others go by a key. */
   private static final long HERE = -1;
 
@@ -54,6 +50,7 @@ public final class RemoteProber {
   private final ShapeSearch search;
   private final BatchIndex probes;
   private final Box extent;
+  private final ProbeReach reach;
 
   /** For each pair with a giant, the one witness whose report counts. */
   private final Map<Witnessed, Long> witnesses = new HashMap<>();
@@ -64,6 +61,7 @@ public final class RemoteProber {
     this.search = search;
     extent = search.source.extent();
     probes = search.probes;
+    reach = new ProbeReach(probes, extent);
   }
 
   /** All the pairs of the search's probes, from here and from elsewhere. */
@@ -132,10 +130,14 @@ public final class RemoteProber {
   }
 
   private int addShares(int[] reaching, KeyRanges here) {
-    KeyRanges beyond = reachOf(reaching).minus(here);
+    KeyRanges beyond = reach.of(reaching).minus(here);
+    if (beyond.isEmpty()) {
+      return 0;
+    }
+    requestCopies(reaching, here);
     int first = 0;
-    for (KeyRanges ranges : beyond.isEmpty() ? List.<KeyRanges>of() : tasks.divide(beyond)) {
-      int[] there = Arrays.stream(reaching).filter(probe -> reaches(probe, ranges)).toArray();
+    for (KeyRanges ranges : tasks.divide(beyond)) {
+      int[] there = Arrays.stream(reaching).filter(probe -> reach.meets(probe, ranges)).toArray();
       if (Arrays.stream(there).allMatch(probe -> probes.form(probe) == SpatialForm.GIANT)) {
         shares.addLast(new Share(ranges, there));
       } else {
@@ -164,27 +166,16 @@ public final class RemoteProber {
     return Iterators.concat(responses.iterator());
   }
 
-  private KeyRanges reachOf(int[] some) {
-    List<Cell> cells = new ArrayList<>();
-    KeyRanges giants = KeyRanges.NONE;
-    for (int probe : some) {
-      if (probes.form(probe) == SpatialForm.GIANT) {
-        giants = giants.union(footprint(probe));
-      } else {
-        cells.addAll(Cell.covering(probes.reach(probe).intersection(extent), DETAIL));
-      }
+  /** Asks for the whole border at once, so that the next query does not miss another stretch. */
+  private void requestCopies(int[] reaching, KeyRanges here) {
+    int[] nearby =
+        Arrays.stream(reaching)
+            .filter(probe -> canBeNamed(probe) && !reach.isWideGiant(probe))
+            .toArray();
+    KeyRanges missed = reach.of(nearby).minus(here);
+    if (!missed.isEmpty()) {
+      tasks.wantLocally(byName(new int[0]), () -> missed.union(reach.border()));
     }
-    return KeyRanges.of(cells).union(giants);
-  }
-
-  private boolean reaches(int probe, KeyRanges ranges) {
-    return probes.form(probe) == SpatialForm.GIANT
-        ? ranges.intersects(footprint(probe))
-        : ranges.intersects(probes.reach(probe));
-  }
-
-  private KeyRanges footprint(int probe) {
-    return probes.stored.segment.footprint(probes.stored.rows[probe]);
   }
 
   /** Whoever holds a key that a stored shape touches has the shape already. */

@@ -2,6 +2,7 @@ package org.geoquilt.join.remote;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
@@ -24,6 +25,10 @@ public final class RemoteTasks implements AutoCloseable {
   /** The keys for which such a request is answered on this worker. */
   KeyRanges localKeys(RemoteProbe request) {
     return context.localKeys(request);
+  }
+
+  void wantLocally(RemoteProbe request, Supplier<KeyRanges> keys) {
+    context.wantLocally(request, keys);
   }
 
   BatchSource send(KeyRanges ranges, RemoteProbe request) {

@@ -1,11 +1,11 @@
 package org.geoquilt.optimizer.distribution;
-import org.geoquilt.plan.FragmentScan;
 
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.DistributedPlan;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.FragmentScan;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.HaloScan;

@@ -1,5 +1,4 @@
 package org.geoquilt.optimizer.explain;
-import org.geoquilt.plan.FragmentScan;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
@@ -22,6 +21,7 @@ import org.geoquilt.plan.DistributedPlan;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.FragmentScan;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;

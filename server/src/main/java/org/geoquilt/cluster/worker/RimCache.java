@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.health.ClusterDirectory;
@@ -132,12 +133,19 @@ public final class RimCache {
     ChangeLog log = table.log;
     KeyRanges kept =
         table.at(Long.MAX_VALUE).stream().map(Rim::keys).reduce(KeyRanges.NONE, KeyRanges::union);
-    for (Map.Entry<RimVersions, Rim> copy : table.wholeCopies().entrySet()) {
-      if (copy.getValue().undeleted().intersects(missed.minus(kept))) {
-        kept = kept.union(addInsertions(table, copy.getKey(), copy.getValue(), source));
-      }
-    }
-    copyWhole(table, log, missed.minus(kept), source);
+    KeyRanges stale = missed.minus(kept);
+    // Every query asks the neighbours until this is done, so all copies are extended at once.
+    List<CompletableFuture<KeyRanges>> extended =
+        table.wholeCopies().entrySet().stream()
+            .filter(copy -> copy.getValue().undeleted().intersects(stale))
+            .map(
+                copy ->
+                    CompletableFuture.supplyAsync(
+                        () -> addInsertions(table, copy.getKey(), copy.getValue(), source),
+                        Thread::startVirtualThread))
+            .toList();
+    KeyRanges left = extended.stream().map(CompletableFuture::join).reduce(stale, KeyRanges::minus);
+    copyWhole(table, log, left, source);
   }
 
   /** Returns the keys that need no new copy. */

@@ -45,6 +45,11 @@ record RimScope(WorkerScope task, KeyRanges ranges) implements TaskContext {
   }
 
   @Override
+  public void wantLocally(Plan plan, Supplier<KeyRanges> keys) {
+    task.wantLocally(plan, keys);
+  }
+
+  @Override
   public List<KeyRanges> divide(KeyRanges keys) {
     return task.divide(keys);
   }

@@ -21,6 +21,7 @@ import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.runtime.Checkpoint;
@@ -135,19 +136,23 @@ final class WorkerScope extends QueryScope {
   /** A question about shapes beyond the border is answered here, at the keys that have copies. */
   @Override
   public BatchSource delegate(KeyRanges ranges, Plan plan) {
-    Set<Long> ids = tablesWithRims(plan);
-    if (ids.isEmpty()) {
+    KeyRanges here = ranges.intersection(localKeys(plan));
+    KeyRanges elsewhere = ranges.minus(here);
+    if (plan instanceof HaloScan) {
+      wantLocally(plan, () -> elsewhere);
+    }
+    if (here.isEmpty()) {
       return super.delegate(ranges, plan);
     }
-    KeyRanges elsewhere = KeyRanges.NONE;
-    for (long id : ids) {
-      KeyRanges missed = ranges.minus(withRims(id).held());
-      rims.noteMiss(decodedTable(id).log(), missed);
-      elsewhere = elsewhere.union(missed);
-    }
-    KeyRanges here = ranges.minus(elsewhere);
     BatchSource asked = elsewhere.isEmpty() ? () -> null : super.delegate(elsewhere, plan);
-    return here.isEmpty() ? asked : new RimScope(this, here).open(plan).followedBy(asked);
+    return new RimScope(this, here).open(plan).followedBy(asked);
+  }
+
+  @Override
+  public void wantLocally(Plan plan, Supplier<KeyRanges> keys) {
+    for (long id : tablesWithRims(plan)) {
+      rims.noteMiss(decodedTable(id).log(), keys.get().minus(withRims(id).held()));
+    }
   }
 
   @Override

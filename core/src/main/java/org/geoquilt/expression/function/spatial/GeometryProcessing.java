@@ -29,7 +29,6 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.Validity;
 import org.geoquilt.expression.function.spatial.algorithm.Boundaries;
-import org.geoquilt.expression.function.spatial.algorithm.IndexedGiant;
 import org.geoquilt.expression.function.spatial.algorithm.LineAssembly;
 import org.geoquilt.expression.function.spatial.algorithm.LineClip;
 import org.geoquilt.expression.function.spatial.algorithm.MakeValid;
