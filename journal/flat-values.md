@@ -38,12 +38,15 @@ A first run still takes two to five times as long as a warm one; in the last two
 
 ## A second pass, over exchanges and hash tables
 
-These are the workers' CPU seconds in the same setting, on a busier machine, as the range of three or four warm runs.
+These are the workers' CPU seconds in the same setting, on a busier machine, as the best of five runs after a restart. Indexes were still being rebuilt beside the first runs, so small differences mean little.
 
 | | before | after |
 |---|--:|--:|
-| q05 | 16.4 to 17.4 | 14.1 to 14.5 |
-| `gaps_between_visits` | 3.5 to 4.1 | 3.1 to 3.4 |
+| q05 | 17.8 | 14.4 |
+| `gaps_between_visits` | 6.2 | 4.7 |
+| `projected_grid` | 4.1 | 2.9 |
+
+A first comparison was void: `up` does not remember `--threads` and `--memory`, so the restarted workers had 22 threads and 15 GiB. The shares "after" below come from that run.
 
 | change | its share of the profile, before and after |
 |---|---|
