@@ -1,4 +1,5 @@
 package org.geoquilt.node;
+import org.geoquilt.cluster.worker.ThreadLimit;
 
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -50,7 +51,12 @@ public final class Worker {
     checkDisk(node, tasks);
     node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));
     RimFetch neighbours = new RimFetch(store, node.routes());
-    node.repeat("copy rims", RimCache.REFRESH_PAUSE, () -> tasks.rims().refresh(neighbours::copy));
+    Runnable copyRims = () -> tasks.rims().refresh(neighbours::copy);
+    if (ThreadLimit.ofProcess().isSet()) {
+      node.repeatRarely("copy rims", SWEEP_PAUSE, copyRims);
+    } else {
+      node.repeat("copy rims", RimCache.REFRESH_PAUSE, copyRims);
+    }
     node.repeatRarely("watch for new rows", GROWTH_PAUSE, tasks::noteStoredBytes);
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
     WorkerWarmUp warmUp =

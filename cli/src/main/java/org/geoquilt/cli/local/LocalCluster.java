@@ -264,6 +264,9 @@ public final class LocalCluster {
     machine
         .taskThreads(workers)
         .ifPresent(most -> options.add("-D" + ThreadLimit.PROPERTY + "=" + most));
+    if (!machine.canOptimize(workers)) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     return options;
   }
 

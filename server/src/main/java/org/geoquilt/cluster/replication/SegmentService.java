@@ -1,4 +1,5 @@
 package org.geoquilt.cluster.replication;
+import org.geoquilt.cluster.worker.ThreadLimit;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
@@ -49,6 +50,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentService.class);
+  private static final boolean THREADS_ARE_SCARCE = ThreadLimit.ofProcess().isSet();
   private static final int RECEIVING_THREADS = 16;
   private static final int DISCARDING_THREADS = 2;
 
@@ -62,7 +64,7 @@ public final class SegmentService implements AutoCloseable {
   private static final int FETCHING_THREADS = 3 * THREADS_A_FETCH;
 
   /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
-  private static final int EXPORTING_THREADS = 8 * THREADS_A_FETCH;
+  private static final int EXPORTING_THREADS = (THREADS_ARE_SCARCE ? 1 : 8) * THREADS_A_FETCH;
 
   /** Blocks of 64 KiB: 16 MiB a second, or about 0.2% of a core. */
   private static final double SCRUBBED_BLOCKS_PER_SECOND = 256;
@@ -136,9 +138,11 @@ public final class SegmentService implements AutoCloseable {
   /** Its queue has at most a few entries for each open call, and its threads end when idle. */
   static ThreadPoolExecutor threads(String name, int count) {
     ThreadFactory factory = Thread.ofPlatform().name(name, 0).daemon().factory();
+    // Each job starts a thread while there are fewer than the count, even if others are idle.
+    long idleMillis = THREADS_ARE_SCARCE ? 1 : 1000;
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            count, count, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+            count, count, idleMillis, TimeUnit.MILLISECONDS, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

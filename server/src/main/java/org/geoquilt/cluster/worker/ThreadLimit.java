@@ -34,8 +34,12 @@ public final class ThreadLimit {
     this.most = most;
   }
 
-  static ThreadLimit ofProcess() {
+  public static ThreadLimit ofProcess() {
     return new ThreadLimit(Integer.getInteger(PROPERTY, NONE));
+  }
+
+  public boolean isSet() {
+    return most != NONE;
   }
 
   /** How long a thread without a task is kept for the next. */

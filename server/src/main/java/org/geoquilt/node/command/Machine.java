@@ -26,6 +26,9 @@ public record Machine(int processors, long memory, long threadLimit) {
   private static final long COORDINATOR_THREADS = 150;
   private static final long PLENTY_OF_THREADS = 128;
 
+  /** With more workers than this to a core, compiling the same code in each never pays. */
+  private static final int MOST_OPTIMIZING = 16;
+
   /** Heaps get this share of memory. The rest caches segments. */
   private static final double HEAP_SHARE = 0.5;
 
@@ -89,6 +92,11 @@ public record Machine(int processors, long memory, long threadLimit) {
     return spare < PLENTY_OF_THREADS
         ? OptionalLong.of(Math.max(2, spare / 2))
         : OptionalLong.empty();
+  }
+
+  /** Whether each worker may have the optimizing compiler, with its thread, memory and work. */
+  public boolean canOptimize(int workers) {
+    return workers <= MOST_OPTIMIZING * processors;
   }
 
   public boolean canWarmUp(int workers) {
