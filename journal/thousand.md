@@ -59,3 +59,23 @@ a load fetched it from 26 of them in turn, so 30 kills took up to 80 s each, and
 Fetching three parts at once (66bf657) left the worst at 70 s.
 
 **Wrong guesses.** I suspected small heaps and the decoding of the layout. Collecting was 3% of the profile, and decoding no more.
+
+## Forty analysts, on release 0.3
+
+`ANALYSTS=40 bench/many-workers 1000` ran once before a mend and once after it, on quiet machines of 32 cores and 125 GiB that allow 32,768 threads.
+
+| | af683791 | after the mend |
+|---|--:|--:|
+| ready | 231 s | 126 s |
+| a worker's threads, idle and after the mix, at most | 28, 31 | 26, 27 |
+| its private memory after the mix | 118 MiB | 109 MiB |
+| right answers, of ten | 10 | 10 |
+| the mix | failed: no thread could be started | 3.15 queries a second, none failed, p99 43 s |
+
+The redesign had added threads, and nobody had run a thousand since. The pools for work on files were the larger cause: a `ThreadPoolExecutor` starts a thread for each job until it has its core size,
+even while others are idle, and kept each for a second. Neighbours that copied rims could so hold 24 threads on one worker.
+
+Where `up` finds threads scarce, those threads now end at once, three serve exports, and rims are looked after every 15 s on a borrowed thread. With over 16 workers to a core, they also run without the optimizing compiler.
+The changes were not timed singly. The first run's host was disturbed, so its time to be ready says little.
+
+Still poor: the coordinators logged 40,000 failed handshakes, and idle workers use five cores between them.

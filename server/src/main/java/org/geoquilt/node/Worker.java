@@ -1,5 +1,4 @@
 package org.geoquilt.node;
-import org.geoquilt.cluster.worker.ThreadLimit;
 
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.cluster.worker.RimCache;
 import org.geoquilt.cluster.worker.TaskService;
+import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.monitoring.Metrics;

@@ -1,5 +1,4 @@
 package org.geoquilt.cluster.replication;
-import org.geoquilt.cluster.worker.ThreadLimit;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
@@ -24,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.rpc.EmptyMessage;
