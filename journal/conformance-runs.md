@@ -22,7 +22,7 @@ systems. A statement takes effect in both or in neither, so the two always hold 
 All 41,439 statements of PostgreSQL 15's `parallel_schedule`, on three workers. In the shared tables, `name`, `point` and
 `path` columns become `text` in both systems. [The journal](outside-suites.md) tells what else was compared.
 
-| statements | 0.1 | 2ac506e | now |
+| statements | 0.1 | 2ac506e | 0.2 |
 |---|---|---|---|
 | equal | 13,083 | 13,211 | 13,375 |
 | rejected by both | 17,309 | 17,358 | 17,421 |
@@ -36,7 +36,7 @@ All 41,439 statements of PostgreSQL 15's `parallel_schedule`, on three workers. 
 | internal error | 2 | 0 | **0** |
 | silently different | 81 | 20 | **18** |
 
-The last two columns are of the suite's release 15.19; "now" is a build from just before fc9996e. Its 18 are among the 20. Newly refused are
+The last two columns are of the suite's release 15.19; "0.2" is a build from just before fc9996e. Its 18 are among the 20. Newly refused are
 `COMMENT ON DATABASE`, `TZ` in `to_char` outside UTC, and four comparisons, outside UTC, with times at the ends of their range.
 
 Most of the undetermined are `EXPLAIN`; the others include catalogs that [show less](../docs/clients.md) than PostgreSQL's. Of the
@@ -55,7 +55,7 @@ The 6,133 statements of PostGIS 3.3.2's `regress/core`, on three workers. Left o
 timing; `concave_hull_hard`, in which PostGIS itself ran for minutes and ignored its timeout; and the files that others only include.
 The last two columns have one statement fewer; their checkout lacked `big_polygon.wkb`.
 
-| statements | 0.1 | 2ac506e | now |
+| statements | 0.1 | 2ac506e | 0.2 |
 |---|---|---|---|
 | equal | 2,379 | 2,442 | 2,446 |
 | rejected by both | 1,240 | 1,245 | 1,245 |
@@ -84,7 +84,7 @@ joins them by eleven predicates, `ST_DWithin`, `&&` and `ST_Relate`, both ways r
 meets pairs from different cases. Where the systems differ, a [referee](../conformance/exact.py) in rational arithmetic decides.
 In runs of 2ac506e and 7d0f4b7, PostGIS failed on 36 answers fewer; none was silently different there either. The checkout lacked two large files of overlays.
 
-| answers | the cases' pairs, 0.1 | now | other pairs, 0.1 | now |
+| answers | the cases' pairs, 0.1 | 0.2 | other pairs, 0.1 | 0.2 |
 |---|---|---|---|---|
 | equal | 30,779 | 30,803 | 736,656 | 736,655 |
 | refused: one case has a shape that cannot be stored | 28 | 28 | | |
@@ -100,7 +100,7 @@ In runs of 2ac506e and 7d0f4b7, PostGIS failed on 36 answers fewer; none was sil
 operators that the cluster has, so each release gets other statements. It fixes the order of subqueries and lifts limits,
 so that answers can be compared. Each statement has 3 s; one that is unanswered after 30 s is an internal error. Seed 4:
 
-| statements | 0.1 | now (117648a) |
+| statements | 0.1 | 0.2 (117648a) |
 |---|---|---|
 | all | 10,000 | 100,000 |
 | equal | 6,697 | 72,993 |
@@ -117,19 +117,39 @@ Of the two, one is a tie in `ST_LongestLine`, and the other the sine of a standa
 its last bit. Of the refusals, 16,259 are `MERGE`, `RETURNING`, or a `RIGHT JOIN` that is lateral or has a subquery in `ON`;
 295 are plans that grow too large, and 18 are timeouts.
 
-## Details as of release 0.3
+## Release 0.3
 
-### Conformance
+These runs are of af683791, with the same releases of the suites. JTS's checkout had all its cases this time, and sqlsmith had the seed 5. No suite gave an internal error.
 
-The scripts in [conformance](../conformance) run other projects' test suites on Geoquilt and on PostgreSQL 15 with PostGIS 3.3, and compare the answers within the [tolerances](../docs/sql.md#tolerances).
-These counts are of release 0.2. Most of the other statements fail in both systems, or have no fixed answer.
+| suite | statements | equal | refused | rejected by both | answered | undetermined | other heading | silently different |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| PostgreSQL's `regress` | 41,439 | 15,332 | 8,085 | 16,914 | 186 | 854 | 14 | 54 |
+| PostGIS's `regress/core` | 6,139 | 2,783 | 2,343 | 964 | 16 | 0 | 0 | 33 |
+| JTS, the cases' pairs | 83,972 | 83,733 | 0 | | 119 | | | 2 |
+| JTS, other pairs | 2,014,656 | 2,010,763 | | | 2,804 | | | 0 |
+| sqlsmith | 20,000 | 15,255 | 2,923 | 910 | 632 | 264 | 12 | 4 |
 
-| suite | statements | equal | refused by Geoquilt alone | different |
-|---|--:|--:|--:|--:|
-| PostgreSQL's `regress` | 41,439 | 13,375 | 9,419 | 18 |
-| PostGIS's `regress/core` | 6,132 | 2,446 | 2,429 | 8 |
-| JTS's cases, as joins (pairs) | 31,052 | 30,803 | 28 | 102 |
-| sqlsmith | 100,000 | 72,993 | 18,076 | 33 |
+Of JTS's other answers, the referee agreed with Geoquilt on 1,155, and 52 are of invalid shapes. The two different ones are one pair that has more vertices than the referee takes. Run on it alone, the referee agreed with Geoquilt.
 
-None gave an internal error. For 100 of JTS's pairs, exact arithmetic agrees with Geoquilt. Nearly all the other differences are orders that SQL leaves open, serial numbers or the last bits of a number.
-The [journal](conformance-runs.md) explains each.
+The runs found three bugs. Each is mended and has a test, but the suites were not run again afterwards.
+
+- `RESET SESSION AUTHORIZATION` and `SET SESSION AUTHORIZATION DEFAULT` left a `SET ROLE` in force. Pools send them to clean a connection.
+- `RETURNING public.t.id` failed with 42P01, in 239 of sqlsmith's statements.
+- `ST_ClusterKMeans` gave NULL for a NULL or empty shape, where PostGIS gives -1.
+
+| different | where | why |
+|--:|---|---|
+| 16 | `rowsecurity` | By reading, the first bug: the two sessions went on in different roles. |
+| 15 | `window` (8), `inherit` (2) and five others | SQL leaves the order open. |
+| 10 | `tid`, `tuplesort` | `ctid` is a row's id here, and not its place. |
+| 8 | `constraints`, `copy2`, `identity`, `returning`, `sequence` | A stored value moves its sequence past it. |
+| 3 | `transactions` | In PostgreSQL, a volatile function sees the rows that its own `UPDATE` has changed so far. Here it is inlined, and sees none. |
+| 2 | `prepare`, `sequence` | There is no database `postgres`, and `log_cnt` means nothing here. |
+| 3 | PostGIS's `cluster` | The third bug. |
+| 9 | `regress_brin_index`, `regress_index`, `tickets` | `ST_GeneratePoints` draws other points for a seed. |
+| 8 | as in 0.2 | See above. |
+| 7 | `estimatedextent` | `ST_EstimatedExtent` is always NULL. |
+| 6 | `mvt` | Three rings start elsewhere, and one clipped corner differs. Geoquilt drops a sliver that is under one unit wide, and keeps the point beside an empty polygon. |
+| 4 | sqlsmith | Two standard deviations are 0 here, and look like rounding errors there. One Voronoi ring starts elsewhere, and one statement draws random points. |
+
+dbt-postgres and Grafana could not be installed, so their queries are still only replayed.
