@@ -121,7 +121,7 @@ Selection by exact bitmaps and the directory landed together with the classes, a
 [Rollups](rollups.md), [shards and feeds](shards-and-feeds.md) and [a worker under Peak](worker-under-peak.md) came later, and have newer figures.
 
 - land_use makes four passes over 3 million rows, at 0.5 to 0.8 ns each: offsets, values, lists, totals. Lists in the order of the copies would make them sequential.
-- recolonisation needs the residual condition and the mixed aggregate evaluated for each run of a shape, with the shape's values as constants.
+- recolonisation needed the residual condition and the mixed aggregate evaluated without pairs. The [group join](group-join.md) now does that.
 - viewport and burned_reserves now spend most of their time outside the loops over rows: in the network, in decoding the plan, and in setting up operators.
 
 ## The whole, by turns

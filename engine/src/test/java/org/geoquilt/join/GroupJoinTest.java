@@ -28,6 +28,7 @@ import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
@@ -35,6 +36,7 @@ import org.locationtech.jts.geom.Polygonal;
 /**
  * Forces the group join on, off and at random. The reference joins every pair, and groups those.
  */
+@Tag("slow")
 class GroupJoinTest {
   private static final long SEEDS = Long.getLong("seeds", 10);
   private static final List<String> COMPARISONS = List.of("<", "<=", ">", ">=", "=");
@@ -88,7 +90,8 @@ class GroupJoinTest {
               new RandomTable(3, random, areas, 8, seed % 5 == 0));
       snapshot =
           new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
-      cluster = new ScatteredCluster(random, snapshot, tables);
+      // The cluster draws a varying number of values, which must not change the queries.
+      cluster = new ScatteredCluster(new Random(random.nextLong()), snapshot, tables);
     }
 
     Trial run() {
