@@ -61,6 +61,25 @@ The targets are those of a first minute, which are twice the usual. Queries stil
 
 With all three phases of 30 s, 02ea900f alone answered 31 to 36 queries a second fresh, 50 to 87 through the kill, and 20 to 24 after the growth (seeds 9501 to 9503).
 
+### All three phases at 48e1449a
+
+These ran by turns with cab2c210, with phases of 30 s, on seeds 9701 to 9703. The host disturbed the first run of cab2c210.
+
+| | cab2c210 | 48e1449a |
+|---|---|---|
+| fresh: queries a second | 20.8, 17.9, 16.1 | 87.1, 78.4, 64.3 |
+| kill and repair | 24.7, 26.1, 25.1 | 169.2, 145.5, 116.4 |
+| grown to 15 | 8.3, 12.8, 10.0 | 57.6, 69.1, 41.5 |
+| loads a second, in any phase | 21 to 39 | 198 to 201 |
+| their p99, s: fresh; kill; grown | unanswered | 1.02 to 1.13; 0.31 to 0.46; 0.43 to 0.73 |
+| corrections' p99, s: fresh; kill; grown | unanswered | 1.4 to 2.2; 0.36 to 0.46; 0.76 to 1.7 |
+| errors in a phase | 13 to 30 | 0 |
+| bulk load, s | 98, 59, 62 | 62, 66, 65 |
+| repair, s | 35, 37, 37 | 37, 40, 56 |
+| growth, s | 33, 84, 33 | 123, 65, 135 |
+
+No sampled answer was wrong, and no write was lost. Growth had become slower, though the cluster had by then taken five to seven times as many writes.
+
 ## The bottlenecks of 7bf014e2
 
 The workers' cores are full in every phase (12.0 of 12, 11.0 of 11, 15.1 of 15). The gateways use 4 to 7 cores and the coordinators 3 to 5, of 17 that they share with the client.
