@@ -37,7 +37,8 @@ final class IsolationCommand {
       @Option(names = "--analysts", defaultValue = "36", description = "In the mix.") int analysts,
       @Option(names = "--askers", defaultValue = "4", description = "Beside them.") int askers,
       // Tries fairness among users, not within one: the mix's p99 was 0.79 s with it and 1.09 s
-      // without (journal/isolation-runs.md). Off by default because it makes users on the server. Turn it
+      // without (journal/isolation-runs.md). Off by default because it makes users on the server.
+      // Turn it
       // on if the real analysts have a login each. See journal/fairness.md.
       @Option(names = "--own-logins", description = "Make each analyst a user.") boolean ownLogins,
       @Option(names = "--load-every", defaultValue = "30", description = "Seconds; 0 for no loads.")

@@ -147,8 +147,8 @@ public final class DmlStatements {
 
   /** Starts a logical plan on this snapshot, or else on all that the transaction sees now. */
   static BatchSource run(StatementContext context, Plan plan, Optional<Snapshot> snapshot) {
-    QueryRequest request = context.request(plan, snapshot);
-    return context.run(request, QueryDriver.plan(request));
+    QueryRequest request = context.queries().request(plan, snapshot);
+    return context.queries().run(request, QueryDriver.plan(request));
   }
 
   static long drain(BatchSource source, Runnable checkpoint, Consumer<Batch> sink) {

@@ -53,9 +53,11 @@ final class NewRowPolicies {
   }
 
   private QueryRequest request(Batch rows) {
-    return context.request(
-        PlanBuilder.project(
-            RowSecurity.filterNewRows(rows, table, command, context), List.of(Expr.TRUE)));
+    return context
+        .queries()
+        .request(
+            PlanBuilder.project(
+                RowSecurity.filterNewRows(rows, table, command, context), List.of(Expr.TRUE)));
   }
 
   /** Fails with 42501 unless all the rows pass. */
@@ -64,7 +66,8 @@ final class NewRowPolicies {
     QueryRequest request =
         new QueryRequest(
             planned.plan(), snapshot, planned.client(), planned.sql(), planned.exchangeLimits());
-    if (DmlStatements.drain(context.run(request, QueryDriver.plan(request)), () -> {}, _ -> {})
+    if (DmlStatements.drain(
+            context.queries().run(request, QueryDriver.plan(request)), () -> {}, _ -> {})
         < rows.size()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,

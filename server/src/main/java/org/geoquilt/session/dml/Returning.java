@@ -56,7 +56,7 @@ final class Returning {
     snapshot =
         values.isPresent()
             ? Optional.empty()
-            : Optional.of(context.request(ofTable.plan()).snapshot());
+            : Optional.of(context.queries().request(ofTable.plan()).snapshot());
   }
 
   /** Returns the plan's columns as expressions over the table's, if it only projects a scan. */

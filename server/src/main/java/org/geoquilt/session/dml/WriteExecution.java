@@ -108,7 +108,7 @@ final class WriteExecution {
             rules == null ? null : rules.checker(),
             policies,
             context.invalidShapes());
-    request = context.request(changes.plan(), snapshot);
+    request = context.queries().request(changes.plan(), snapshot);
     distributed = QueryDriver.plan(request);
   }
 
@@ -230,7 +230,7 @@ final class WriteExecution {
   private Optional<Route> byShifting() {
     Table table = request.snapshot().table(changes.table().id()).orElseThrow();
     Plan spans = Optimizer.plan(RowIdSpans.of(table), request.snapshot());
-    return RowIdSpans.shift(context.run(request, spans), table.rows())
+    return RowIdSpans.shift(context.queries().run(request, spans), table.rows())
         .map(shift -> new Route(distributed, shift.length(), shift::plus));
   }
 
@@ -307,6 +307,6 @@ final class WriteExecution {
   }
 
   private long drain(Plan plan, Consumer<Batch> sink) {
-    return DmlStatements.drain(context.run(request, plan), checkpoint, sink);
+    return DmlStatements.drain(context.queries().run(request, plan), checkpoint, sink);
   }
 }

@@ -64,7 +64,9 @@ public final class Cursors {
     Life life = declare.withHold() ? held : Life.TRANSACTION;
     Cursor cursor =
         new Cursor(
-            declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()),
+            declare.withHold()
+                ? context.queries().startHeld(query.plan())
+                : context.queries().start(query.plan()),
             declare.scrolls() ? memory : null);
     StatementDescription rows =
         new StatementDescription(List.of(), query.columns(), query.origins());

@@ -34,7 +34,11 @@ public final class QueryStatements {
   public static StatementResult query(Statement.Query statement, StatementContext context) {
     PlannedQuery query = context.plan(statement);
     return new StatementResult.Rows(
-        query.columns(), query.origins(), context.start(query.plan()), false, n -> "SELECT " + n);
+        query.columns(),
+        query.origins(),
+        context.queries().start(query.plan()),
+        false,
+        n -> "SELECT " + n);
   }
 
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
@@ -43,7 +47,7 @@ public final class QueryStatements {
             ? storedRows(context.table(copy.wholeTable()), context.rights())
             : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());
-    return new StatementResult.CopyOut(writer, context.start(query.plan()));
+    return new StatementResult.CopyOut(writer, context.queries().start(query.plan()));
   }
 
   private static PlannedQuery storedRows(Table table, StatementRights rights) {
@@ -70,10 +74,10 @@ public final class QueryStatements {
               explain,
               context);
     } else if (explain.analyze()) {
-      Query query = context.start(plan);
+      Query query = context.queries().start(plan);
       lines = new LazySource(() -> lines(driver.analyze(query), explain, context), query::close);
     } else {
-      lines = lines(driver.explain(context.request(plan)), explain, context);
+      lines = lines(driver.explain(context.queries().request(plan)), explain, context);
     }
     return new StatementResult.Rows(columns(explain), lines, false, _ -> "EXPLAIN");
   }

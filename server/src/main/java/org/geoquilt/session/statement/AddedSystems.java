@@ -93,7 +93,7 @@ public final class AddedSystems {
   /** Returns each SRID followed by its definition: a built-in system's code, or a PROJ string. */
   private static List<String> read(StatementContext context) {
     Map<Long, String> added = new TreeMap<>();
-    try (BatchSource source = context.lookUp(new Statement.Query(Lexer.tokens(QUERY)))) {
+    try (BatchSource source = context.queries().lookUp(new Statement.Query(Lexer.tokens(QUERY)))) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
         for (int row = 0; row < rows.size(); row++) {
           if (rows.column(0).get(row) instanceof Long srid

@@ -16,25 +16,14 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.gateway.Query;
-import org.geoquilt.cluster.gateway.QueryDriver;
-import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.metadata.AuditEvent;
-import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.operator.ExchangeLimits;
-import org.geoquilt.optimizer.distribution.ResultShard;
-import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.session.access.NewObjects;
-import org.geoquilt.session.activity.ConfigHoisting;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
@@ -42,7 +31,6 @@ import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.SessionSequences;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
-import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.system.AuditView;
@@ -65,44 +53,29 @@ import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.planner.VirtualTable;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
-import org.geoquilt.tiling.Layout;
 
 /**
  * What one statement sees. It pins at most one snapshot, and only when a table is named, so that
  * {@code SELECT 1} and the system tables still answer when the catalog does not.
  */
 public final class StatementContext implements NameEnvironment, AutoCloseable {
-  private static final Snapshot NO_TABLES = new Snapshot(0, List.of(), Layout.UNPLACED);
-
   /** The system tables that show an administrator more than others. */
   private static final Set<String> PRIVILEGED =
       Set.of("system.audit", "system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
 
   private final GatewayServices services;
   private final Settings settings;
-  private final Cancellation cancellation;
   private final Transaction transaction;
   private final TemporaryTables temporaryTables;
   private final SignalFunctions signals;
   private final SessionSequences sequences;
   private final ConfigFunctions config;
   private final SessionMemory memory;
+  private final StatementQueries queries;
   private final Instant started;
   private final String text;
   private final List<Expr.Constant> parameters;
   private final InvalidShapeCount invalidShapes = new InvalidShapeCount();
-
-  /** Whether it only shows a plan, so that planning must run no query. */
-  private final boolean explaining;
-
-  /** Whether it declares a cursor, which has no effect until it is read. */
-  private final boolean declaring;
-
-  /** Whether it stores what it reads. */
-  private final boolean copying;
-
-  /** The table of an UPDATE, whose rows stay in it; otherwise null. */
-  private final TableName updated;
 
   /** Whether what is being planned is the text of a view or a rule. */
   private final boolean defining;
@@ -120,9 +93,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   private StatementRights rights;
 
-  /** Whether the queries that ran while it was planned would give any session the same rows. */
-  private boolean repeatable = true;
-
   public StatementContext(
       GatewayServices services,
       Settings settings,
@@ -137,7 +107,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       List<Expr.Constant> parameters) {
     this.services = services;
     this.settings = settings;
-    this.cancellation = cancellation;
     this.transaction = transaction;
     this.temporaryTables = temporaryTables;
     this.signals = signals;
@@ -149,15 +118,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             statement instanceof Statement.Plannable plannable
                 ? plannable.query().tokens()
                 : List.of());
-    this.declaring = statement instanceof Statement.Declare;
-    this.explaining = statement instanceof Statement.Explain explain && !explain.analyze();
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
     this.started = transaction.beginStatement();
-    this.copying = StatementKinds.storesQuery(statement);
-    this.updated = StatementKinds.updatedTable(statement).orElse(null);
     this.text = text;
     this.parameters = parameters;
+    queries =
+        new StatementQueries(this, statement, services, settings, cancellation, signals, config);
     timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
     transaction.beginStatement(statement);
     rights = rightsOf(transaction.access().role());
@@ -431,169 +398,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return rows;
   }
 
-  public QueryRequest request(Plan given) {
-    return request(given, Optional.empty());
-  }
-
-  /** The same, optionally on what the transaction saw before this statement wrote anything. */
-  public QueryRequest request(Plan given, Optional<Snapshot> earlier) {
-    if (rights.appliesPolicies() && settings.refusesRowSecurity()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "query would be affected by row-level security policy");
-    }
-    for (long oid : rights.takeAuditedReads()) {
-      String name = timeTravel.fullName(oid);
-      services
-          .catalog()
-          .audit()
-          .note(transaction.access().event(AuditEvent.Kind.READ, "SELECT", name, ""));
-    }
-    Plan plan =
-        config.wereCalled() ? new ConfigHoisting(this::run, !declaring).apply(given) : given;
-    if (Determinism.sequenceCalls(plan).findAny().isPresent()) {
-      plan = explaining ? plan : sequences().prepare(plan);
-    }
-    Snapshot snapshot = NO_TABLES;
-    if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
-      snapshot = timeTravel.withTablesOf(plan, earlier.orElseGet(transaction::contents));
-    }
-    if (copying || transaction.hasWritten()) {
-      noteCopies(plan);
-    }
-    signals.callbacks().requireExact(plan);
-    return new QueryRequest(
-        plan,
-        snapshot,
-        new QueryRequest.Client(
-            transaction.access().principal(),
-            signals.pid(),
-            settings.get(Setting.APPLICATION_NAME)),
-        text,
-        ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))));
-  }
-
-  private void noteCopies(Plan plan) {
-    if (plan instanceof Scan scan
-        && copying
-        && (updated == null || scan.table() != table(updated).id())) {
-      transaction.noteCopyOf(scan.table());
-    } else if (plan instanceof Scan scan) {
-      transaction.noteReadOf(scan.table());
-    }
-    plan.inputs().forEach(this::noteCopies);
-  }
-
-  private static boolean scans(Plan plan) {
-    return plan instanceof Scan || plan.inputs().stream().anyMatch(StatementContext::scans);
+  public StatementQueries queries() {
+    return queries;
   }
 
   @Override
   public BatchSource run(Plan plan) {
-    cancellation.check();
-    if (explaining) {
-      return BatchSource.of(List.of());
-    } else if (declaring) {
-      signals.callbacks().requireNone(plan);
-    }
-    repeatable &= Determinism.isRepeatable(plan);
-    return watched(services.driver().start(request(plan)));
-  }
-
-  /** Runs a query for what planning needs to know, whoever asks and whatever the statement is. */
-  BatchSource lookUp(Statement.Query query) {
-    QueryRequest.Client client =
-        new QueryRequest.Client(
-            transaction.access().principal(),
-            signals.pid(),
-            settings.get(Setting.APPLICATION_NAME));
-    Plan plan = unrestricted(() -> Planner.plan(query, this, List.of())).plan();
-    return watched(
-        services
-            .driver()
-            .start(
-                new QueryRequest(
-                    plan, transaction.contents(), client, text, ExchangeLimits.USUAL)));
-  }
-
-  /** The rows of a distributed plan, which must be closed before this context is. */
-  public BatchSource run(QueryRequest request, Plan distributed) {
-    cancellation.check();
-    return watched(services.driver().start(request, () -> distributed));
-  }
-
-  private Query watched(Query query) {
-    return new PinnedQuery(query, null, null, listen(query), null);
-  }
-
-  private Runnable listen(Query query) {
-    return untilRevoked(
-        query, cancellation.listen(query::cancel, transaction.access().timeLimit()));
-  }
-
-  /** Stops the query if a change of roles takes a right from it. Returns what stops listening. */
-  private Runnable untilRevoked(Query query, Runnable stopListening) {
-    Runnable stopWatching = transaction.access().watch(rights, query::cancel);
-    return () -> {
-      stopListening.run();
-      stopWatching.run();
-    };
+    return queries.run(plan);
   }
 
   public String setting(String name) {
     return settings.get(name);
-  }
-
-  /**
-   * The plan's rows for the client, or the shard of them that it has asked for. They keep their
-   * snapshot pinned, and so may outlive this context.
-   */
-  public Query start(Plan plan) {
-    Query query = startShard(plan);
-    return new PinnedQuery(query, sharedPin(), memory, listen(query), null);
-  }
-
-  /** The same for a cursor WITH HOLD, which only the statements that read it can cancel. */
-  public Query startHeld(Plan plan) {
-    // PostgreSQL would make the calls at the commit, and not when their rows are fetched.
-    signals.callbacks().requireNone(plan);
-    if (Determinism.sequenceCalls(plan).anyMatch(SequenceCalls::changeSequence)) {
-      throw SqlException.unsupported("nextval or setval in a cursor WITH HOLD");
-    }
-    Query query = startShard(plan);
-    Runnable stopListening =
-        cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());
-    return new PinnedQuery(
-        query, sharedPin(), memory, untilRevoked(query, stopListening), cancellation);
-  }
-
-  private SnapshotPin sharedPin() {
-    return transaction.pin().map(SnapshotPin::share).orElse(null);
-  }
-
-  private Query startShard(Plan plan) {
-    QueryRequest request = request(plan);
-    String shard = settings.get(Setting.RESULT_SHARD);
-    Query query =
-        shard.isEmpty()
-            ? services.driver().start(request)
-            : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
-    try {
-      memory.keepPlan(query, plan);
-    } catch (SqlException refused) {
-      query.close();
-      throw refused;
-    }
-    return query;
-  }
-
-  private Plan sharded(QueryRequest request, ResultShard shard) {
-    // The shard in which a row comes would tell where it lies.
-    return rights.conceals()
-        ? shard.undivided(QueryDriver.plan(request))
-        : shard.of(
-            QueryDriver.plan(request),
-            repeatable && Determinism.isRepeatable(request.plan()),
-            request.snapshot().layout());
   }
 
   @Override

@@ -1,0 +1,241 @@
+package org.geoquilt.session.statement;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.SequenceCalls;
+import org.geoquilt.metadata.AuditEvent;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.optimizer.distribution.ResultShard;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.session.activity.ConfigHoisting;
+import org.geoquilt.session.activity.SignalFunctions;
+import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.StatementKinds;
+import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.system.ConfigFunctions;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.tiling.Layout;
+
+/** Starts the queries of one statement, and stops them if it is cancelled or loses a right. */
+public final class StatementQueries {
+  private static final Snapshot NO_TABLES = new Snapshot(0, List.of(), Layout.UNPLACED);
+
+  private final StatementContext context;
+  private final Transaction transaction;
+  private final GatewayServices services;
+  private final Settings settings;
+  private final Cancellation cancellation;
+  private final SignalFunctions signals;
+  private final ConfigFunctions config;
+
+  /** Whether it only shows a plan, so that planning must run no query. */
+  private final boolean explaining;
+
+  /** Whether it declares a cursor, which has no effect until it is read. */
+  private final boolean declaring;
+
+  /** Whether it stores what it reads. */
+  private final boolean copying;
+
+  /** The table of an UPDATE, whose rows stay in it; otherwise null. */
+  private final TableName updated;
+
+  /** Whether the queries that ran while it was planned would give any session the same rows. */
+  private boolean repeatable = true;
+
+  StatementQueries(
+      StatementContext context,
+      Statement statement,
+      GatewayServices services,
+      Settings settings,
+      Cancellation cancellation,
+      SignalFunctions signals,
+      ConfigFunctions config) {
+    this.context = context;
+    this.transaction = context.transaction();
+    this.services = services;
+    this.settings = settings;
+    this.signals = signals;
+    this.config = config;
+    this.cancellation = cancellation;
+    this.declaring = statement instanceof Statement.Declare;
+    this.explaining = statement instanceof Statement.Explain explain && !explain.analyze();
+    this.copying = StatementKinds.storesQuery(statement);
+    this.updated = StatementKinds.updatedTable(statement).orElse(null);
+  }
+
+  public QueryRequest request(Plan given) {
+    return request(given, Optional.empty());
+  }
+
+  /** The same, optionally on what the transaction saw before this statement wrote anything. */
+  public QueryRequest request(Plan given, Optional<Snapshot> earlier) {
+    if (context.rights().appliesPolicies() && settings.refusesRowSecurity()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "query would be affected by row-level security policy");
+    }
+    for (long oid : context.rights().takeAuditedReads()) {
+      String name = context.timeTravel().fullName(oid);
+      services
+          .catalog()
+          .audit()
+          .note(transaction.access().event(AuditEvent.Kind.READ, "SELECT", name, ""));
+    }
+    Plan plan =
+        config.wereCalled() ? new ConfigHoisting(this::run, !declaring).apply(given) : given;
+    if (Determinism.sequenceCalls(plan).findAny().isPresent()) {
+      plan = explaining ? plan : context.sequences().prepare(plan);
+    }
+    Snapshot snapshot = NO_TABLES;
+    if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
+      snapshot = context.timeTravel().withTablesOf(plan, earlier.orElseGet(transaction::contents));
+    }
+    if (copying || transaction.hasWritten()) {
+      noteCopies(plan);
+    }
+    signals.callbacks().requireExact(plan);
+    return new QueryRequest(
+        plan,
+        snapshot,
+        new QueryRequest.Client(
+            transaction.access().principal(),
+            signals.pid(),
+            settings.get(Setting.APPLICATION_NAME)),
+        context.text(),
+        ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))));
+  }
+
+  private void noteCopies(Plan plan) {
+    if (plan instanceof Scan scan
+        && copying
+        && (updated == null || scan.table() != context.table(updated).id())) {
+      transaction.noteCopyOf(scan.table());
+    } else if (plan instanceof Scan scan) {
+      transaction.noteReadOf(scan.table());
+    }
+    plan.inputs().forEach(this::noteCopies);
+  }
+
+  private static boolean scans(Plan plan) {
+    return plan instanceof Scan || plan.inputs().stream().anyMatch(StatementQueries::scans);
+  }
+
+  BatchSource run(Plan plan) {
+    cancellation.check();
+    if (explaining) {
+      return BatchSource.of(List.of());
+    } else if (declaring) {
+      signals.callbacks().requireNone(plan);
+    }
+    repeatable &= Determinism.isRepeatable(plan);
+    return watched(services.driver().start(request(plan)));
+  }
+
+  /** Runs a query for what planning needs to know, whoever asks and whatever the statement is. */
+  BatchSource lookUp(Statement.Query query) {
+    QueryRequest.Client client =
+        new QueryRequest.Client(
+            transaction.access().principal(),
+            signals.pid(),
+            settings.get(Setting.APPLICATION_NAME));
+    Plan plan = context.unrestricted(() -> Planner.plan(query, context, List.of())).plan();
+    return watched(
+        services
+            .driver()
+            .start(
+                new QueryRequest(
+                    plan, transaction.contents(), client, context.text(), ExchangeLimits.USUAL)));
+  }
+
+  /** The rows of a distributed plan, which must be closed before this context is. */
+  public BatchSource run(QueryRequest request, Plan distributed) {
+    cancellation.check();
+    return watched(services.driver().start(request, () -> distributed));
+  }
+
+  private Query watched(Query query) {
+    return new PinnedQuery(query, null, null, listen(query), null);
+  }
+
+  private Runnable listen(Query query) {
+    return untilRevoked(
+        query, cancellation.listen(query::cancel, transaction.access().timeLimit()));
+  }
+
+  /** Stops the query if a change of roles takes a right from it. Returns what stops listening. */
+  private Runnable untilRevoked(Query query, Runnable stopListening) {
+    Runnable stopWatching = transaction.access().watch(context.rights(), query::cancel);
+    return () -> {
+      stopListening.run();
+      stopWatching.run();
+    };
+  }
+
+  /**
+   * The plan's rows for the client, or the shard of them that it has asked for. They keep their
+   * snapshot pinned, and so may outlive this context.
+   */
+  public Query start(Plan plan) {
+    Query query = startShard(plan);
+    return new PinnedQuery(query, sharedPin(), context.memory(), listen(query), null);
+  }
+
+  /** The same for a cursor WITH HOLD, which only the statements that read it can cancel. */
+  public Query startHeld(Plan plan) {
+    // PostgreSQL would make the calls at the commit, and not when their rows are fetched.
+    signals.callbacks().requireNone(plan);
+    if (Determinism.sequenceCalls(plan).anyMatch(SequenceCalls::changeSequence)) {
+      throw SqlException.unsupported("nextval or setval in a cursor WITH HOLD");
+    }
+    Query query = startShard(plan);
+    Runnable stopListening =
+        cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());
+    return new PinnedQuery(
+        query, sharedPin(), context.memory(), untilRevoked(query, stopListening), cancellation);
+  }
+
+  private SnapshotPin sharedPin() {
+    return transaction.pin().map(SnapshotPin::share).orElse(null);
+  }
+
+  private Query startShard(Plan plan) {
+    QueryRequest request = request(plan);
+    String shard = settings.get(Setting.RESULT_SHARD);
+    Query query =
+        shard.isEmpty()
+            ? services.driver().start(request)
+            : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
+    try {
+      context.memory().keepPlan(query, plan);
+    } catch (SqlException refused) {
+      query.close();
+      throw refused;
+    }
+    return query;
+  }
+
+  private Plan sharded(QueryRequest request, ResultShard shard) {
+    // The shard in which a row comes would tell where it lies.
+    return context.rights().conceals()
+        ? shard.undivided(QueryDriver.plan(request))
+        : shard.of(
+            QueryDriver.plan(request),
+            repeatable && Determinism.isRepeatable(request.plan()),
+            request.snapshot().layout());
+  }
+}
