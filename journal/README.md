@@ -4,10 +4,10 @@ One entry for each key decision: the problem, the options tried with their numbe
 An entry tells how things stood when it was written; [docs](../docs/architecture.md) tell how they are.
 
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
-  [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md).
+  [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md), [piles of patches](piles-of-patches.md), [the default suite](default-suite.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
   [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md), [replica groups](replica-groups.md), [rims](rims.md), [frames](frames.md), [choosing mirrors](choosing-mirrors.md),
-  [400 machines after the redesign](four-hundred-machines.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md).
+  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
