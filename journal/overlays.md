@@ -12,7 +12,7 @@ each of 21,594 pairs, and every worker first fetched the whole from its home: 16
 
 The stand-in is made from the fragments that the worker holds. JTS's polygonizer joins the cut edges and the frame into faces, and the
 fragments' parity says which are inside. It is used only if it is valid and every edge bounds exactly one face; otherwise the whole is.
-A window that reaches beyond the worker is clipped at the giant's home. Fragments have no Z, so the home is also asked, once, whether the giant has.
+A window that reaches beyond the worker [pulls the fragments there](#windows-on-a-border). Fragments have no Z, so the home is asked, once, whether the giant has.
 
 The stand-in is normalised, and is also used for giants that are constants or were broadcast. So a result's bytes do not depend on where it was made.
 
@@ -30,3 +30,17 @@ same vertices as OverlayNG's on the whole. What is left is about 90 µs for each
 and 31% the stand-in. A sum over crossings could save much of both, for areas alone.
 
 **Not covered.** Giant lines, and shapes with Z or M, are still overlaid whole. So is the giant with the smaller box, when two meet.
+
+## Windows on a border
+
+On 400 machines `parcel_share_protected` took over 90 s, though an ordinary worker was done after 2 to 10 s. The stragglers were not profiled, so the cause comes from reading the code.
+Each parcel on a border between workers was clipped at the giant's home, in a task of its own, which walked all the giant's vertices. After 256 of those, the worker fetched the whole giant from there too.
+So the home's work grew with the giant's vertices times the number of workers under it.
+
+| option | |
+|---|---|
+| Let the home clip from its cached index | Not built. It would still get 256 calls from each worker, and send 16 MB to each |
+| **Pull the fragments around the window from those who hold its keys** (`GiantFragments`) | Built. Each pull reaches twice as far as the last, up to 64 windows, so a border takes a few calls. The home is asked only for the SRID and the dimensions |
+
+`GiantOverlaysTest` counts the tasks. The query has not been timed with a coast of a million vertices on a small cluster.
+In `ScalingLawTest` its traffic through the busiest node still grew from 5.1 MB on 8 workers to 9.7 MB on 32, so something still travels whole. Answers to remote probes are the suspect.

@@ -83,3 +83,36 @@ The first query after such a load still asks everybody, and takes two to three t
 On 120 workers in one process, with some sightings, it made 166 to 358 after ten queries. Copies of burns still failed there, 4 to 19 between two queries, and their keys were put off for 30 s.
 They were over the limit of 24 MiB. The guess that `RANGES_OF_A_COPY` filled the gaps between short borders was wrong: four times as many ranges changed nothing.
 So the keys that are asked for are themselves that many. The coarse cells that cover a large burn, and the footprints of giants, are the next suspects.
+
+## Why warm queries still asked their neighbours
+
+Every remote probe was counted by its depth, its tables and the forms of its shapes, and every copy by its size. The cluster was 120 workers in one process, with all burns and reserves of scale 0.3 (seed 90121),
+a hundredth of the sightings and a thirteenth of the parcels. There were three causes.
+
+| what the counters showed | cause | mend |
+|---|---|---|
+| 787 of 1,566 tasks of one `reburns` were probes of giant burns alone, sent from other probes. Copies of 7 to 10 ranges were over 24 MiB | A fragment's cell is the largest that has few edges. A burn of 10 km that pokes over a coarse line of the grid has all the cell beyond in its footprint. It asked every worker there, and wanted a copy of it all. When that failed, the small rim of the same neighbour was put off too | `ProbeReach` cuts the footprint to the giant's box |
+| One worker held 284 MB of rims, and others 6 to 64 | This was put down to the homes of the coast and the rivers, which wanted the burns along their whole length. A production worker has room for 128 MiB, and evicts nothing | A giant that spans a quarter of the side's extent asks for no copy |
+| After eight rounds most misses were of ordinary shapes | Each query's dates select other shapes, and each mirror learns by itself. Every new stretch had that neighbour's rim copied again | A miss asks for all that the shapes of its segment reach, whatever the filter |
+
+That process then ran out of its 12 GiB, so the comparison is on 60 workers at scale 0.15. It is one run of each, with random dates. The three mends were not measured apart, and nothing was timed.
+
+| 60 workers | before | after |
+|---|--:|--:|
+| tasks of `reburns` in rounds 2 to 6 | 783, 324, 173, 151, 86 | 612, 157, 103, 105, 59 |
+| its tasks beyond one a worker, in the last four runs | 21, 18, 9, 8 | 12, 2, 0, 1 |
+| the same for `exposed_parcels` | 5, 7, 7, 5 | 4, 1, 1, 0 |
+| the same for `burned_reserves` | 25, 30, 20, 16 | 15, 7, 13, 10 |
+| copies that failed | 30 | 0 |
+| most bytes of rims on a worker | 176 MB | 42 MB |
+| tasks of three runs of `reburns` after a load of 300 burns | 747, 292, 190 | 735, 58, 60 |
+
+In the last row the old rims had probably expired, since the cluster had been idle for over ten minutes. So it does not show the gain of a fourth change: all of a worker's rims are now extended side by side, not one after another.
+The coarse covering of ordinary shapes, which had been the first suspect, was left as it is.
+
+**What still asks.**
+
+- Queries in the moment after a late load of shapes ask everybody, until the next refresh has ended. A part's footprint has only eight ranges, so such a load spoils every rim.
+- `near_fires` makes 1.6 tasks a worker. A burn on a border asks about points, which have no rims.
+- `burned_reserves` asks the homes of the nine widest giants, and some of those ask on.
+- A giant is still *stored* on all workers of its loose cells. Tighter cells would mend that for new loads.
