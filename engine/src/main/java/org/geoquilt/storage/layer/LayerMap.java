@@ -215,4 +215,25 @@ public final class LayerMap {
         .flatMap(from -> cover(gap.keys, from, gap.through).joined().stream())
         .findFirst();
   }
+
+  /** Bisection: fills the longest beginning of a gap that this disk has at any of its keys. */
+  Optional<Layer> fillingPrefix(Gap gap) {
+    long[] ends =
+        log.changes().stream()
+            .mapToLong(Change::version)
+            .filter(end -> gap.from < end && end <= gap.through)
+            .toArray();
+    Optional<Layer> longest = Optional.empty();
+    for (int low = 0, high = ends.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      Optional<Layer> found = filling(new Gap(gap.keys, gap.from, ends[middle]));
+      if (found.isPresent()) {
+        longest = found;
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return longest;
+  }
 }

@@ -127,6 +127,16 @@ public final class LayerStore {
         : Optional.empty();
   }
 
+  /**
+   * What this worker can give of the gap's oldest changes. Replicas that have each missed another
+   * load can fill none of each other's gaps, but complete each other by taking turns at this.
+   */
+  public Optional<Rewrite> fillingPrefix(ChangeLog log, LayerMap.Gap gap) {
+    return learn(log)
+        ? set.map(log, true).fillingPrefix(gap).map(layer -> Rewrite.of(log, layer, 0))
+        : Optional.empty();
+  }
+
   /** Whether any layer has rows in this part, so that it must not be deleted. */
   public boolean uses(long part) {
     return set.uses(part);

@@ -35,7 +35,7 @@ final class LayerTransfer {
       Runnable pause) {
     try (SegmentRefs refs = store.newRefs()) {
       for (int attempt = 1; attempt <= MOST_OPENINGS; attempt++) {
-        Rewrite rewrite = store.layers().filling(share.log(), share.gap()).orElse(null);
+        Rewrite rewrite = choose(store, share).orElse(null);
         Optional<LayerMerger> merger = rewrite == null ? Optional.empty() : refs.merger(rewrite);
         if (merger.isPresent()) {
           send(rewrite, merger.get(), share, call, pause);
@@ -45,6 +45,12 @@ final class LayerTransfer {
     } catch (IOException e) {
       throw DiskErrors.of("copy a layer", store.spools().scratch().path(), e);
     }
+  }
+
+  private static Optional<Rewrite> choose(SegmentStore store, SegmentProtocol.LayerShare share) {
+    return share.takesPrefix()
+        ? store.layers().fillingPrefix(share.log(), share.gap())
+        : store.layers().filling(share.log(), share.gap());
   }
 
   private static void send(
@@ -84,6 +90,7 @@ final class LayerTransfer {
         gap,
         Maps.toMap(
             List.of(outputs), output -> store.newMergedPart(log.storage(), output.hasTombstones())),
+        false,
         false);
   }
 

@@ -57,20 +57,26 @@ final class SegmentFetch {
   }
 
   private void copy(Replicas.Copy copy) {
-    for (String peer : copy.peers()) {
-      KeyRanges lacking = lacking(copy);
-      if (isAbandoned()) {
-        return;
-      } else if (!lacking.isEmpty() && isReachable(peer)) {
-        fetch(peer, copy.log(), lacking);
-      }
-    }
-    if (!lacking(copy).isEmpty()) {
+    fetchFromEach(copy, false);
+    if (!isAbandoned() && !lacking(copy).isEmpty()) {
       List<PeerShelf> shelves =
           copy.peers().stream()
               .map(peer -> new PeerShelf(peers, peer, () -> isReachable(peer)))
               .toList();
       store.salvage().recover(copy.log(), copy.ranges(), shelves);
+      fetchFromEach(copy, true);
+    }
+  }
+
+  /** Prefixes are the last resort, since any peer that is behind has one to give. */
+  private void fetchFromEach(Replicas.Copy copy, boolean takesPrefix) {
+    for (String peer : copy.peers()) {
+      KeyRanges lacking = lacking(copy);
+      if (isAbandoned()) {
+        return;
+      } else if (!lacking.isEmpty() && isReachable(peer)) {
+        fetch(peer, copy.log(), lacking, takesPrefix);
+      }
     }
   }
 
@@ -118,12 +124,14 @@ final class SegmentFetch {
     }
   }
 
-  private void fetch(String peer, ChangeLog log, KeyRanges keys) {
+  private void fetch(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix) {
     try {
+      if (!takesPrefix) {
       log.pending()
           .forEach(
               part -> fetchPart(peer, new SegmentProtocol.Share(part.id(), lacking(part, keys))));
-      store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap));
+      }
+      store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix));
     } catch (RpcException | SqlException e) {
       if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
         throw e;
@@ -142,20 +150,20 @@ final class SegmentFetch {
   }
 
   /** A peer may need several layers to give all that it has of one gap. */
-  private void fill(String peer, ChangeLog log, LayerMap.Gap gap) {
+  private void fill(String peer, ChangeLog log, LayerMap.Gap gap, boolean takesPrefix) {
     KeyRanges given;
     try (var call =
         peers.open(
             peer,
             SegmentProtocol.EXPORT_LAYER,
             LayerTransfer.request(store, log, gap, Rewrite.Output.values())
-                .throttledIf(throttled))) {
+                .throttledIf(throttled).takingPrefixIf(takesPrefix))) {
       given =
           LayerTransfer.receive(
               store, log, () -> paced(call.next(), SegmentProtocol.LayerChunk::bytes));
     }
     if (!given.isEmpty() && !given.contains(gap.keys())) {
-      fill(peer, log, new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()));
+      fill(peer, log, new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()), takesPrefix);
     }
   }
 

@@ -40,11 +40,17 @@ public final class SegmentProtocol {
   /**
    * Asks for a layer that fills a gap, in segments of these parts. If it is throttled, the giver
    * spares its queries.
+   *
+   * @param takesPrefix whether a layer that ends before the gap does will do
    */
   record LayerShare(
-      ChangeLog log, LayerMap.Gap gap, Map<Rewrite.Output, Long> parts, boolean throttled) {
+      ChangeLog log, LayerMap.Gap gap, Map<Rewrite.Output, Long> parts, boolean throttled, boolean takesPrefix) {
     LayerShare throttledIf(boolean wanted) {
-      return new LayerShare(log, gap, parts, wanted);
+      return new LayerShare(log, gap, parts, wanted, takesPrefix);
+    }
+
+    LayerShare takingPrefixIf(boolean wanted) {
+      return new LayerShare(log, gap, parts, throttled, wanted);
     }
   }
 

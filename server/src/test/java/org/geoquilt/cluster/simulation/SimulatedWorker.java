@@ -1,6 +1,8 @@
 package org.geoquilt.cluster.simulation;
 
 import com.google.common.collect.Maps;
+import org.geoquilt.storage.layer.Rewrite;
+import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,10 +146,19 @@ public final class SimulatedWorker {
   void fetch(ChangeLog log, KeyRanges keys, SimulatedWorker peer) {
     requireRunning();
     log.pending().forEach(part -> store(part.id(), peer.disk.share(part.id()).within(keys)));
+    fill(log, keys, peer, gap -> peer.layers().filling(log, gap));
+  }
+
+  /** Fetches the beginnings of the gaps that no peer could fill. */
+  void fetchPrefixes(ChangeLog log, KeyRanges keys, SimulatedWorker peer) {
+    requireRunning();
+    fill(log, keys, peer, gap -> peer.layers().fillingPrefix(log, gap));
+  }
+
+  private void fill(ChangeLog log, KeyRanges keys, SimulatedWorker peer, Function<LayerMap.Gap, Optional<Rewrite>> ask) {
     KeyRanges lacking = keys.minus(layers().snapshot(log).held());
     for (LayerMap.Gap gap : peer.running ? layers().gaps(log, lacking) : List.<LayerMap.Gap>of()) {
-      peer.layers()
-          .filling(log, gap)
+      ask.apply(gap)
           .ifPresent(given -> install(log, given.layer(), peer.disk.merged(given)));
     }
   }

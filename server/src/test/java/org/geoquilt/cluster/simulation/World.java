@@ -153,11 +153,14 @@ public final class World implements Replicas {
   }
 
   private void copy(String worker, Copy copy) {
+    List<SimulatedWorker> reached = new ArrayList<>();
     for (String peer : copy.peers()) {
       if (!loses() && worker(peer).isReachable() && worker(worker).fetches()) {
         worker(worker).fetch(copy.log(), copy.ranges(), worker(peer));
+        reached.add(worker(peer));
       }
     }
+    reached.forEach(peer -> worker(worker).fetchPrefixes(copy.log(), copy.ranges(), peer));
   }
 
   @Override
