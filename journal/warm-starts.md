@@ -77,7 +77,7 @@ Six workers grew to nine at scale 0.003, under 25 queries and 10 loads a second.
 | written by a new worker that holds about 130 MiB | 385 to 657 | 191 to 220 |
 
 The first run's cutover lay within its 50 s. The second's lay between the two measurements, so its first seconds went unseen, and the 2.0 s were not profiled.
-A warm-up keeps its worker's turn among those that fetch, so a move takes longer.
+A warm-up kept its worker's turn among those that fetch, so a move took longer. [A later entry](after-a-move.md) mends that, and what a move cost its givers.
 
 **The bytes of a repair still miss the target of twice what was held.** These are 32 workers in three zones at scale 0.005, by the kernel's count, which includes scratch files.
 
@@ -100,6 +100,25 @@ The last run holds, but other work had inflated its usual wait, and so its limit
 
 **A restart of everything misses its target**, which is half the usual rate within 30 s. Eleven JVMs on four cores gave their first answer after 22 s, about 30 of 374 queries a second at 35 s, and 98 after a minute.
 Indexes play no part in that. The cores are busy loading classes and compiling throughout.
+
+### Again, with the compiler's options
+
+At af683791 the same eleven JVMs had six cores to themselves, and answered about 900 queries a second after three minutes. Each line is one start of all nodes under the case's clients.
+The caches were trained on that very traffic.
+
+| options | first answer, s | queries a second at 10 to 20 s | 20 to 30 s | 30 to 40 s (target: about 450) |
+|---|--:|--:|--:|--:|
+| as usual | 14.0 | 19 | 104 | 188 |
+| ahead-of-time caches with profiles | 9.4 | 77 | 185 | 216 |
+| no profiling while C2 is behind (`Tier3DelayOn=1`, and three related flags) | 14.6 | 11 | 83 | 151 |
+| C1 alone | 8.8 | 193 | 416 | 434 |
+
+In the usual first 80 s the nodes used 461 s of CPU: C2 134, C1 43, and the main threads and launchers only 23. Much of the rest is code that runs with profiling while it waits for C2.
+So the cost is that eleven processes each compile the same code, and not that they load it. **Wrong guess:** that stored profiles would cure it. They only start the same compilations five seconds sooner.
+C1 alone comes close, but it stays near that rate, which is half of the warm one. None of these was adopted, and the target is still missed.
+
+`rolling-restart-at-peak` does not hold on those cores either, at fac26341. The usual longest wait was 0.14 s, so the limit was 0.70 s. Restarting workers cost at most 0.6 s.
+The third coordinator cost 0.8 s, and the two gateways 0.7 and 0.9 s as they began to listen. A compiler of low priority and one seed of the simulation shared the cores during the workers' restarts.
 
 ## A paused leader
 

@@ -152,4 +152,4 @@ Postings, key indexes and rollups are not stored. A replay derives them again.
 
 A worker that gains a shard keeps it in segments of its own, so what it has derived for its other rows stays. Segments of under 4 MiB are merged as usual.
 Large segments of shapes are joined 2 to 10 minutes later, at another moment on each mirror, and large segments of points once there are eight side by side.
-A worker that gives up shards rewrites a segment only when a third of its rows have gone.
+A worker that gives up shards rewrites a segment only when a third of its rows have gone, and a large one only after the same delay, unless its disk is short of space.

@@ -127,9 +127,9 @@ final class SegmentFetch {
   private void fetch(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix) {
     try {
       if (!takesPrefix) {
-      log.pending()
-          .forEach(
-              part -> fetchPart(peer, new SegmentProtocol.Share(part.id(), lacking(part, keys))));
+        log.pending()
+            .forEach(
+                part -> fetchPart(peer, new SegmentProtocol.Share(part.id(), lacking(part, keys))));
       }
       store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix));
     } catch (RpcException | SqlException e) {
@@ -157,13 +157,18 @@ final class SegmentFetch {
             peer,
             SegmentProtocol.EXPORT_LAYER,
             LayerTransfer.request(store, log, gap, Rewrite.Output.values())
-                .throttledIf(throttled).takingPrefixIf(takesPrefix))) {
+                .throttledIf(throttled)
+                .takingPrefixIf(takesPrefix))) {
       given =
           LayerTransfer.receive(
               store, log, () -> paced(call.next(), SegmentProtocol.LayerChunk::bytes));
     }
     if (!given.isEmpty() && !given.contains(gap.keys())) {
-      fill(peer, log, new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()), takesPrefix);
+      fill(
+          peer,
+          log,
+          new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()),
+          takesPrefix);
     }
   }
 

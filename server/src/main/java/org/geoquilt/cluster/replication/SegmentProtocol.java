@@ -44,7 +44,11 @@ public final class SegmentProtocol {
    * @param takesPrefix whether a layer that ends before the gap does will do
    */
   record LayerShare(
-      ChangeLog log, LayerMap.Gap gap, Map<Rewrite.Output, Long> parts, boolean throttled, boolean takesPrefix) {
+      ChangeLog log,
+      LayerMap.Gap gap,
+      Map<Rewrite.Output, Long> parts,
+      boolean throttled,
+      boolean takesPrefix) {
     LayerShare throttledIf(boolean wanted) {
       return new LayerShare(log, gap, parts, wanted, takesPrefix);
     }

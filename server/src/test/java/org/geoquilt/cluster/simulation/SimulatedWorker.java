@@ -1,14 +1,13 @@
 package org.geoquilt.cluster.simulation;
 
 import com.google.common.collect.Maps;
-import org.geoquilt.storage.layer.Rewrite;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -27,6 +26,7 @@ import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.LayerStore;
 import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.layer.Piece;
+import org.geoquilt.storage.layer.Rewrite;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.write.Spool;
 
@@ -155,11 +155,14 @@ public final class SimulatedWorker {
     fill(log, keys, peer, gap -> peer.layers().fillingPrefix(log, gap));
   }
 
-  private void fill(ChangeLog log, KeyRanges keys, SimulatedWorker peer, Function<LayerMap.Gap, Optional<Rewrite>> ask) {
+  private void fill(
+      ChangeLog log,
+      KeyRanges keys,
+      SimulatedWorker peer,
+      Function<LayerMap.Gap, Optional<Rewrite>> ask) {
     KeyRanges lacking = keys.minus(layers().snapshot(log).held());
     for (LayerMap.Gap gap : peer.running ? layers().gaps(log, lacking) : List.<LayerMap.Gap>of()) {
-      ask.apply(gap)
-          .ifPresent(given -> install(log, given.layer(), peer.disk.merged(given)));
+      ask.apply(gap).ifPresent(given -> install(log, given.layer(), peer.disk.merged(given)));
     }
   }
 
