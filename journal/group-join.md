@@ -86,3 +86,30 @@ These build times are a profiler's samples over one whole run, on the busy machi
 | postings and their copies of columns | 0.16 |
 | summaries of blocks, and directories | 0.15 |
 | totals of blocks | 0.10 |
+
+## The whole worker, by turns
+
+`bench/one-worker --seed 5323 --traffic-seed 7741 --seconds 12 --repeats 40` ran three times for each build. All 40 answers agreed in all six runs.
+The machine had a load of 56 to 130 on 32 cores, and a build shared the gateway's cores in the last runs. So these figures cannot tell whether the 4.8 times of a quiet machine has changed.
+This data has no city under many shapes, and **neither target is met**.
+
+| | cab2c210 | d8c01518 | of the medians | target |
+|---|---|---|--:|--:|
+| the mix, queries a second | 52, 61, 60 | 172, 287, 197 | 3.3 times | 6 |
+| with a late load every 2 s | 41, 65, 55 | 124, 235, 151 | 77% of the mix | 80% |
+
+| ms of the worker's process | cab2c210, median | d8c01518, range | estimated limit |
+|---|--:|--:|--:|
+| `viewport` | 12.0 | 2.8 to 4.8 | 0.16 |
+| `burned_reserves` | 11.8 | 1.5 to 4.8 | 0.005 |
+| `species_records` | 2.5 | 2.5 to 3.5 | 0.01 |
+| `recolonisation` | 16.5 | 4.5 to 9.5 | 0.2 |
+| `unprotected` | 26.5 | 4.8 to 10.8 | 0.2 |
+| `near_fires` | 7.8 | 2.5 to 6.5 | 0.2 |
+| `exposed_parcels` | 27.8 | 2.5 to 10.0 | 0.03 |
+| `reburns` | 34.8 | 6.3 to 11.3 | 0.02 |
+| `waterside` | 10.0 | 0.8 to 4.0 | 0.15 |
+| `land_use` | 55.8 | 1.3 to 2.3 | 2.1, for a scan |
+
+`species_records` took 1.0 ms in an earlier run on a busy machine. Its task's thread is unchanged at 0.4 ms, and the difference was not explained.
+Under a feed, the mix's profile is flat: no method has more than 3.4%.
