@@ -88,7 +88,7 @@ public final class ParallelWrite implements AutoCloseable {
       Sample all = Sample.merge(receipts.stream().map(WriteReceipt::sample).toList());
       committer.replicateSpooled(
           staged, all.thinned(Sampler.keysFor(catalog.members().workers().size())), checkpoint);
-    } catch (QuorumWriter.SpoolLostException e) {
+    } catch (SpoolLostException e) {
       LOG.info("write {} must start again: {}", id, e.getMessage());
       return Optional.of(e.worker);
     }
