@@ -46,6 +46,7 @@ final class Client implements LoadPreparation {
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.GEOMETRY);
   private static final String TABLE = "rows";
   private static final int ATTEMPTS = 3;
+private static final long LONGEST_TRANSACTION = 12_000;
 
   private final World world;
   private final Referee referee;
@@ -131,7 +132,11 @@ final class Client implements LoadPreparation {
         writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
         writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       }
-      LoadRequest request =
+      if (!deleted.isEmpty() && world.isStormy() && world.random().nextInt(8) == 0) {
+// It stays open until the log may have been trimmed of others' deletions.
+world.time().sleep(world.random().nextLong(LONGEST_TRANSACTION));
+}
+LoadRequest request =
           new LoadRequest(label, true, null, Long.toString(load), List.of(), 0, List.of());
       referee.acknowledged(
           label,

@@ -28,7 +28,7 @@ class SimulationTest {
               "changes of history",
               "layouts",
               "layouts shared",
-              "epochs of several loads",
+              "epochs of several loads", "overlapping epochs",
               "verdicts Committed",
               "verdicts EpochFailed",
               "verdicts Fenced",
