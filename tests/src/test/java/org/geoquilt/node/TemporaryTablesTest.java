@@ -194,10 +194,10 @@ class TemporaryTablesTest {
   private String leave(String gatewayName) {
     try (SnapshotPin pin = catalog.pin();
         Load load = loader.begin(pin.snapshot(), null)) {
-      Schema schema = Schema.temporary(load.newOid(), "", gatewayName);
-      load.put(schema);
-      load.create(
-          new RelationIdentity(load.newOid(), schema.oid(), "left", ""), List.of(), List.of());
+      Schema schema = Schema.temporary(load.ddl().newOid(), "", gatewayName);
+      load.ddl().put(schema);
+      load.ddl().create(
+          new RelationIdentity(load.ddl().newOid(), schema.oid(), "left", ""), List.of(), List.of());
       load.commit(null);
       return new TableName(schema.name(), "left").sql();
     }

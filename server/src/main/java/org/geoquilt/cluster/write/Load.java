@@ -45,6 +45,7 @@ public final class Load implements AutoCloseable {
   private final UniqueKeyCheck keys;
   private final LoadCommitter committer;
   private final GroupCommit group;
+private final DefinitionEdits ddl;
 
   /** The tables that are to be truncated, each with the snapshot whose rows must go. */
   private final Map<Long, Snapshot> truncations = new TreeMap<>();
@@ -77,7 +78,13 @@ public final class Load implements AutoCloseable {
     committer =
         new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
     group = new GroupCommit(catalog, committers, writes, sorters, keys);
-  }
+ddl = new DefinitionEdits(catalog, lease, writes, sorters, keys, committer.givenValues());
+}
+
+/** Returns what creates, alters and drops objects as part of this load. */
+public DefinitionEdits ddl() {
+return ddl;
+}
 
   /** All that this load has left so far, though some of its rows may be lacking. */
   public Snapshot definitions() {
@@ -147,151 +154,12 @@ public final class Load implements AutoCloseable {
     return onlyAtNewReplicas ? own.withLayout(committer.layout()) : own;
   }
 
-  /** The lasting id for a new schema or relation. */
-  public long newOid() {
-    return catalog.newOid();
-  }
-
-  /** An id for storage, such as a sequence's counter. */
-  public long newId() {
-    // Garbage collection spares only the ids that were taken after an open lease's own.
-    long _ = lease.id();
-    return catalog.newId();
-  }
-
-  /** Creates a table in the schema public that has no owner and no rules. */
-  public Table create(String name, List<Column> columns) {
-    return create(RelationIdentity.inPublic(newOid(), name), columns, List.of());
-  }
-
-  /** Fails with 42P07 if its name or that of an index is taken, now or at the commit. */
-  public Table create(RelationIdentity identity, List<Column> columns, List<TableRule> rules) {
-    Table table =
-        new Table(newId(), identity.name(), columns, List.of())
-            .withIdentity(identity)
-            .withRules(rules);
-    Snapshot _ = definitions().with(table);
-    writes.put(new TableEdit(table, TableEdit.Kind.CREATE, List.of()));
-    return table;
-  }
-
-  /**
-   * Gives a table another name or schema, other rules or other names for its columns. Its rows
-   * stay. Each sequence that it owns moves with it, or is dropped if its column is gone.
-   */
-  public void redefine(Table table) {
-    keys.noteDefinition(table);
-    writes.redefine(table);
-    for (Sequence owned : sequencesOwnedBy(table.id())) {
-      if (table.column(owned.ownedBy().orElseThrow().column()).isEmpty()) {
-        drop(owned);
-      } else if (owned.schema() != table.schema()) {
-        put(owned.withIdentity(owned.identity().inSchema(table.schema())));
-      }
-    }
-  }
-
-  private List<Sequence> sequencesOwnedBy(long table) {
-    return definitions().namespace().sequencesOwnedBy(writes.edit(table).table().oid());
-  }
-
-  /** Creates it, or replaces the one with its oid. Fails with 42P07 if its name is taken. */
-  public void put(Sequence sequence) {
-    writes.put(sequence);
-  }
-
-  /** Creates it, or replaces the one with its oid. Fails with 42P06 if its name is taken. */
-  public void put(Schema schema) {
-    writes.put(schema);
-  }
-
-  /** Creates it, or replaces the one with its oid. */
-  public void put(UserFunction function) {
-    writes.put(function);
-  }
-
-  public void drop(UserFunction function) {
-    writes.drop(function);
-  }
-
-  public void drop(Sequence sequence) {
-    writes.drop(sequence);
-  }
-
-  /** The commit fails with 40001 unless the schema is empty by then. */
-  public void drop(Schema schema) {
-    writes.drop(schema);
-  }
-
-  /** Drops a table or a view, with its indexes and the sequences that it owns. */
-  public void drop(long table) {
-    sequencesOwnedBy(table).forEach(this::drop);
-    remove(table, TableEdit.Kind.DROP);
-  }
-
-  /**
-   * As {@link #drop}, but the commit fails with 40001 if another load has written to it. The copy,
-   * which this load has created, is its successor.
-   */
-  public void dropCopied(long table, long copy) {
-    writes.put(writes.edit(copy).succeeding(writes.edit(table).table().oid()));
-    remove(table, TableEdit.Kind.REPLACE);
-  }
-
-  /** Sets a sequence's position in a way that a rollback undoes, and stores its definition. */
-  public void restart(Sequence sequence, SequencePosition position) {
-    givenValues().keepFromMoving(sequence);
-    put(sequence.withOrigin(newId(), position));
-  }
-
-  /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */
-  public void guardDrops() {
-    for (TableEdit edit : List.copyOf(writes.edits())) {
-      if (edit.kind() == TableEdit.Kind.DROP) {
-        writes.put(new TableEdit(edit.table(), TableEdit.Kind.REPLACE, List.of()));
-      }
-    }
-  }
-
-  /** Its commit fails if others have written to this table since that state. */
-  public void guard(Table earlier) {
-    writes.guard(earlier);
-  }
-
-  /** The same, if it renames the table. */
-  public void guardIfRenamed(Table earlier) {
-    writes.guardIfRenamed(earlier);
-  }
-
-  /** Fails with 40001 if others had written to the table, or replaced it, since that state. */
-  public void requireUnchangedSince(Table earlier) {
-    Optional<Table> now = writes.base().namesakeOf(earlier);
-    if (now.filter(same -> same.id() == earlier.id() && same.hasRowsOf(earlier)).isEmpty()) {
-      throw TableEdit.conflict("wrote to", earlier);
-    }
-  }
-
-  private void abandonRows(long table) {
-    sorters.abandon(table);
-    writes.statistics().forget(table);
-  }
-
-  private void remove(long table, TableEdit.Kind how) {
-    abandonRows(table);
-    TableEdit edit = writes.seen(table);
-    if (edit.kind() == TableEdit.Kind.CREATE) {
-      writes.remove(table);
-    } else {
-      writes.put(new TableEdit(edit.table(), how, List.of()));
-    }
-  }
-
   /**
    * Deletes every row that this load sees. It conflicts as {@link #delete} does. Rows that others
    * append are spared.
    */
   public void truncate(long table) {
-    abandonRows(table);
+    ddl.abandonRows(table);
     writes.put(writes.seen(table).truncated());
   }
 

@@ -97,7 +97,7 @@ record ColumnSequences(StatementContext context, RelationNames names, Load load)
     rules.replaceAll(rule -> rule instanceof TableRule.Default stated ? bind(stated, table) : rule);
     for (Column column : awaitingSequences(table)) {
       Sequence sequence = newSequence.apply(column);
-      load.put(sequence);
+      load.ddl().put(sequence);
       rules.add(TableRule.Default.nextValue(column.name(), sequence.oid()));
     }
     return table.withDefaults(rules);
@@ -200,6 +200,6 @@ record ColumnSequences(StatementContext context, RelationNames names, Load load)
           "Drop those first, or keep the sequence with ALTER SEQUENCE ... OWNED BY NONE.",
           null);
     }
-    load.drop(owned);
+    load.ddl().drop(owned);
   }
 }

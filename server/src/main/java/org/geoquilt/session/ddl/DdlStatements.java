@@ -159,7 +159,7 @@ public final class DdlStatements {
           .rename(load, key, namespace.freeName(schema.oid(), key.name()));
     } else if (namesake.orElse(null) instanceof Sequence sequence
         && committed.relation(sequence.oid()).isEmpty()) {
-      load.put(
+      load.ddl().put(
           sequence.withIdentity(
               sequence.identity().named(namespace.freeName(schema.oid(), name.name()))));
     } else if (namesake.isPresent()) {
@@ -227,7 +227,7 @@ public final class DdlStatements {
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
     }
-    return load.create(
+    return load.ddl().create(
         definition.identity(),
         definition.kind() == RelationKind.VIEW ? columns : PlannedQuery.lasting(columns),
         definition.rules());
@@ -306,7 +306,7 @@ public final class DdlStatements {
       new DefinitionRights(context).checkCanAlter(old);
       dependents.requireReplaceable(old, columns);
       rules.addAll(old.comments());
-      load.drop(old.id());
+      load.ddl().drop(old.id());
       create(
           load,
           old.withIdentity(withOptions(replacing(old, schema), create))
@@ -375,7 +375,7 @@ public final class DdlStatements {
       if (!comment.text().isEmpty()) {
         rules.add(new TableRule.Comment(comment.column(), comment.text()));
       }
-      load.redefine(table.withRules(rules));
+      load.ddl().redefine(table.withRules(rules));
     }
     return new StatementResult.Done("COMMENT");
   }

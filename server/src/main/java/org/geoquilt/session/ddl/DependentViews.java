@@ -58,7 +58,7 @@ record DependentViews(StatementContext context) {
       if (!sources.equals(rule.sources())) {
         List<TableRule> rules = new ArrayList<>(view.rules());
         rules.set(rules.indexOf(rule), rule.withSources(sources));
-        load.redefine(view.withRules(rules));
+        load.ddl().redefine(view.withRules(rules));
       }
     }
   }

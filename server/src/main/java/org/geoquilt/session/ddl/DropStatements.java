@@ -107,8 +107,8 @@ record DropStatements(StatementContext context, RelationNames names) {
       switch (relation) {
         case Table table -> context.transaction().drop(command, table.id());
         case Index index -> new IndexStatements(context, names).drop(load, index);
-        case Sequence sequence -> load.drop(sequence);
-        case UserFunction function -> load.drop(function);
+        case Sequence sequence -> load.ddl().drop(sequence);
+        case UserFunction function -> load.ddl().drop(function);
       }
     }
   }
@@ -172,7 +172,7 @@ record DropStatements(StatementContext context, RelationNames names) {
             rule ->
                 rule instanceof TableRule.Default value
                     && value.sequences().contains(sequence.oid()));
-        load.redefine(table.withDefaults(rules));
+        load.ddl().redefine(table.withDefaults(rules));
       }
     }
   }

@@ -39,7 +39,7 @@ record FunctionStatements(StatementContext context) {
       throw SqlException.unsupported("overloading the built-in function " + function.bareName());
     }
     context.transaction().keep(create.definition().length());
-    load.put(function);
+    load.ddl().put(function);
     if (!create.restored()
         && !context.setting("check_function_bodies").matches("(?i)off|false|no|0")) {
       FunctionCheck.requireValid(function, context);

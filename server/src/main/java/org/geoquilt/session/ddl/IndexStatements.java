@@ -33,7 +33,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
 
         context.transaction().noteAlterationOf(table.id());
       }
-      load.redefine(names.withIndexesNamed(load, indexed, false));
+      load.ddl().redefine(names.withIndexesNamed(load, indexed, false));
     }
     return new StatementResult.Done("CREATE INDEX");
   }
@@ -70,7 +70,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
     }
     List<TableRule> rules = new ArrayList<>(table.rules());
     rules.set(rules.indexOf(index.rule()), index.rule().as(index.oid(), name));
-    load.redefine(table.withRules(rules));
+    load.ddl().redefine(table.withRules(rules));
   }
 
   void drop(Load load, Index index) {
@@ -85,7 +85,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
     }
     List<TableRule> rules = new ArrayList<>(table.rules());
     rules.remove(index.rule());
-    load.redefine(table.withRules(rules));
+    load.ddl().redefine(table.withRules(rules));
   }
 
   private Table tableOf(Index index) {

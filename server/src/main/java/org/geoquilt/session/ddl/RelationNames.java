@@ -98,7 +98,7 @@ record RelationNames(StatementContext context, Consumer<Notice> notices) {
             throw Relation.duplicate(index.name());
           }
           own.add(name);
-          rules.set(at, index.as(load.newOid(), name));
+          rules.set(at, index.as(load.ddl().newOid(), name));
         }
       }
     }

@@ -52,7 +52,7 @@ record RenameStatements(StatementContext context, RelationNames names) {
       case Table table -> redefine(load, PolicyText.following(table, table.named(name)));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
       case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
-      case Sequence sequence -> load.put(sequence.withIdentity(sequence.identity().named(name)));
+      case Sequence sequence -> load.ddl().put(sequence.withIdentity(sequence.identity().named(name)));
     }
   }
 
@@ -79,12 +79,12 @@ record RenameStatements(StatementContext context, RelationNames names) {
       case Sequence sequence when sequence.ownedBy().isPresent() ->
           throw SqlException.unsupported("moving an owned sequence into another schema");
       case Sequence sequence ->
-          load.put(sequence.withIdentity(sequence.identity().inSchema(target)));
+          load.ddl().put(sequence.withIdentity(sequence.identity().inSchema(target)));
     }
   }
 
   private void redefine(Load load, Table table) {
-    load.redefine(table);
+    load.ddl().redefine(table);
     context.transaction().noteAlterationOf(table.id());
   }
 }

@@ -102,10 +102,10 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
     }
     context.transaction().keep(protection.size());
     switch (object.withRights(owner, protection)) {
-      case Schema schema -> load.put(schema);
-      case Sequence sequence -> load.put(sequence);
-      case UserFunction function -> load.put(function);
-      case Table table -> load.redefine(table);
+      case Schema schema -> load.ddl().put(schema);
+      case Sequence sequence -> load.ddl().put(sequence);
+      case UserFunction function -> load.ddl().put(function);
+      case Table table -> load.ddl().redefine(table);
       case Index index ->
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "\"" + index.name() + "\" is an index");

@@ -46,9 +46,9 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
       notices.accept(Notice.of("schema \"" + name + "\" already exists, skipping"));
     } else {
       requireFree(name);
-      load.put(
+      load.ddl().put(
           new Schema(
-              load.newOid(),
+              load.ddl().newOid(),
               name,
               owner,
               Optional.empty(),
@@ -84,7 +84,7 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
     requireFree(alter.newName());
     new DependentViews(context)
         .keepRestorable(
-            namespace().relationsIn(schema.oid()), () -> load.put(schema.named(alter.newName())));
+            namespace().relationsIn(schema.oid()), () -> load.ddl().put(schema.named(alter.newName())));
     return alter.tag();
   }
 
@@ -127,7 +127,7 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
             null);
       }
       drops.drop("DROP SCHEMA", contents, true);
-      load.drop(schema);
+      load.ddl().drop(schema);
     }
     return "DROP SCHEMA";
   }

@@ -26,7 +26,7 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     Schema schema = context.creationSchema(create.name(), temporary);
     if (names.isFree(schema, create.name().name(), create.ifNotExists())) {
       Sequence sequence = define(load, schema, create.name().name(), create.clauses(), Type.BIGINT);
-      load.put(owned(sequence, create.clauses().ownedBy()));
+      load.ddl().put(owned(sequence, create.clauses().ownedBy()));
     }
     return new StatementResult.Done("CREATE SEQUENCE");
   }
@@ -36,7 +36,7 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     SequenceOptions options = clauses.create(type);
     Sequence sequence =
         Sequence.create(
-            context.newIdentity(ObjectClass.SEQUENCE, schema, name), options, load.newId());
+            context.newIdentity(ObjectClass.SEQUENCE, schema, name), options, load.ddl().newId());
     return restartOf(clauses, options).map(sequence::startingAt).orElse(sequence);
   }
 
@@ -60,10 +60,10 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     Sequence altered = owned(old.withOptions(options), clauses.ownedBy());
     Optional<SequencePosition> restart = restartOf(clauses, options);
     if (restart.isPresent()) {
-      load.restart(altered, restart.get());
+      load.ddl().restart(altered, restart.get());
     } else {
       options.requireRestartable(context.positionOf(old).last());
-      load.put(altered);
+      load.ddl().put(altered);
     }
   }
 
@@ -104,12 +104,12 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     context
         .transaction()
         .load("a restore")
-        .put(restored(step.sequence()).startingAt(step.position()));
+        .ddl().put(restored(step.sequence()).startingAt(step.position()));
     return new StatementResult.Done("CALL");
   }
 
   StatementResult restore(Statement.RestoreOwner step) {
-    context.transaction().load("a restore").put(owned(restored(step.sequence()), step.column()));
+    context.transaction().load("a restore").ddl().put(owned(restored(step.sequence()), step.column()));
     return new StatementResult.Done("CALL");
   }
 

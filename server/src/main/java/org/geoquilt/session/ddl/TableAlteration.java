@@ -107,10 +107,10 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");
       }
       writes.copyAll(load, holder.definedAs(altered), copy);
-      load.dropCopied(table.id(), holder.id());
+      load.ddl().dropCopied(table.id(), holder.id());
     }
     RowRules.requireValid(altered, context);
-    load.redefine(holder.definedAs(inPlace.orElse(altered)));
+    load.ddl().redefine(holder.definedAs(inPlace.orElse(altered)));
     context.transaction().noteAlterationOf(table.id());
   }
 

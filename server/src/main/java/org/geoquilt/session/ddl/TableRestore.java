@@ -225,8 +225,8 @@ public final class TableRestore {
                     withUsableRules(wanted, past, source, Optional.empty()),
                     identities(past, source)),
             true);
-    Table created = load.create(identity, table.columns(), table.rules()).definedAs(table);
-    load.redefine(created);
+    Table created = load.ddl().create(identity, table.columns(), table.rules()).definedAs(table);
+    load.ddl().redefine(created);
     giveSequencesTo(created);
     context.transaction().load(COMMAND);
     copy(source, context.noteRowsOf(created));
@@ -268,14 +268,14 @@ public final class TableRestore {
           Table table = names.withIndexesNamed(load, sequences().alter(ruled, identities), true);
           String spareName = namespace().freeName(target.schema(), target.name() + " (restored)");
           Table holder =
-              load.create(
+              load.ddl().create(
                       context.newIdentity(namespace().schemaOf(target), spareName),
                       table.columns(),
                       List.of())
                   .definedAs(table);
           copy(source, holder);
-          load.dropCopied(target.id(), holder.id());
-          load.redefine(holder);
+          load.ddl().dropCopied(target.id(), holder.id());
+          load.ddl().redefine(holder);
           giveSequencesTo(target);
           dependents.rebindWholeRows(load, target.oid());
           context.transaction().noteAlterationOf(target.id());

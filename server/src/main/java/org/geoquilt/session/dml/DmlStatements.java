@@ -49,7 +49,7 @@ public final class DmlStatements {
         for (Sequence owned :
             context.snapshot().namespace().sequencesOwnedBy(context.table(name).oid())) {
           context.rights().require(authority -> authority.checkCanAlter(owned));
-          load.restart(owned, new SequencePosition(owned.options().start(), false));
+          load.ddl().restart(owned, new SequencePosition(owned.options().start(), false));
         }
       }
     }
@@ -119,7 +119,7 @@ public final class DmlStatements {
             view.rules().stream()
                 .map(rule -> rule instanceof TableRule.View query ? query.filled() : rule)
                 .toList());
-    load.redefine(filled);
+    load.ddl().redefine(filled);
     return filled;
   }
 

@@ -171,7 +171,7 @@ public record RestoredRows(
         position,
         new Column(
             old.name(), old.type(), old.modifiers(), false, false, old.tiling(), old.collated()));
-    load.redefine(table.withColumns(columns, table.columnIds()));
+    load.ddl().redefine(table.withColumns(columns, table.columnIds()));
   }
 
   private void warn(String consequence, SqlException cause) {

@@ -77,7 +77,7 @@ final class CopiedTables {
               .filter(
                   table -> table.schema() == source.schema() && table.name().equals(source.name()))
               .isPresent()) {
-        load.requireUnchangedSince(source);
+        load.ddl().requireUnchangedSince(source);
         emptied.add(source.id());
       }
     }
@@ -85,9 +85,9 @@ final class CopiedTables {
 
   /** For the commit. To rename the original is also to make room for its copy. */
   void guard(Load load) {
-    takenForLocked.values().forEach(load::guard);
-    deletedFrom.values().forEach(load::guard);
-    sources.values().forEach(load::guardIfRenamed);
+    takenForLocked.values().forEach(load.ddl()::guard);
+    deletedFrom.values().forEach(load.ddl()::guard);
+    sources.values().forEach(load.ddl()::guardIfRenamed);
   }
 
   /**

@@ -163,7 +163,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
     load.ifPresent(begun -> begun.givenValues().keepFromMoving(sequence));
     if (load.isPresent() && !isCommittedBound(oid, value)) {
       // Only this transaction's ALTER allows the value, so a rollback must undo both.
-      load.get().restart(sequence, position);
+      load.get().ddl().restart(sequence, position);
       namespace = transaction.definitions().namespace();
     } else {
       catalog.sequences().set(sequence, position);

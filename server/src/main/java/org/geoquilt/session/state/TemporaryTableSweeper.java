@@ -101,13 +101,13 @@ public final class TemporaryTableSweeper {
       try (Load load = loader.begin(pin.snapshot(), null)) {
         for (Relation relation : namespace.relationsIn(schema.oid())) {
           switch (relation) {
-            case Table table -> load.drop(table.id());
-            case Sequence sequence -> load.drop(sequence);
-            case UserFunction function -> load.drop(function);
+            case Table table -> load.ddl().drop(table.id());
+            case Sequence sequence -> load.ddl().drop(sequence);
+            case UserFunction function -> load.ddl().drop(function);
             case Index _ -> {}
           }
         }
-        load.drop(schema);
+        load.ddl().drop(schema);
         load.commit(null);
       }
     }

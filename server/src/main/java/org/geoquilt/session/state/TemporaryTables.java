@@ -39,7 +39,7 @@ public final class TemporaryTables {
       schema = sweeper.newSchema(user);
     }
     if (!isIn(load.definitions())) {
-      load.put(schema);
+      load.ddl().put(schema);
       load.onCommit(
           version -> {
             // A rollback to a savepoint may have taken the schema out of the load again.

@@ -389,7 +389,7 @@ public final class Transaction implements AutoCloseable {
   public void drop(String command, long table) {
     Load begun = load(command);
     requireCopyIsComplete(table);
-    begun.drop(table);
+    begun.ddl().drop(table);
   }
 
   /**
@@ -495,7 +495,7 @@ public final class Transaction implements AutoCloseable {
     // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
     // one.
     if (statements > 1) {
-      load.guardDrops();
+      load.ddl().guardDrops();
       copied.guard(load);
     }
     LoadRequest request = label.request(access.name(), this::oidOf).withAudit(audit.events());

@@ -239,7 +239,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     NewObjects made = new NewObjects(rights.authority(), snapshot().namespace());
     String owner = made.ownerIn(schema);
     return new RelationIdentity(
-        transaction.load("CREATE").newOid(),
+        transaction.load("CREATE").ddl().newOid(),
         schema.oid(),
         name,
         owner,

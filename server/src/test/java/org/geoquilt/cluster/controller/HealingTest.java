@@ -260,7 +260,7 @@ class HealingTest implements Replicas {
         Load load =
             new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(scratch))
                 .begin(catalog.latest(), null)) {
-      load.create("fresh", List.of(new Column("g", Type.GEOMETRY)));
+      load.ddl().create("fresh", List.of(new Column("g", Type.GEOMETRY)));
       overtakeEveryCommit();
 
       load.commit(null);

@@ -97,7 +97,7 @@ class LoadTest {
     try (Lease lease = catalog.openWrite()) {
       catalog.update(lease, head -> new CatalogChange(head.withLayout(new Layout(tiles))));
     }
-    commit(load -> table = load.create("places", COLUMNS).id());
+    commit(load -> table = load.ddl().create("places", COLUMNS).id());
   }
 
   private void start(String name) {
@@ -213,7 +213,7 @@ class LoadTest {
   void anAppendNeedsTwoReplicasOfItsRows() {
     place("w0", "w1", "w2");
     for (String source : List.of("first", "second")) {
-      commit(load -> load.append(load.create(source, COLUMNS).id(), points(0, 100)));
+      commit(load -> load.append(load.ddl().create(source, COLUMNS).id(), points(0, 100)));
     }
     Snapshot seen = catalog.latest();
     workers.remove("w0").stop();
@@ -248,8 +248,8 @@ class LoadTest {
             new SortSpace(Volume.of(directory)),
             Committers.NONE)) {
       long keyed =
-          load.create(
-                  RelationIdentity.inPublic(load.newOid(), "keyed"),
+          load.ddl().create(
+                  RelationIdentity.inPublic(load.ddl().newOid(), "keyed"),
                   COLUMNS,
                   List.of(new TableRule.Key("id", List.of("id"), true)))
               .id();
@@ -392,10 +392,10 @@ class LoadTest {
   void aDroppedNameIsFreeInTheSameLoad() {
     commit(
         load -> {
-          assertThatThrownBy(() -> load.create("places", COLUMNS)).hasMessageContaining("exists");
+          assertThatThrownBy(() -> load.ddl().create("places", COLUMNS)).hasMessageContaining("exists");
           load.append(table, points(0, 5));
-          load.drop(table);
-          table = load.create("places", COLUMNS).id();
+          load.ddl().drop(table);
+          table = load.ddl().create("places", COLUMNS).id();
           load.append(table, points(5, 9));
         });
     assertThat(catalog.latest().tables()).hasSize(1);

@@ -57,7 +57,7 @@ class ControllerTest {
 
   @BeforeEach
   void createTable() {
-    commit(load -> table = load.create("places", List.of(new Column("geom", Type.GEOMETRY))).id());
+    commit(load -> table = load.ddl().create("places", List.of(new Column("geom", Type.GEOMETRY))).id());
   }
 
   @AfterEach
@@ -82,7 +82,7 @@ class ControllerTest {
     assertThat(catalog.latest().layout().weight()).isCloseTo(80_000, withinPercentage(12));
     assertThat(catalog.latest().requireTable("places").rows()).isEqualTo(80_000);
 
-    commit(load -> load.drop(table));
+    commit(load -> load.ddl().drop(table));
     await(
         () ->
             control.replicaReports().inventories().values().stream()
