@@ -81,11 +81,13 @@ class ScratchFileTest {
   @EnumSource
   void aMergeWhoseOrderIsDamagedStoresNothing(FaultyDisk.Damage damage) {
     try (SegmentStore store = SegmentStore.open(volume(), BufferPool.COMMON);
-        PartSorter spool = spool()) {
-      store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
+        PartSorter spool = spool(); PartSorter twin = spool(2, ROWS)) {
+// The parts' rows alternate, so the order has too many runs to stay on the heap.
+store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
+store.add(2, out -> twin.writeSegment(KeyRanges.ALL, out));
 
-      ChangeLog log = TestLayers.logOf(new PartRef(1, false, KeyRanges.ALL));
-      LayerMap.Gap all = new LayerMap.Gap(KeyRanges.ALL, 0, 1);
+ChangeLog log = TestLayers.logOf(new PartRef(1, false, KeyRanges.ALL), new PartRef(2, false, KeyRanges.ALL));
+LayerMap.Gap all = new LayerMap.Gap(KeyRanges.ALL, 0, 2);
       TestLayers.follow(store);
       disk.damageScratchFiles(damage);
       assertCorrupt(() -> TestLayers.copy(store, store, log, all));
@@ -175,6 +177,10 @@ class ScratchFileTest {
   }
 
   private PartSorter spool(int rowsInARun) {
+return spool(1, rowsInARun);
+}
+
+private PartSorter spool(long part, int rowsInARun) {
     Random random = new Random(1);
     Object[] points = new Object[ROWS];
     Arrays.setAll(
@@ -182,8 +188,8 @@ class ScratchFileTest {
         _ ->
             Geometries.factory(0)
                 .createPoint(new Coordinate(random.nextDouble(), random.nextDouble())));
-    PartSorter spool = new PartSorter(1, POINTS, volume(), (_, _) -> {});
-    Batch rows = new Batch(ROWS, List.of(new ObjectVector(points)));
+    PartSorter spool = new PartSorter(part, POINTS, volume(), (_, _) -> {});
+Batch rows = new Batch(ROWS, List.of(new ObjectVector(points)));
     for (int from = 0; from < ROWS; from += rowsInARun) {
       spool.append(rows.slice(from, from + rowsInARun));
       spool.flush();
