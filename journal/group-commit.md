@@ -97,7 +97,7 @@ A large load claimed priority only after 30 lost races for the catalog's head, a
 
 In a second run on 400 machines, which had other changes too, the committer's thread had a quarter of its earlier samples. The feed alone went from a median of 0.79 s and a p99 of 3.5 s to 0.24 and 1.0 s.
 **But an epoch still took 108 ms, and 240 ms under Peak, where 64 writers got 107 loads a second.** So most of it is waiting, and no profile of that was taken.
-The first suspect is the grace for third replicas (30 ms, and half the quorum's time), which the slowest of 400 may use up in every epoch. Epochs also do not overlap. A late load of 4 million rows took 5.3 s.
+The first suspect is the grace for third replicas (30 ms, and half the quorum's time), which the slowest of 400 may use up in every epoch. Epochs also did not overlap; [now they do](overlapping-epochs.md). A late load of 4 million rows took 5.3 s.
 
 Seven minutes of the full feed on three workers, beside one query a second, left 21 to 27 files on a worker. The live heaps of the gateway and the coordinator stayed at about 80 and 57 MiB.
 The p99 of loads was 6.7 s in the first minute, with cold JVMs and a build on the same cores, 0.29 and 0.62 s in the next two, and 0.14 to 0.20 s in the last four.
@@ -112,6 +112,7 @@ The p99 of loads was 6.7 s in the first minute, with cold JVMs and a build on th
 3. The rows become one part for each table, and the deletions another. Each worker gets one call, appends its share to its log with one sync, and serves it from memory.
    The answers also show that every tile is in reach.
 4. When two replicas of every touched tile have synced, one catalog transaction commits all the loads.
+   Up to three epochs [wait for their workers at once](overlapping-epochs.md).
 
 | what goes wrong | what happens |
 |---|---|

@@ -57,3 +57,14 @@ What still grows with the cluster is the gateway's receipts, each with a sample 
 
 These still pass through the gateway: `COPY`, `RETURNING`, rows that arise there (as after a `LIMIT`), sorted rows that `random()` made, new serial
 numbers that a check or a generated column reads, and [rows that compute with `nextval`](sequences.md#details-as-of-release-03).
+
+## On 400 machines
+
+`save_a_join` took over 90 s [there](four-hundred-machines.md#fieldwork). The one worker that was profiled was idle for the 19 s in which the controller made room for the rows.
+It was mostly idle for half of the next 40 s too, presumably while it waited for other writers. Each of those merged its runs anew for each of three replicas, which was 61% of its profile.
+
+- The rows now land on the layout as it is, unless some region would more than treble (`LayoutDrift.canAbsorb`). The controller corrects the balance afterwards, and then has more to move.
+- A task merges its runs once. A replica that holds most of a spool's rows gets its bytes as they are, and drops the other rows in its own merge.
+
+**On three workers this gains little or nothing.** With 10 million rows on shared cores, six warm runs took 5.4 to 7.2 s at af683791 and 5.3 to 6.9 s at d161ccf2, by turns, with equal answers.
+No tile moves there, and the one merge lengthens the task. The gain that I expect on many machines, 19 s and two merges of three, was not measured when this was written.

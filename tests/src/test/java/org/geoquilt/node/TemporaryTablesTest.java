@@ -196,8 +196,11 @@ class TemporaryTablesTest {
         Load load = loader.begin(pin.snapshot(), null)) {
       Schema schema = Schema.temporary(load.ddl().newOid(), "", gatewayName);
       load.ddl().put(schema);
-      load.ddl().create(
-          new RelationIdentity(load.ddl().newOid(), schema.oid(), "left", ""), List.of(), List.of());
+      load.ddl()
+          .create(
+              new RelationIdentity(load.ddl().newOid(), schema.oid(), "left", ""),
+              List.of(),
+              List.of());
       load.commit(null);
       return new TableName(schema.name(), "left").sql();
     }

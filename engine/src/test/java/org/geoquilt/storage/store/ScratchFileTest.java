@@ -81,13 +81,16 @@ class ScratchFileTest {
   @EnumSource
   void aMergeWhoseOrderIsDamagedStoresNothing(FaultyDisk.Damage damage) {
     try (SegmentStore store = SegmentStore.open(volume(), BufferPool.COMMON);
-        PartSorter spool = spool(); PartSorter twin = spool(2, ROWS)) {
-// The parts' rows alternate, so the order has too many runs to stay on the heap.
-store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
-store.add(2, out -> twin.writeSegment(KeyRanges.ALL, out));
+        PartSorter spool = spool();
+        PartSorter twin = spool(2, ROWS)) {
+      // The parts' rows alternate, so the order has too many runs to stay on the heap.
+      store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
+      store.add(2, out -> twin.writeSegment(KeyRanges.ALL, out));
 
-ChangeLog log = TestLayers.logOf(new PartRef(1, false, KeyRanges.ALL), new PartRef(2, false, KeyRanges.ALL));
-LayerMap.Gap all = new LayerMap.Gap(KeyRanges.ALL, 0, 2);
+      ChangeLog log =
+          TestLayers.logOf(
+              new PartRef(1, false, KeyRanges.ALL), new PartRef(2, false, KeyRanges.ALL));
+      LayerMap.Gap all = new LayerMap.Gap(KeyRanges.ALL, 0, 2);
       TestLayers.follow(store);
       disk.damageScratchFiles(damage);
       assertCorrupt(() -> TestLayers.copy(store, store, log, all));
@@ -177,10 +180,10 @@ LayerMap.Gap all = new LayerMap.Gap(KeyRanges.ALL, 0, 2);
   }
 
   private PartSorter spool(int rowsInARun) {
-return spool(1, rowsInARun);
-}
+    return spool(1, rowsInARun);
+  }
 
-private PartSorter spool(long part, int rowsInARun) {
+  private PartSorter spool(long part, int rowsInARun) {
     Random random = new Random(1);
     Object[] points = new Object[ROWS];
     Arrays.setAll(
@@ -189,7 +192,7 @@ private PartSorter spool(long part, int rowsInARun) {
             Geometries.factory(0)
                 .createPoint(new Coordinate(random.nextDouble(), random.nextDouble())));
     PartSorter spool = new PartSorter(part, POINTS, volume(), (_, _) -> {});
-Batch rows = new Batch(ROWS, List.of(new ObjectVector(points)));
+    Batch rows = new Batch(ROWS, List.of(new ObjectVector(points)));
     for (int from = 0; from < ROWS; from += rowsInARun) {
       spool.append(rows.slice(from, from + rowsInARun));
       spool.flush();

@@ -1,12 +1,7 @@
 package org.geoquilt.cluster.write;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
@@ -16,36 +11,32 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
-import org.geoquilt.metadata.LoadRecord;
-import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.Member;
-import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.write.RowIdSpace;
-import org.geoquilt.tiling.sampling.Sample;
 
 /** Transactional DDL: the objects that a {@link Load} creates, alters and drops. */
 public final class DefinitionEdits {
-private final Catalog catalog;
-private final Lease lease;
-private final WriteSet writes;
-private final PartSorters sorters;
-private final UniqueKeyCheck keys;
-private final GivenColumnValues givenValues;
+  private final Catalog catalog;
+  private final Lease lease;
+  private final WriteSet writes;
+  private final PartSorters sorters;
+  private final UniqueKeyCheck keys;
+  private final GivenColumnValues givenValues;
 
-DefinitionEdits(Catalog catalog, Lease lease, WriteSet writes, PartSorters sorters, UniqueKeyCheck keys, GivenColumnValues givenValues) {
-this.catalog = catalog;
-this.lease = lease;
-this.writes = writes;
-this.sorters = sorters;
-this.keys = keys;
-this.givenValues = givenValues;
-}
+  DefinitionEdits(
+      Catalog catalog,
+      Lease lease,
+      WriteSet writes,
+      PartSorters sorters,
+      UniqueKeyCheck keys,
+      GivenColumnValues givenValues) {
+    this.catalog = catalog;
+    this.lease = lease;
+    this.writes = writes;
+    this.sorters = sorters;
+    this.keys = keys;
+    this.givenValues = givenValues;
+  }
 
   /** The lasting id for a new schema or relation. */
   public long newOid() {

@@ -7,15 +7,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.RelationIdentity;
-import org.geoquilt.catalog.Schema;
-import org.geoquilt.catalog.Sequence;
-import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -45,7 +38,7 @@ public final class Load implements AutoCloseable {
   private final UniqueKeyCheck keys;
   private final LoadCommitter committer;
   private final GroupCommit group;
-private final DefinitionEdits ddl;
+  private final DefinitionEdits ddl;
 
   /** The tables that are to be truncated, each with the snapshot whose rows must go. */
   private final Map<Long, Snapshot> truncations = new TreeMap<>();
@@ -78,13 +71,13 @@ private final DefinitionEdits ddl;
     committer =
         new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
     group = new GroupCommit(catalog, committers, writes, sorters, keys);
-ddl = new DefinitionEdits(catalog, lease, writes, sorters, keys, committer.givenValues());
-}
+    ddl = new DefinitionEdits(catalog, lease, writes, sorters, keys, committer.givenValues());
+  }
 
-/** Returns what creates, alters and drops objects as part of this load. */
-public DefinitionEdits ddl() {
-return ddl;
-}
+  /** Returns what creates, alters and drops objects as part of this load. */
+  public DefinitionEdits ddl() {
+    return ddl;
+  }
 
   /** All that this load has left so far, though some of its rows may be lacking. */
   public Snapshot definitions() {

@@ -1,34 +1,25 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.cluster.write.ReplicaTally.Proof;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.write.ReplicaTally.Proof;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.layer.ChangeLog;
-import org.geoquilt.storage.write.Spool;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -45,7 +36,6 @@ final class QuorumWriter {
   /** For how long after a request its answer shows that the worker is still there. */
   private static final Duration FRESH = Duration.ofSeconds(1);
 
-
   private final Catalog catalog;
   private final Transport transport;
   private final WritePatience patience;
@@ -55,7 +45,7 @@ final class QuorumWriter {
   QuorumWriter(Catalog catalog, Transport transport) {
     patience = transport.patience();
     this.catalog = catalog;
-tally = new ReplicaTally(catalog);
+    tally = new ReplicaTally(catalog);
     this.transport = transport;
   }
 
@@ -126,7 +116,8 @@ tally = new ReplicaTally(catalog);
     Snapshot latest = target.get();
     tally.look(latest.layout());
     Set<String> witnesses = Witnesses.of(latest.layout());
-    Set<String> probed = witnesses.stream().allMatch(tally::isUp) ? witnesses : tally.layout().workers();
+    Set<String> probed =
+        witnesses.stream().allMatch(tally::isUp) ? witnesses : tally.layout().workers();
     while (true) {
       checkpoint.run();
       tally.look(latest.layout());
@@ -138,7 +129,8 @@ tally = new ReplicaTally(catalog);
         probed = tally.layout().workers();
       }
       Optional<Tile> awaited = tally.unsaved(staged).or(() -> unproved);
-      Optional<Tile> lost = tally.unsavable(staged).or(() -> unproved.flatMap(_ -> tally.unreached(proof, true)));
+      Optional<Tile> lost =
+          tally.unsavable(staged).or(() -> unproved.flatMap(_ -> tally.unreached(proof, true)));
       if (hopeless.lasted(lost.isPresent()).compareTo(patience.unreachable()) > 0) {
         throw tally.refusal(lost.orElseThrow(), latest);
       }
@@ -164,11 +156,11 @@ tally = new ReplicaTally(catalog);
   }
 
   /** See {@link ReplicaTally#holders}. */
-Optional<List<Member>> holders(List<StagedPart> staged, Layout current) {
-return tally.holders(staged, current);
-}
+  Optional<List<Member>> holders(List<StagedPart> staged, Layout current) {
+    return tally.holders(staged, current);
+  }
 
-/** Asks the workers to delete all that they were sent. */
+  /** Asks the workers to delete all that they were sent. */
   void retract() {
     tally.forEach(
         (worker, replica) -> {
@@ -256,7 +248,9 @@ return tally.holders(staged, current);
       }
       due |=
           reports.isEmpty()
-              || (awaited.isEmpty() ? !awaitsShipments() : heardOfTile && !tally.isAnyQuorumShipping());
+              || (awaited.isEmpty()
+                  ? !awaitsShipments()
+                  : heardOfTile && !tally.isAnyQuorumShipping());
     }
     return transport.hasProgressed() || shipped;
   }

@@ -1,11 +1,6 @@
 package org.geoquilt.cluster.write;
 
-import java.util.function.BiConsumer;
 import java.util.Collection;
-import com.google.common.collect.Comparators;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,49 +9,48 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
-import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.write.Spool;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 
-/** Counts the workers' answers to one load, and finds the tiles that lack a quorum. It sends nothing. */
+/**
+ * Counts the workers' answers to one load, and finds the tiles that lack a quorum. It sends
+ * nothing.
+ */
 final class ReplicaTally {
-private final Catalog catalog;
-private final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
-private final Map<KeyRanges, List<ReplicaSet>> replicaSets = new HashMap<>();
-private List<Member> allMembers = List.of();
-private Map<String, Member> members = Map.of();
-private Layout layout;
-private Map<String, KeyRanges> assigned;
+  private final Catalog catalog;
+  private final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
+  private final Map<KeyRanges, List<ReplicaSet>> replicaSets = new HashMap<>();
+  private List<Member> allMembers = List.of();
+  private Map<String, Member> members = Map.of();
+  private Layout layout;
+  private Map<String, KeyRanges> assigned;
 
-ReplicaTally(Catalog catalog) {
-this.catalog = catalog;
-}
+  ReplicaTally(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
-Layout layout() {
-return layout;
-}
+  Layout layout() {
+    return layout;
+  }
 
-Collection<Member> workers() {
-return members.values();
-}
+  Collection<Member> workers() {
+    return members.values();
+  }
 
-void forEach(BiConsumer<String, ReplicaState> action) {
-replicas.forEach(action);
-}
+  void forEach(BiConsumer<String, ReplicaState> action) {
+    replicas.forEach(action);
+  }
 
   /** So many replicas of each tile at these keys must say that they hold the committed parts. */
   record Proof(KeyRanges keys, int replicas) {
@@ -102,8 +96,8 @@ replicas.forEach(action);
             .toList());
   }
 
-/** Counts by this layout from now on, and by the members as they now are. */
-void look(Layout current) {
+  /** Counts by this layout from now on, and by the members as they now are. */
+  void look(Layout current) {
     if (!current.equals(layout)) {
       layout = current;
       assigned = current.rangesByWorker();

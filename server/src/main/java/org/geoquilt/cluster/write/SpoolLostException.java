@@ -2,14 +2,14 @@ package org.geoquilt.cluster.write;
 
 import org.geoquilt.storage.write.Spool;
 
-  /** A part cannot be saved, because the workers that made its rows no longer have them all. */
-  final class SpoolLostException extends RuntimeException {
-    private static final long serialVersionUID = 1;
+/** A part cannot be saved, because the workers that made its rows no longer have them all. */
+final class SpoolLostException extends RuntimeException {
+  private static final long serialVersionUID = 1;
 
-    final String worker;
+  final String worker;
 
-    SpoolLostException(Spool.Loss loss) {
-      super(loss.reason(), null, false, false);
-      worker = loss.worker();
-    }
+  SpoolLostException(Spool.Loss loss) {
+    super(loss.reason(), null, false, false);
+    worker = loss.worker();
   }
+}

@@ -159,9 +159,10 @@ public final class DdlStatements {
           .rename(load, key, namespace.freeName(schema.oid(), key.name()));
     } else if (namesake.orElse(null) instanceof Sequence sequence
         && committed.relation(sequence.oid()).isEmpty()) {
-      load.ddl().put(
-          sequence.withIdentity(
-              sequence.identity().named(namespace.freeName(schema.oid(), name.name()))));
+      load.ddl()
+          .put(
+              sequence.withIdentity(
+                  sequence.identity().named(namespace.freeName(schema.oid(), name.name()))));
     } else if (namesake.isPresent()) {
       throw Relation.duplicate(name.name());
     }
@@ -227,10 +228,11 @@ public final class DdlStatements {
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
     }
-    return load.ddl().create(
-        definition.identity(),
-        definition.kind() == RelationKind.VIEW ? columns : PlannedQuery.lasting(columns),
-        definition.rules());
+    return load.ddl()
+        .create(
+            definition.identity(),
+            definition.kind() == RelationKind.VIEW ? columns : PlannedQuery.lasting(columns),
+            definition.rules());
   }
 
   private Table definitionOf(Statement.CreateTable create) {

@@ -52,7 +52,8 @@ record RenameStatements(StatementContext context, RelationNames names) {
       case Table table -> redefine(load, PolicyText.following(table, table.named(name)));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
       case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
-      case Sequence sequence -> load.ddl().put(sequence.withIdentity(sequence.identity().named(name)));
+      case Sequence sequence ->
+          load.ddl().put(sequence.withIdentity(sequence.identity().named(name)));
     }
   }
 

@@ -46,13 +46,14 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
       notices.accept(Notice.of("schema \"" + name + "\" already exists, skipping"));
     } else {
       requireFree(name);
-      load.ddl().put(
-          new Schema(
-              load.ddl().newOid(),
-              name,
-              owner,
-              Optional.empty(),
-              made.protection(ObjectClass.SCHEMA, owner, Optional.empty())));
+      load.ddl()
+          .put(
+              new Schema(
+                  load.ddl().newOid(),
+                  name,
+                  owner,
+                  Optional.empty(),
+                  made.protection(ObjectClass.SCHEMA, owner, Optional.empty())));
     }
     return "CREATE SCHEMA";
   }
@@ -84,7 +85,8 @@ record SchemaStatements(StatementContext context, DropStatements drops, Consumer
     requireFree(alter.newName());
     new DependentViews(context)
         .keepRestorable(
-            namespace().relationsIn(schema.oid()), () -> load.ddl().put(schema.named(alter.newName())));
+            namespace().relationsIn(schema.oid()),
+            () -> load.ddl().put(schema.named(alter.newName())));
     return alter.tag();
   }
 

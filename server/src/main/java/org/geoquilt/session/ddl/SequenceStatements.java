@@ -104,12 +104,17 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     context
         .transaction()
         .load("a restore")
-        .ddl().put(restored(step.sequence()).startingAt(step.position()));
+        .ddl()
+        .put(restored(step.sequence()).startingAt(step.position()));
     return new StatementResult.Done("CALL");
   }
 
   StatementResult restore(Statement.RestoreOwner step) {
-    context.transaction().load("a restore").ddl().put(owned(restored(step.sequence()), step.column()));
+    context
+        .transaction()
+        .load("a restore")
+        .ddl()
+        .put(owned(restored(step.sequence()), step.column()));
     return new StatementResult.Done("CALL");
   }
 

@@ -268,7 +268,8 @@ public final class TableRestore {
           Table table = names.withIndexesNamed(load, sequences().alter(ruled, identities), true);
           String spareName = namespace().freeName(target.schema(), target.name() + " (restored)");
           Table holder =
-              load.ddl().create(
+              load.ddl()
+                  .create(
                       context.newIdentity(namespace().schemaOf(target), spareName),
                       table.columns(),
                       List.of())

@@ -46,7 +46,7 @@ final class Client implements LoadPreparation {
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.GEOMETRY);
   private static final String TABLE = "rows";
   private static final int ATTEMPTS = 3;
-private static final long LONGEST_TRANSACTION = 12_000;
+  private static final long LONGEST_TRANSACTION = 12_000;
 
   private final World world;
   private final Referee referee;
@@ -133,10 +133,10 @@ private static final long LONGEST_TRANSACTION = 12_000;
         writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       }
       if (!deleted.isEmpty() && world.isStormy() && world.random().nextInt(8) == 0) {
-// It stays open until the log may have been trimmed of others' deletions.
-world.time().sleep(world.random().nextLong(LONGEST_TRANSACTION));
-}
-LoadRequest request =
+        // It stays open until the log may have been trimmed of others' deletions.
+        world.time().sleep(world.random().nextLong(LONGEST_TRANSACTION));
+      }
+      LoadRequest request =
           new LoadRequest(label, true, null, Long.toString(load), List.of(), 0, List.of());
       referee.acknowledged(
           label,

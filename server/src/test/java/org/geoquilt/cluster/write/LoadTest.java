@@ -248,7 +248,8 @@ class LoadTest {
             new SortSpace(Volume.of(directory)),
             Committers.NONE)) {
       long keyed =
-          load.ddl().create(
+          load.ddl()
+              .create(
                   RelationIdentity.inPublic(load.ddl().newOid(), "keyed"),
                   COLUMNS,
                   List.of(new TableRule.Key("id", List.of("id"), true)))
@@ -392,7 +393,8 @@ class LoadTest {
   void aDroppedNameIsFreeInTheSameLoad() {
     commit(
         load -> {
-          assertThatThrownBy(() -> load.ddl().create("places", COLUMNS)).hasMessageContaining("exists");
+          assertThatThrownBy(() -> load.ddl().create("places", COLUMNS))
+              .hasMessageContaining("exists");
           load.append(table, points(0, 5));
           load.ddl().drop(table);
           table = load.ddl().create("places", COLUMNS).id();

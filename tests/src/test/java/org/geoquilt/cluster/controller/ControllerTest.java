@@ -57,7 +57,9 @@ class ControllerTest {
 
   @BeforeEach
   void createTable() {
-    commit(load -> table = load.ddl().create("places", List.of(new Column("geom", Type.GEOMETRY))).id());
+    commit(
+        load ->
+            table = load.ddl().create("places", List.of(new Column("geom", Type.GEOMETRY))).id());
   }
 
   @AfterEach
