@@ -47,6 +47,11 @@ The one change aimed at inserts was in `AsyncLog`, which started a thread for ne
 That was 2% of the profile in the sessions and up to 6% outside Java, so it does not explain the whole difference, and it was not timed apart. **The target of 2,000 was met in two runs of three.**
 The rest of that profile is flat: 12% for the keys' probes, 10% for planning and 9% for the epochs.
 
+## Checks
+
+The planted bug `merge-hides-deletion` had survived, probably because no simulated transaction outlasted a trimming of the log. One deleting load in eight now stays open for up to 12 s, and seed 45 catches it.
+`share-with-small-quorum`, `epoch-ignores-fence`, `epoch-not-checked-again` and `commit-against-old-layout` were caught within 40 seeds. The other planted bugs were not run again.
+
 ## Left
 
 - The first second of a feed is cold, since no warm-up runs the write path.

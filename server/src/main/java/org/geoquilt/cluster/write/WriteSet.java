@@ -131,7 +131,10 @@ final class WriteSet {
     outdated.add(table);
   }
 
-  /** See {@link Load#guardIfRenamed}. The table, or its altered copy, may have the new name. */
+  /**
+   * See {@link DefinitionEdits#guardIfRenamed}. The table, or its altered copy, may have the new
+   * name.
+   */
   void guardIfRenamed(Table earlier) {
     long oid = base.namesakeOf(earlier).orElse(earlier).oid();
     if (edits.values().stream()
