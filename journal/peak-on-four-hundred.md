@@ -24,7 +24,7 @@ The last run had another seed and other machines, so its figures are context, an
 | Peak for a minute: queries and loads a second | 200; 200 | | 76; 174 | the busy workers. One had no idle time, while the median worker's tasks used a quarter of its core. 59% of the queries and 4% of the loads were unanswered 5 s after the end |
 | its p99s of corrections and late loads | 1; 3 s | | 2.1; 18 | probably the same |
 | a quarter of Peak for 20 s: p99s of `viewport`, the feed and the one late load | 0.1; 0.25; 3 s | | 0.33; 0.60; 5.5 | the feed's median was 0.23 s, about what it is alone. 97% of the windows were on time |
-| 40 analysts, third minute: queries a second | 400 | 53 | 176 | waiting, whose cause was not found. The median query took 0.15 s, the second busiest worker was idle a third of the time, and the gateways over half |
+| 40 analysts, third minute: queries a second | 400 | 53 | 176 | waiting, whose cause was not found. The median query took 0.15 s, the second busiest worker was, in one sample, idle a third of the time, and the gateways over half |
 | their p99 | 0.3 s | 3.5 | 1.5 | `species_records`, at 3.5 s, which returns many rows. The other wide kinds had 0.55 to 0.91 s |
 | p99 of `viewport` | 0.05 s | 0.51 | 0.29 | [see below](#was-it-the-client) |
 | busiest worker over the mean | 1.15 | 4.1 | 1.8 | much the same workers led in each minute, and tiles are not moved by measured work |
@@ -42,9 +42,10 @@ Over the minute, its profile had 19% in the JVM's own pauses, against 1% in the 
 ## What held
 
 - The bulk load took 314 s, against 15 minutes: 53 s to sample and place, 200 s to write, and 61 s to merge. No worker had over 1.03 times its zone's mean weight.
-- No request failed. None of 25,723 writes was lost, doubled, torn or unseen, and 12,786 of them were made under the full Peak.
+- No request ended in an error. None of 25,723 writes was lost, doubled, torn or unseen, and 12,786 of them were made under the full Peak.
 - Three answers given under the full Peak equal the independent reference's: a `viewport`, an `unprotected`, and a `species_records` of 163,200 rows. Each check took 101 to 105 s on 8 cores.
-  **The other 13 samples, and so seven kinds, were not checked**: the machines were given back two minutes after the checks began.
+  So does a `reburns`, checked afterwards in 154 s on two cores, without the pass over the sightings, which it does not read.
+  **The other 12 samples, and so six kinds, were not checked**: the machines were given back two minutes after the checks began.
 - At a quarter of Peak every request was answered. The wide queries' p99 was 0.97 s and the corrections' 0.68 s, both against 1 s. No rate between that and the full one was tried.
 - Fieldwork met its target for the first time: all 17 questions within 90 s, and 10 within 9.
 
@@ -77,11 +78,11 @@ The first three columns are medians of five runs alone, under `EXPLAIN ANALYZE`.
 ## Was it the client?
 
 It was not only the client's collector, as I had guessed. With ZGC and a heap touched beforehand, the pauses came to under 0.01 s a minute, and `viewport` still had a p99 of 0.29 s.
-But most of its wait lies outside the query: a gateway counted a mean of 11 ms, and the client a median of 41. The gateways sent 660 MB a second in one sample, and all answers go through the tunnel of one client machine.
+But most of its wait lies outside the query: a gateway counted a mean of 11 ms, and the client a median of 41. All answers go through the tunnel of one client machine, which counted 400 to 470 MB a second coming in.
 That may also be what the 40 analysts wait for. The next run should spread them over several machines.
 
 ## Not run
 
-The run was driven too slowly, and the cluster stood idle for ten of its 35 minutes. So **Peak was not run through a repair, the loss of the leader or the loss of a zone**;
+The run was driven too slowly, and the cluster stood idle for about eleven of its 35 minutes. So **Peak was not run through a repair, the loss of the leader or the loss of a zone**;
 [the last figures for those](four-hundred-machines.md#faults) are from before epochs overlapped. Nor were Peak for ten minutes and a late load alone.
 Next time, the faults should be planned and the checks started without waiting for anyone to read the earlier results.
