@@ -13,6 +13,7 @@ All times below are single runs on two cores of a machine whose other cores were
 | All of those, with about 40 more methods tagged | 13 min 2 s, and 1,258 s of CPU |
 | Formatting and Error Prone only with `--all` | The build fell from about 210 s to 45 s |
 | That, with 26 classes of corner cases and 9 more methods tagged | 6 min 40 s, and 657 s of CPU |
+| Six more classes and eight methods tagged, on a later commit, at a load of 120 on 32 cores | 7 min 47 s, and 733 s of CPU. Four more classes were tagged after that |
 
 **A wrong guess.** C1 was expected to be cheaper everywhere. Tests that compute are two to five times slower with it: `ExactAnswersTest` took 46 s against 10 s, and `PlacementTest` 42 s against 12 s.
 It was kept because such tests are now short, and three optimizing compilers would compete for two cores.

@@ -9,11 +9,13 @@ import java.util.List;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.ValueOptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Titles, empty rows, other names of coordinates and partitioned folders lose nothing. */
+@Tag("slow")
 class FileLayoutsTest extends FileCases {
   private static final String SIGHTINGS = "species text, geom geometry(Point, 4326)";
   private static final String SIGHTING = "species, ST_AsText(geom)";

@@ -21,12 +21,14 @@ import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code geoquilt load} does under a label that has committed, with one writer and two. */
+@Tag("slow")
 class LabelledFilesTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String COUNT = "SELECT count(*) FROM t";

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a client sees when segment files go bad and workers go away. */
+@Tag("slow")
 class DamageTest {
   private static final int ROWS = 40_000;
   private static final String QUERY = "SELECT count(*), sum(id), sum(ST_X(geom)) FROM places";
@@ -67,7 +68,6 @@ class DamageTest {
   }
 
   @Test
-  @Tag("slow")
   void oneReplicaAnswersQueriesButAcknowledgesNoLoad() throws SQLException {
     cluster.kill("worker-1");
     cluster.kill("worker-2");
@@ -78,7 +78,6 @@ class DamageTest {
   }
 
   @Test
-  @Tag("slow")
   void lostTablesAreNamedAndGivenUpOnlyByTheAdministrator() throws SQLException {
     analyst.run("CREATE TABLE notes (id bigint)");
     String[] workers = {"worker-1", "worker-2", "worker-3"};
