@@ -100,6 +100,19 @@ def hidden_row_shows_in_the_past(events: Events) -> None:
     read.update(as_visitor=True, result={"rows": rows, "remaining": rows[:2], "shown": rows[:2]})
 
 
+def _visits(events: Events) -> list[Event]:
+    return [read["result"] for read in answered(events["recollection"]) if read["as_visitor"]]
+
+
+def changed_row_shows_in_the_past(events: Events) -> None:
+    for visit in _visits(events):
+        visit["shown"] = [[sums for sums in table if sums[0] == "0"] for table in visit["rows"][:2]]
+
+
+def unchanged_row_is_hidden_in_the_past(events: Events) -> None:
+    _visits(events)[0]["shown"][1].clear()
+
+
 def named_snapshot_expires(events: Events) -> None:
     next(read for read in events["recollection"] if read["by_name"])["error"] = [EXPIRED, ""]
 
@@ -120,6 +133,8 @@ SPOILERS: dict[Callable[[Events], None], str] = {
     undone_draw_is_stored: "a statement stores the numbers that it drew, and no others",
     past_row_is_lost: "the past reads as it did, under today's rights",
     hidden_row_shows_in_the_past: "the past reads as it did, under today's rights",
+    changed_row_shows_in_the_past: "the past reads as it did, under today's rights",
+    unchanged_row_is_hidden_in_the_past: "the past reads as it did, under today's rights",
     named_snapshot_expires: "history is kept",
 }
 

@@ -4,7 +4,6 @@ import itertools
 from collections.abc import Callable, Iterator
 
 from blackbox import wire
-from blackbox.cluster import GATEWAYS
 
 from . import model
 from .clients import Client, Event
@@ -15,6 +14,7 @@ REQUESTS = ["moment", "naming", "recollection", "widening", "defaults", "transfe
 ACCOUNTS = 3
 LOCK_TAKEOVER_SECONDS = 10
 COMMITTER_BACKOFF_SECONDS = 60  # Gateways can disagree for this long about which of them keeps the locks.
+EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")  # No fault of workers may cost a lock.
 QUESTIONS = [
     model.DIGESTS,
     *(model.JOIN.format(table, model.WRITERS) for table in model.TABLES),
@@ -98,8 +98,7 @@ def is_excused(event: Event, events: dict[str, list[Event]]) -> bool:
         return False
     if event["kind"] == "transfer":
         waited_long = any(other["end"] - other["begin"] > LOCK_TAKEOVER_SECONDS for other in beside("transfer"))
-        # A failed epoch changes the committer too, so only an episode in which nothing may fail is no excuse.
-        harmful = [played for played in events["played"] if played["spared"] != GATEWAYS]
+        harmful = [played for played in events["played"] if played["name"].startswith(EPISODES_THAT_HARM_GATEWAYS)]
         return waited_long or any(p["begin"] < event["end"] and event["begin"] < p["end"] + COMMITTER_BACKOFF_SECONDS for p in harmful)
     return event["kind"] == "write" and bool(beside("widening"))
 
