@@ -7,6 +7,53 @@ Beside the saved check's *first history* and `try-directly` there is a *second h
 `system.append`, `READ COMMITTED` transactions that write and then read, delete or swap, retries and other loads under used labels, time zones, backups with a view,
 commits after replicas died, read errors, foreign and old directories of coordinators, and forced recovery.
 
+## At 14659133 and the commits after it
+
+These runs followed overlapping epochs, epochs that leave slow third replicas behind, spools that are sent as they are, the separate record of rows that have moved away, and a new rule for a restricted role's past.
+Their tester wrote none of that code. Each run used a checkout of its own commit, on a machine with two to four times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.**
+
+| run | commit | what | history | seed | faults | answers | loads stored | verdict |
+|--:|---|---|---|--:|--:|--:|--:|---|
+| 126 | 14659133 | feed with editors on ext4: the committer is killed, paused, cut off and unheard; a power loss, a hung and a wiped disk, kills during a drain, all nodes die | a day | 9401 | 17 | 12,311 | 9,150 | passed |
+| 127 | 14659133 | `--tls --backups`: a new worker, a storm, one replica left | a day | 9402 | 14 | 1,150 | 308 | passed. Three backups were restored |
+| 128 | d71e70e9 | feed with editors on ext4 and **ten workers**: two power losses, a drain, a new worker, a hung and an old disk, a torn log, a killed committer | 20 s | 9403 | 13 | 16,647 | 13,347 | passed |
+| 129 | d71e70e9 | `faults/check --atlas`, upgraded from cab2c210 with eight kills during the migration; a new worker, a storm | a day | 9404 | 17 | 20,902 | 456 | passed |
+| 130 | 8a6586ca | first history, `--seconds 420` | a day | 9405 | 30 | 1,303 | 1,011 | **failed** P55: (a). Its other 37 promises held |
+| 131 | 8a6586ca | first history, `--seconds 100` | none | 9405 | 9 | 336 | 251 | passed, P55 included |
+| | d71e70e9 | the simulation, on new seeds from 940000 | | 941691 | | | | **failed** on this seed, after about 1,700 had passed: (b) |
+
+- (a) Files were kept after all tables were dropped. I had left history at its default of a day, under which the manual says that they are kept. The saved check is older than history, and needs `GEOQUILT_HISTORY=0`, as in run 121.
+  Run 131 had that setting, but only the first nine faults, so P55 has no verdict after the others.
+- (b) "Replicas were not repaired or garbage stayed". Every replica is complete and no answer is wrong, but one worker keeps a part that the latest version does not read, even after 1,200 simulated seconds. **The cause was not found, and it is not mended.**
+  To replay it, run `SimulationTest` at 8a6586ca with `-Dsimulation.first=941691 -Dsimulation.seeds=1`. From 29e84953 on, a seed makes other random choices.
+
+An epoch leaves a tenth of the workers behind, rounded down. The checks have fewer than ten workers by default, and the simulation has five, so only run 128 could meet that code. Repeat it with `faults/feed --workers 10`.
+The feeds reached about 25 loads a second, and their records do not show how many epochs overlapped or left a replica behind.
+No run had `--large` or `--fieldwork`, so no spool was damaged on its way. `try-directly` was not run.
+
+| | promise | verdict |
+|---|---|---|
+| P78, P79 | A second change of a row waits. It gets 40001 only where a lock was lost, and no update is lost | held for 717 transfers in runs 126 and 128. Eleven more got 40001, each during a committer's fault or within 4 s of its end |
+| P85 to P92, P97, P98 | The promises of feeds, named snapshots and added columns | held in runs 126 and 128 |
+| P96 | An earlier version reads as it did. **Now weaker:** a role under a policy sees only the past rows that it can still see today | held in runs 126 to 129; policies only in runs 127 and 129. Reading through a view was not checked |
+| P102 | Loads in overlapping epochs have every guarantee of a load | held in runs 126 and 128 |
+| P103 | An acknowledged load survives a power loss, though its epoch did not wait for the third replica | held in run 128 |
+| P104 | A write that the workers do is one load, also when its rows are stored where they lie | held in runs 127 and 129, on small tables |
+| P105 | Rows that have moved away and copied borders change no answer | held in runs 126 to 129, each of which moved tiles under queries |
+
+### Changed tests, reviewed
+
+- **The check of history** (`past.py`) is as strict for the new rule as it was for the old. Every read is still compared in full with what a client saw at that version, and the visitor must see exactly the even rows that remain.
+  Its weak point is that the engine's own `ctid` says which rows remain. So the visitor's counts in `rings` were once compared with a model of the statements, and all 14 of run 127 agreed.
+  No spoiling tried the new rule. Two now do, and the judge noticed all 18 in run 127's record.
+- **The feed's excuse for 40001 was wider than the manual.** The manual lets a lock be lost when the gateway that keeps the locks changes or is out of reach. A minute is right for that, since a gateway that did not answer is passed over for up to a minute,
+  and its return is another change. But the judge also excused the minute after faults of workers alone. It now excuses only episodes that harm a gateway or a coordinator, and runs 126 and 128 pass under that rule too.
+  Episodes follow each other within seconds, so put the workers' episodes first in a run that is to test locks.
+- **`PlacementBenchmarkTest`** is weaker than it was, and that is acceptable. It is no fault test, and neither the brief nor the manual promises fewer cut shapes than Hilbert ranges give.
+  [The trade](dense-areas.md) is recorded: 0.73% of the parcels are cut against 0.63%, under a limit of 0.79%. The test's name still says "fewer shapes", which holds only for burns and reserves.
+- **The simulation's referee** is unchanged, as are its 2,000 seeds. Its committers now overlap epochs. It covers less in three ways: a committer restarts only while no epoch is in flight, a committer reads the members without delay,
+  and the default suite replays 3 seeds in place of 20. It still caught all seven planted bugs of epochs, quorums and spools that were tried at d71e70e9. Later changes only add cases, and demand that some epochs overlapped.
+
 ## At 74679f20 and the commits after it
 
 These runs followed history, row locks, `ADD COLUMN` without a copy, stored join indexes and warm-ups. Their tester wrote none of that code, but did write the mend of (b).
