@@ -7,11 +7,11 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md), [piles of patches](piles-of-patches.md), [the default suite](default-suite.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
   [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md), [replica groups](replica-groups.md), [rims](rims.md), [frames](frames.md), [choosing mirrors](choosing-mirrors.md),
-  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md).
+  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md), [after a move](after-a-move.md), [overlapping epochs](overlapping-epochs.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
-  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [a worker under it](worker-under-peak.md), [invalid polygons](invalid-polygons.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
+  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [the group join](group-join.md), [the Vector API](vector-api.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [a worker under it](worker-under-peak.md), [invalid polygons](invalid-polygons.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
 - **Running a query:** [a query's cost at its gateway](gateway-cost.md), [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
   [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
