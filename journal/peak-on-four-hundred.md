@@ -45,7 +45,7 @@ Over the minute, its profile had 19% in the JVM's own pauses, against 1% in the 
 - No request ended in an error. None of 25,723 writes was lost, doubled, torn or unseen, and 12,786 of them were made under the full Peak.
 - Three answers given under the full Peak equal the independent reference's: a `viewport`, an `unprotected`, and a `species_records` of 163,200 rows. Each check took 101 to 105 s on 8 cores.
   So does a `reburns`, checked afterwards in 154 s on two cores, without the pass over the sightings, which it does not read.
-  **The other 12 samples, and so six kinds, were not checked**: the machines were given back two minutes after the checks began.
+  One saved answer of each of the other six kinds was checked later too, in 6.5 minutes on 32 cores, and was right. The remaining six samples were not checked.
 - At a quarter of Peak every request was answered. The wide queries' p99 was 0.97 s and the corrections' 0.68 s, both against 1 s. No rate between that and the full one was tried.
 - Fieldwork met its target for the first time: all 17 questions within 90 s, and 10 within 9.
 
