@@ -56,6 +56,19 @@ class SqlFunctionsTest {
   }
 
   @Test
+  @KnownBug(name = "refresh-over-a-table-function", failsWith = "not supported")
+  void testRefreshViewOverTableFunction() throws SQLException {
+    sql.run("CREATE FUNCTION ids() RETURNS TABLE(i int) LANGUAGE sql AS 'SELECT id FROM nests'");
+    sql.run("CREATE MATERIALIZED VIEW listed AS SELECT * FROM ids()");
+    try {
+      sql.run("REFRESH MATERIALIZED VIEW listed");
+      assertThat(sql.run("SELECT count(*) FROM listed")).containsExactly("9");
+    } finally {
+      sql.run("DROP MATERIALIZED VIEW listed; DROP FUNCTION ids()");
+    }
+  }
+
+  @Test
   void testParametersOfAStatementAreArguments() throws SQLException {
     try (PreparedStatement query =
         sql.connection().prepareStatement("SELECT square(?) + above(?)")) {
