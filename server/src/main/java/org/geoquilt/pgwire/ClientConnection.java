@@ -169,6 +169,7 @@ final class ClientConnection implements AutoCloseable {
       CancelKey key = sessions.add(access, handler);
       try {
         writer.welcome(key);
+        handler.session().warnOfIgnoredDefaults();
         PlatformThread.run("pgwire", handler::run);
       } finally {
         sessions.remove(key);

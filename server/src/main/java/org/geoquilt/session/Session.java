@@ -108,6 +108,13 @@ public final class Session implements Backend.Target, AutoCloseable {
     }
   }
 
+  /** Tells the client of each stored default that could not be applied. */
+  public void warnOfIgnoredDefaults() {
+    for (SqlException refused : settings.ignoredDefaults()) {
+      client.notice(new Notice(Notice.Severity.WARNING, refused.state(), refused.getMessage()));
+    }
+  }
+
   public int pid() {
     return backend.pid();
   }

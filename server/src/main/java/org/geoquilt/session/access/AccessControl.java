@@ -84,7 +84,13 @@ public final class AccessControl {
     if (!roles().exists(other)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "role \"" + other + "\" does not exist");
-    } else if (!roles().canBecome(name, other)) {
+    }
+    checkCanActAs(other, roles());
+  }
+
+  /** Fails unless the user may do things in this role's name. */
+  public void checkCanActAs(String other, RoleGraph roles) {
+    if (!roles.canBecome(name, other)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + other + "\"");
     }

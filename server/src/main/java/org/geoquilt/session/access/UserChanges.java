@@ -1,9 +1,11 @@
 package org.geoquilt.session.access;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Authority;
@@ -36,6 +38,9 @@ public final class UserChanges {
   private final List<String> created = new ArrayList<>();
   private boolean needsAdministrator;
 
+  /** The roles in whose names the changes were made. Each may set its own password. */
+  private final Set<String> authors = new HashSet<>();
+
   /** With the changes so far, so that a statement that cannot succeed fails by itself. */
   private Accounts pending;
 
@@ -67,6 +72,8 @@ public final class UserChanges {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can change users " + MAX_CHANGES + " times");
     }
+    access.checkCanActAs(access.role(), access.roles());
+    authors.add(access.role());
     needsAdministrator |= RequiredRoles.neededFor(statement, access.role()).isPresent();
     return switch (statement) {
       case Statement.DefineUser define -> define(define);
@@ -241,9 +248,9 @@ public final class UserChanges {
         access.name(),
         access.role(),
         latest -> {
-          access.check(
-              new RoleGraph(latest),
-              Optional.of(Role.ADMINISTRATOR).filter(_ -> needsAdministrator));
+          RoleGraph roles = new RoleGraph(latest);
+          access.check(roles, Optional.of(Role.ADMINISTRATOR).filter(_ -> needsAdministrator));
+          authors.forEach(author -> access.checkCanActAs(author, roles));
           Accounts next = latest;
           for (UnaryOperator<Accounts> change : changes) {
             next = change.apply(next);

@@ -3,6 +3,7 @@ package org.geoquilt.session.ddl;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -13,6 +14,9 @@ import org.geoquilt.sql.tree.TableName;
  */
 record DefinitionRights(StatementContext context) {
   void check(Statement.Definition statement) {
+    // Even a temporary view, which needs no privilege, would read as this role.
+    AccessControl access = context.transaction().access();
+    context.rights().require(authority -> access.checkCanActAs(authority.name(), access.roles()));
     switch (statement) {
       case Statement.AlterTable alter -> checkCanAlter(alter.table());
       case Statement.AlterSequence alter -> checkCanAlter(alter.name());

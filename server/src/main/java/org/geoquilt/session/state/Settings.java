@@ -2,6 +2,7 @@ package org.geoquilt.session.state;
 
 import com.google.common.base.Strings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +45,12 @@ public final class Settings {
 
   private final LabelFailure labelFailure = new LabelFailure();
   private final AccessControl access;
+  private final List<SqlException> ignoredDefaults = new ArrayList<>();
 
   public Settings(Map<String, String> startup, AccessControl access) {
     this.access = access;
     Setting.KNOWN.forEach((key, setting) -> initial.put(key, setting.initial()));
-    access.defaults().forEach(this::initialize);
+    access.defaults().forEach(this::applyDefault);
     startup.forEach(this::initialize);
     initial.put(Setting.USER, access.name());
     initial.put(Setting.SUPERUSER, access.holds(Role.ADMINISTRATOR) ? "on" : "off");
@@ -57,14 +59,35 @@ public final class Settings {
     committed = current;
   }
 
-  private void initialize(String name, String value) {
-    switch (Setting.key(name)) {
-      case "user" -> {} // The login has settled it.
-
-      case "database" -> database = value;
-
-      default -> initial.put(Setting.key(name), Setting.named(name).accept(value));
+  /** An earlier release may have stored anything, and a user may have lost a default role. */
+  private void applyDefault(String name, String value) {
+    try {
+      initialize(name, value);
+    } catch (SqlException refused) {
+      ignoredDefaults.add(refused);
     }
+  }
+
+  /** Returns why each of the user's stored defaults that was not applied was refused. */
+  public List<SqlException> ignoredDefaults() {
+    return ignoredDefaults;
+  }
+
+  private void initialize(String name, String value) {
+    String key = Setting.key(name);
+    switch (key) {
+      case "user" -> {} // The login has settled it.
+      case "database" -> database = value;
+      default -> initial.put(key, permitted(key, Setting.named(name).accept(value)));
+    }
+  }
+
+  /** Every value passes here, whether it comes from a default, the startup packet or SET. */
+  private String permitted(String key, String value) {
+    if (key.equals(Setting.ROLE) && !value.equals(Setting.NO_ROLE)) {
+      access.checkCanSetRole(value);
+    }
+    return value;
   }
 
   /** There is one database, which answers to any name. */
@@ -113,10 +136,8 @@ public final class Settings {
       requireFew(current.size() + local.size() + 1);
     }
     String original = initial.getOrDefault(key, "");
-    String accepted = value == null ? original : setting.accept(value, () -> get(name), original);
-    if (key.equals(Setting.ROLE) && value != null && !accepted.equals(Setting.NO_ROLE)) {
-      access.checkCanSetRole(accepted);
-    }
+    String accepted =
+        value == null ? original : permitted(key, setting.accept(value, () -> get(name), original));
     if (key.equals(Setting.LOAD_LABEL) && !isLocal) {
       labelFailure.noteSet(sessionLabel(), accepted);
     }
@@ -301,10 +322,7 @@ public final class Settings {
     return all;
   }
 
-  /**
-   * Throws unless ALTER ROLE may store this, so that no stored value can keep a user from logging
-   * in.
-   */
+  /** Throws unless ALTER ROLE may store this. */
   public static void checkForRole(String name, String value) {
     Optional<Ceiling> ceiling = Ceiling.named(name);
     if (value == null) {
