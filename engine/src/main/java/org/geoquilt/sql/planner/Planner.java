@@ -84,7 +84,10 @@ public final class Planner {
 
   private static PlannedQuery planView(Table view, StatementBindings bindings) {
     return bindings.plan(
-        names -> new PlannedQuery(names.queryOf(view).result(names.withRows()), view.columns()));
+        names -> {
+          names.access().beginRefresh();
+          return new PlannedQuery(names.queryOf(view).result(names.withRows()), view.columns());
+        });
   }
 
   /** A table's rows as they are stored: the id, and then every column. */

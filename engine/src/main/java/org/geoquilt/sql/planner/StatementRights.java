@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Grant;
@@ -59,6 +60,9 @@ public final class StatementRights {
   private boolean omitsPastRows;
   private boolean appliesPolicies;
   private boolean readsChangedRows;
+
+  /** The table whose rows ALTER TABLE is planning to copy, or null. */
+  private Table rewritten;
 
   public StatementRights(String role, Source source) {
     this.role = role;
@@ -137,9 +141,36 @@ public final class StatementRights {
     CatalogObject now = source.current(object);
     authorityOf(holder).checkHas(privilege, now, column);
     needs.put(new Need(holder, privilege, object.oid(), column), now);
-    if (privilege == Privilege.SELECT && now.protection().has(Protection.Option.AUDIT_READS)) {
+    if (privilege == Privilege.SELECT) {
+      noteRead(object);
+    }
+  }
+
+  void noteRead(CatalogObject object) {
+    if (source.current(object).protection().has(Protection.Option.AUDIT_READS)) {
       auditedReads.add(object.oid());
     }
+  }
+
+  /**
+   * Plans the copy that takes an altered table's place. It reaches all of that table, whatever its
+   * grants and policies say, and everything else with the statement's own rights.
+   */
+  public <T> T rewriting(Table table, Supplier<T> planning) {
+    rewritten = table;
+    try {
+      return planning.get();
+    } finally {
+      rewritten = null;
+    }
+  }
+
+  public boolean isRewriting() {
+    return rewritten != null;
+  }
+
+  boolean rewrites(Table table) {
+    return rewritten != null && rewritten.oid() == table.oid();
   }
 
   /** Fails with 42501 if a change of roles has taken one of them away. Any thread may call it. */

@@ -54,6 +54,13 @@ final class TableAccess {
 
   private final ViewReads reads;
 
+  /**
+   * In a refresh, these are the owners of the views that lead to this query. It is null elsewhere,
+   * where the rows go to the client and not into a table that those owners may read.
+   */
+  private List<String> authors;
+
+  private boolean readsAsInvoker;
   private Supplier<ColumnUses> uses;
 
   /** The mention whose rows are updated or deleted, or null. */
@@ -81,8 +88,46 @@ final class TableAccess {
   }
 
   TableAccess forView(Table view) {
-    return new TableAccess(
-        environment, rights, readerOf(view), expanding, concealed, reads.ofInnerView());
+    TableAccess inner =
+        new TableAccess(
+            environment, rights, readerOf(view), expanding, concealed, reads.ofInnerView());
+    if (authors != null) {
+      inner.authors = PlanBuilder.concat(authors, List.of(rights.current(view).owningRole()));
+      inner.readsAsInvoker =
+          rights.current(view).protection().has(Protection.Option.SECURITY_INVOKER);
+    }
+    return inner;
+  }
+
+  /** Says that the query's rows are stored in a materialised view, as that view's owner. */
+  void beginRefresh() {
+    authors = List.of();
+  }
+
+  /**
+   * An invoker's view lends nobody's rights. So whoever has written it, or a view above it, must
+   * not be able to make a refresh store what only the materialised view's owner can read.
+   */
+  private void checkAuthorsCanRead(BoundTable bound, TableScan mention) {
+    Table table = rights.current(bound.table());
+    for (String author : authors) {
+      Authority authority = rights.authorityOf(author);
+      if (!authority.hasPrivilegesOf(role)) {
+        checkCanRead(author, bound, mention);
+        if (authority.isSubjectToPolicies(table)
+            && !(authority().isSubjectToPolicies(table)
+                && authority
+                    .policiesFor(Policy.Command.SELECT, table)
+                    .equals(authority().policiesFor(Policy.Command.SELECT, table)))) {
+          throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "a view of \"%s\" would store rows of %s that are hidden from that role"
+                  .formatted(author, Authority.describe(table)),
+              "Check that view's text, and give it the owner of the materialized view.",
+              null);
+        }
+      }
+    }
   }
 
   private String readerOf(Table view) {
@@ -144,13 +189,20 @@ final class TableAccess {
   }
 
   private void checkCanRead(BoundTable bound, TableScan mention) {
+    checkCanRead(role, bound, mention);
+    if (readsAsInvoker) {
+      checkAuthorsCanRead(bound, mention);
+    }
+  }
+
+  private void checkCanRead(String reader, BoundTable bound, TableScan mention) {
     Table table = bound.table();
-    if (authority().has(Privilege.SELECT, rights.current(table))) {
-      rights.require(role, Privilege.SELECT, table, Grant.WHOLE);
+    if (rights.authorityOf(reader).has(Privilege.SELECT, rights.current(table))) {
+      rights.require(reader, Privilege.SELECT, table, Grant.WHOLE);
     } else {
-      rights.require(role, Privilege.SELECT, table, Authority.ANY_COLUMN);
+      rights.require(reader, Privilege.SELECT, table, Authority.ANY_COLUMN);
       namedColumns(bound, mention)
-          .forEach(column -> rights.require(role, Privilege.SELECT, table, column));
+          .forEach(column -> rights.require(reader, Privilege.SELECT, table, column));
     }
   }
 
@@ -168,6 +220,10 @@ final class TableAccess {
 
   /** See {@link Bindings#permittedRows}. */
   Plan rows(BoundTable bound, TableScan mention, StatementBindings bindings) {
+    if (rights.rewrites(bound.table())) {
+      rights.noteRead(bound.table());
+      return bound.scan();
+    }
     Table table = rights.current(bound.table());
     List<Policy.Command> commands = commandsOf(bound, mention);
     if (commands.contains(Policy.Command.SELECT)) {

@@ -96,12 +96,7 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
                   .withIdentity(context.newIdentity(namespace.schemaOf(table), copyName)));
       Statement.Insert copying =
           builder.copy(context.names().fullName(table), context.names().fullName(holder));
-      if (copying.query().tokens().stream()
-          .skip(1)
-          .anyMatch(token -> token.is("select") || token.is("table"))) {
-        throw SqlException.unsupported("a subquery in ALTER TABLE");
-      }
-      PlannedQuery copy = context.unrestricted(() -> context.plan(copying));
+      PlannedQuery copy = context.planRewrite(table, copying);
       if (!keepsEachRow(copy.plan())) {
         throw SqlException.unsupported(
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");

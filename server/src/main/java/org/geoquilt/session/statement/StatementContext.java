@@ -4,8 +4,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
@@ -59,9 +59,6 @@ import org.geoquilt.sql.tree.TableName;
  * {@code SELECT 1} and the system tables still answer when the catalog does not.
  */
 public final class StatementContext implements NameEnvironment, AutoCloseable {
-  /** The system tables that show an administrator more than others. */
-  private static final Set<String> PRIVILEGED =
-      Set.of("system.audit", "system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
 
   private final GatewayServices services;
   private final Settings settings;
@@ -84,7 +81,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private boolean askedSession;
 
   private SystemCatalog database;
-  private boolean refreshing;
+
+  /** It is null unless the statement refreshes a materialised view. */
+  private RefreshRights refresh;
 
   /**
    * The earlier version that geoquilt.as_of asks for, and whether names mean its tables just now.
@@ -140,8 +139,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return rights;
   }
 
-  /** Does work that must reach every row whatever the policies are, as a table's copy must. */
-  public <T> T unrestricted(Supplier<T> work) {
+  /** Plans a query of the system's own, which holds no text of a user's. */
+  <T> T unrestricted(Supplier<T> work) {
     return with(StatementRights.unrestricted(), work);
   }
 
@@ -268,8 +267,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public Optional<VirtualTable> virtualTable(String schema, String name) {
-    if (refreshing && PRIVILEGED.contains(schema + "." + name)) {
-      throw SqlException.unsupported("refreshing a view that reads " + schema + "." + name);
+    if (refresh != null) {
+      refresh.checkCanRead(schema + "." + name);
     }
     Optional<VirtualTable> table =
         database().view(schema, name).filter(_ -> !AddedSystems.hides(name));
@@ -289,6 +288,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public Optional<Expr> call(String function, List<Expr> arguments) {
     if (defining) {
       requireNoEffect(function);
+    }
+    if (refresh != null) {
+      refresh.checkCanCall(function);
     }
     Optional<Expr> ofSession =
         config
@@ -331,14 +333,18 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   /** As in PostgreSQL, a materialised view is refreshed as its owner. */
   private String currentUser() {
-    return refreshing ? rights.role() : transaction.access().role();
+    return refresh != null ? rights.role() : transaction.access().role();
+  }
+
+  private Authority catalogAuthority() {
+    return refresh != null ? refresh.sharedAuthority() : rights.authority();
   }
 
   private SystemCatalog database() {
     if (database == null) {
       List<SystemView> own =
           new ArrayList<>(
-              new SystemTables(services, transaction.access(), () -> rights.authority()).views());
+              new SystemTables(services, transaction.access(), this::catalogAuthority).views());
       own.add(PgSettings.view(settings));
       own.add(
           new ProducersView(services.catalog().loadRecords().producers(), this::allTables).view());
@@ -355,7 +361,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       database =
           new SystemCatalog(
               settings.database(),
-              () -> rights.authority(),
+              this::catalogAuthority,
               transaction.access()::roles,
               this::allTables,
               services.catalog().sequences(),
@@ -389,10 +395,15 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return timeTravel.planning(() -> Planner.plan(statement, this, parameters));
   }
 
+  /** Plans the copy of an altered table's rows; see {@link StatementRights#rewriting}. */
+  public PlannedQuery planRewrite(Table table, Statement.Insert copying) {
+    return rights.rewriting(table, () -> plan(copying));
+  }
+
   /** Anybody may have written the view, so it must not store what only this user may see. */
   public PlannedQuery planRefresh(Table view) {
-    refreshing = true;
     StatementRights ofOwner = rightsOf(view.owningRole());
+    refresh = new RefreshRights(view, ofOwner, snapshot().namespace());
     PlannedQuery rows = with(ofOwner, () -> Planner.planView(view, this));
     rights.adopt(ofOwner);
     return rows;
@@ -404,6 +415,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public BatchSource run(Plan plan) {
+    if (rights.isRewriting()) {
+      throw SqlException.unsupported("a subquery in ALTER TABLE");
+    }
     return queries.run(plan);
   }
 

@@ -1,0 +1,94 @@
+package org.geoquilt.session.statement;
+
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.planner.StatementRights;
+
+/**
+ * What the query of a materialised view may ask of the session. As in PostgreSQL, it runs as the
+ * view's owner. But other roles may have written the views and functions under it, and may read
+ * what it stores, so it must show them nothing that only that owner can see.
+ */
+final class RefreshRights {
+  /** The system tables that show an administrator more than others. */
+  private static final Set<String> PRIVILEGED =
+      Set.of("system.audit", "system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
+
+  private static final Pattern IDENTIFYING =
+      Pattern.compile(
+          "(current_|session_)?user|current_(role|setting)|pg_has_role|has_\\w+_privilege|row_security_active");
+
+  private final Table view;
+  private final StatementRights ofOwner;
+
+  /** The owners of those views and functions, but for any that has all the rights of its owner. */
+  private final List<Authority> authors;
+
+  RefreshRights(Table view, StatementRights ofOwner, Namespace namespace) {
+    this.view = view;
+    this.ofOwner = ofOwner;
+    Traverser<Relation> texts =
+        Traverser.forGraph(
+            user ->
+                user.dependencies().stream()
+                    .flatMap(oid -> namespace.relation(oid).stream())
+                    .filter(
+                        used -> used.kind() == RelationKind.VIEW || used instanceof UserFunction)
+                    .toList());
+    authors =
+        Streams.stream(texts.breadthFirst(view))
+            .map(text -> ofOwner.authorityOf(text.owningRole()))
+            .filter(author -> !author.hasPrivilegesOf(ofOwner.role()))
+            .toList();
+  }
+
+  /** Returns the authority by which the catalogs decide what to hide. */
+  Authority sharedAuthority() {
+    Authority shared = ofOwner.authority();
+    for (Authority author : authors) {
+      shared =
+          new Authority(
+              shared.name(),
+              Sets.filter(author.roles(), shared::hasPrivilegesOf),
+              author.bypassesRowSecurity()
+                  && (shared.bypassesRowSecurity() || shared.holds(Role.ADMINISTRATOR)));
+    }
+    return shared;
+  }
+
+  void checkCanRead(String systemTable) {
+    if (PRIVILEGED.contains(systemTable)) {
+      throw SqlException.unsupported("refreshing a view that reads " + systemTable);
+    }
+  }
+
+  /** A policy that asks who is reading would give another's view the rows of this one's owner. */
+  void checkCanCall(String function) {
+    if (ofOwner.appliesPolicies() && IDENTIFYING.matcher(function).matches()) {
+      for (Authority author : authors) {
+        if (author.has(Privilege.SELECT, view, Authority.ANY_COLUMN)) {
+          throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "a definition of \"%s\" would store the rows that a policy shows to \"%s\""
+                  .formatted(author.name(), ofOwner.role()),
+              "Check its text, and give it the owner of the materialized view.",
+              null);
+        }
+      }
+    }
+  }
+}
