@@ -9,12 +9,14 @@ import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,11 +172,51 @@ final class LabelArchive {
 
   private Optional<CatalogProto.Load> committed(
       CatalogProto.Load load, Map<Long, Optional<Long>> restores) {
-    return load.getVersion() > 0
-        ? Optional.of(load)
-        : restores
-            .computeIfAbsent(load.getId(), restore -> entries.number(markerPath(restore)))
-            .map(version -> load.toBuilder().setVersion(version).build());
+    if (load.getVersion() > 0) {
+      return Optional.of(load);
+    }
+    return attemptsIn(load)
+        .flatMap(
+            attempt ->
+                restores
+                    .computeIfAbsent(attempt.getId(), id -> entries.number(markerPath(id)))
+                    .map(version -> attempt.toBuilder().setVersion(version).build())
+                    .stream())
+        .min(Comparator.comparingLong(CatalogProto.Load::getVersion));
+  }
+
+  /** Returns the record of each restore that has sent this label. */
+  static Stream<CatalogProto.Load> attemptsIn(CatalogProto.Load stored) {
+    return Stream.concat(
+        Stream.of(stored.toBuilder().clearOtherRestores().build()),
+        stored.getOtherRestoresList().stream());
+  }
+
+  /**
+   * Returns a function that merges a stored record with that of an open restore. A record that
+   * counts stays as it is. Those of other open restores are kept too, since any one may commit.
+   */
+  BinaryOperator<CatalogProto.Load> restoreMerger() {
+    Map<Long, Boolean> open = new HashMap<>();
+    Map<Long, Optional<Long>> restores = new HashMap<>();
+    return (stored, added) -> {
+      if (stored.getVersion() > 0) {
+        return stored;
+      }
+      // Leases are read before markers, so a restore that has neither has failed.
+      List<CatalogProto.Load> others =
+          attemptsIn(stored)
+              .filter(each -> each.getId() != added.getId())
+              .filter(each -> open.computeIfAbsent(each.getId(), this::hasLease))
+              .toList();
+      return committed(stored, restores).isPresent()
+          ? stored
+          : added.toBuilder().addAllOtherRestores(others).build();
+    };
+  }
+
+  private boolean hasLease(long restore) {
+    return entries.store().read(CatalogEntries.path(CatalogEntries.WRITES, restore)).isPresent();
   }
 
   /** Adds labels of one bucket together with those other steps, or does neither. */
@@ -189,7 +231,7 @@ final class LabelArchive {
    * Adds the labels of a restore that is still open. A label that counts already stays as it is.
    */
   void addRestored(Collection<CatalogProto.Load> loads) {
-    Map<Long, Optional<Long>> restores = new HashMap<>();
+    BinaryOperator<CatalogProto.Load> merger = restoreMerger();
     loads.stream()
         .collect(groupingBy(load -> bucketOf(load.getLabel())))
         .forEach(
@@ -198,10 +240,7 @@ final class LabelArchive {
                     bucket,
                     labels -> {
                       for (CatalogProto.Load load : added) {
-                        labels.merge(
-                            load.getLabel(),
-                            load,
-                            (old, _) -> committed(old, restores).isPresent() ? old : load);
+                        labels.merge(load.getLabel(), load, merger);
                       }
                     }));
   }

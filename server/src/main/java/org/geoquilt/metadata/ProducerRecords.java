@@ -143,19 +143,26 @@ public final class ProducerRecords {
     if (!last.isEmpty()) {
       createDirectory();
     }
+    BinaryOperator<CatalogProto.Load> merger = archive.restoreMerger();
     last.forEach(
-        (producer, load) -> CatalogEntries.retryUntil(() -> tryRestore(path(producer), load)));
+        (producer, load) ->
+            CatalogEntries.retryUntil(() -> tryRestore(path(producer), load, merger)));
   }
 
-  private boolean tryRestore(String path, CatalogProto.Load load) {
-    byte[] data = CatalogEntries.encode(load);
+  private boolean tryRestore(
+      String path, CatalogProto.Load load, BinaryOperator<CatalogProto.Load> merger) {
     var stored = entries.read(path, CatalogProto.Load.parser());
     if (stored.isEmpty()) {
-      return entries.apply(List.of(new StoreOperation.Create(path, data, false)));
+      return entries.apply(
+          List.of(new StoreOperation.Create(path, CatalogEntries.encode(load), false)));
     }
     CatalogProto.Load old = stored.get().value();
-    return archive.committed(old).isPresent()
-        || (old.getId() == load.getId() && labelOf(old).number() >= labelOf(load).number())
+    CatalogProto.Load merged = merger.apply(old, load);
+    byte[] data = CatalogEntries.encode(merged);
+    return merged.equals(old)
+        || LabelArchive.attemptsIn(old)
+            .filter(each -> each.getId() == load.getId())
+            .anyMatch(each -> labelOf(each).number() >= labelOf(load).number())
         || entries.apply(List.of(new StoreOperation.Replace(path, data, stored.get().revision())));
   }
 

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.TextResults;
@@ -22,6 +23,7 @@ import org.geoquilt.data.format.Quoting;
  */
 public record SavedLabel(String label, String rows, String user, String digest, String tables) {
   private static final int LABELS_A_CALL = 5000;
+  private static final Pattern PRODUCER = Pattern.compile("(?s)producer:.+:\\d{1,18}");
 
   /** Returns the labels of the loads that this version of the catalog shows. */
   static List<SavedLabel> readAll(Connection connection, long snapshot) throws SQLException {
@@ -47,7 +49,9 @@ public record SavedLabel(String label, String rows, String user, String digest, 
     Set<String> unfinished =
         BulkLoad.unfinishedStepsAmong(Lists.transform(labels, SavedLabel::label));
     List<SavedLabel> kept =
-        labels.stream().filter(each -> !unfinished.contains(each.label)).toList();
+        labels.stream()
+            .filter(each -> !unfinished.contains(each.label) && !each.isLoadOfProducer())
+            .toList();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       for (List<SavedLabel> some : Lists.partition(kept, LABELS_A_CALL)) {
@@ -59,6 +63,14 @@ public record SavedLabel(String label, String rows, String user, String digest, 
                 .collect(Collectors.joining(", ", "CALL system.restore_labels(", ")")));
       }
     }
+  }
+
+  /**
+   * Whether this is one of a producer's loads, and not its position, which has no user. The loads
+   * stay on record after their producer is forgotten, so they must not decide where it stands.
+   */
+  private boolean isLoadOfProducer() {
+    return !user.isEmpty() && PRODUCER.matcher(label).matches();
   }
 
   /** Formats 1 and 2 have only the label's text. */
