@@ -47,8 +47,12 @@ public final class SqlException extends RuntimeException {
 
   /** Whether it blames the statement, and not the moment, so that another try would fail too. */
   public boolean blamesStatement() {
-    return Set.of("0A", "21", "22", "3F", "42", "54", "55")
-        .contains(state().code().substring(0, 2));
+    return blamesStatement(state().code());
+  }
+
+  /** Returns the same for an error with this SQLSTATE. */
+  public static boolean blamesStatement(String code) {
+    return Set.of("0A", "21", "22", "3F", "42", "54", "55").contains(code.substring(0, 2));
   }
 
   public SqlState state() {

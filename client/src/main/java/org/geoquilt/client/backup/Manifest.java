@@ -68,10 +68,15 @@ public record Manifest(
 
     /** The statement that runs it, if it is what it claims to be. */
     public String call() {
-      return Stream.of(broken() ? "view" : kind, name, sql, types)
+      return Stream.of(broken() ? "view" : isPolicy() ? "rights" : kind, name, sql, types)
           .filter(Objects::nonNull)
           .map(Quoting::literal)
           .collect(Collectors.joining(", ", "CALL system.define(", ")"));
+    }
+
+    boolean isPolicy() {
+      return kind.equals("broken policy")
+          || (kind.equals("rights") && sql.startsWith("CREATE POLICY"));
     }
 
     /** Whether it is a view that could not be read when the backup was made. */

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,10 +42,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   private static final String OWN_SETTINGS =
       "SET default_transaction_read_only = off; SET statement_timeout = 0;"
           + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = '';"
-          + " SET geoquilt.as_of = ''; SET search_path = public";
+          + " SET geoquilt.as_of = ''; SET search_path = public;"
+          + " SET idle_session_timeout = 0; SET lock_timeout = 0";
 
   /** The kinds of definitions that need all the users to exist. */
-  private static final Set<String> RIGHTS = Set.of("membership", "schema rights", "rights");
+  private static final Set<String> RIGHTS =
+      Set.of("membership", "schema rights", "rights", "broken policy");
 
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
   private static final Pattern BEFORE_LITERAL = Pattern.compile("(?:\"[^\"]*+\"|[^\"']++)*+");
@@ -78,11 +79,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   /** Returns the manifest of what was restored. */
   public Manifest run(RestoreSelection selection) throws IOException, SQLException {
-    Manifest backup = Manifest.verified(directory);
     try (Statement settings = connection.createStatement()) {
       settings.execute(OWN_SETTINGS);
     }
-    Manifest manifest = consistent(selection.from(backup, present("kind = 'sequence'")), directory);
+    Manifest backup = Manifest.verified(directory);
+    Manifest manifest =
+        consistent(selection.from(backup, present("kind IN ('sequence', 'function')")), directory);
     Set<String> staging = stagingTables(manifest);
     List<Manifest.Definition> relations =
         manifest.definitions().stream()
@@ -101,7 +103,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     connection.setAutoCommit(true);
     SavedAudit.restore(connection, manifest.audit());
     connection.setAutoCommit(false);
-    List<Manifest.Definition> passedOver =
+    List<String> ofRoles =
         defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
 
     for (List<Manifest.Definition> some :
@@ -114,13 +116,13 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             .filter(each -> !staging.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
-    said.addAll(defineRights(manifest, relations, !selection.tables().isEmpty()));
+    said.addAll(defineRights(manifest, relations));
+    said.addAll(brokenViews(relations));
     SavedLabel.restoreAll(connection, manifest.labels());
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
-    passedOver.forEach(
-        each -> said.add("Left out, as the cluster has that user or parameter: " + each.sql()));
-    said.addAll(messages(connection.getWarnings()));
+    said.addAll(ofRoles);
+    said.addAll(DefinitionRunner.messages(connection.getWarnings()));
     connection.commit();
     said.forEach(remarks);
     return manifest;
@@ -167,8 +169,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
    * Returns remarks. The rights share the transaction of the rows, so no row is ever without its
    * policies. Only the relations that this restore has made get any.
    */
-  private List<String> defineRights(
-      Manifest manifest, List<Manifest.Definition> relations, boolean isPartial)
+  private List<String> defineRights(Manifest manifest, List<Manifest.Definition> relations)
       throws SQLException {
     Set<String> made =
         relations.stream()
@@ -182,9 +183,26 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     List<Manifest.Definition> rights =
         Stream.concat(
                 ofKind(manifest, "schema rights").stream(),
-                ofKind(manifest, "rights").stream().filter(each -> made.contains(each.name())))
+                manifest.definitions().stream()
+                    .filter(each -> each.kind().equals("rights") || each.isPolicy())
+                    .filter(each -> made.contains(each.name())))
             .toList();
-    return isPartial ? new PartialRights(connection).define(rights) : define(rights);
+    List<String> remarks = new DefinitionRunner(connection).runSkippingInvalid(rights);
+    for (Manifest.Definition each : ofKind(manifest, "broken policy")) {
+      remarks.add("A policy that read a dropped table lets no row pass: " + each.sql());
+    }
+    return remarks;
+  }
+
+  /** Returns a remark for each view that worked when it was saved, and lacks something here. */
+  private List<String> brokenViews(List<Manifest.Definition> relations) throws SQLException {
+    List<Manifest.Definition> views =
+        relations.stream().filter(each -> each.types() != null).toList();
+    Set<String> working = views.isEmpty() ? Set.of() : present("types IS NOT NULL");
+    return views.stream()
+        .filter(view -> !working.contains(view.name()))
+        .map(view -> "Warning: the query of this view does not work here: " + view.sql())
+        .toList();
   }
 
   /** Rows, counters, indexes and comments must not go to a table that the cluster has already. */
@@ -228,17 +246,20 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   /**
    * A user and its parameters share a commit, since a second run passes over both. The roles that
-   * every cluster has get the parameters that they lack. Returns the parameters that are left out.
+   * every cluster has get the parameters that they lack. Returns a remark for each one that is left
+   * out.
    */
-  private List<Manifest.Definition> defineRoles(List<Manifest.Definition> definitions)
-      throws SQLException {
+  private List<String> defineRoles(List<Manifest.Definition> definitions) throws SQLException {
     Set<String> users = present("kind = 'user'");
     Set<String> settings = settings();
     Set<String> parameters = settings.stream().map(Restore::parameter).collect(Collectors.toSet());
+    List<String> remarks = new ArrayList<>();
     int uncommitted = 0;
     for (List<Manifest.Definition> role : grouped(definitions, Manifest.Definition::name)) {
       if (!users.contains(role.getFirst().name())) {
-        define(role.stream().filter(each -> !parameters.contains(parameter(each.sql()))).toList());
+        List<Manifest.Definition> missing =
+            role.stream().filter(each -> !parameters.contains(parameter(each.sql()))).toList();
+        remarks.addAll(new DefinitionRunner(connection).runSkippingInvalid(missing));
         uncommitted += role.size();
       }
       if (uncommitted >= ROLE_DEFINITIONS_A_COMMIT) {
@@ -247,10 +268,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
       }
     }
     connection.commit();
-    return definitions.stream()
+    definitions.stream()
         .filter(each -> each.kind().equals("setting") && !settings.contains(each.sql()))
         .filter(each -> users.contains(each.name()) || parameters.contains(parameter(each.sql())))
-        .toList();
+        .map(each -> "Left out, as the cluster has that user or parameter: " + each.sql())
+        .forEach(remarks::add);
+    return remarks;
   }
 
   private Set<String> settings() throws SQLException {
@@ -326,20 +349,6 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
 
   /** Returns the gateway's warnings. */
   private List<String> define(List<Manifest.Definition> definitions) throws SQLException {
-    List<String> warnings = new ArrayList<>();
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      for (Manifest.Definition definition : definitions) {
-        statement.execute(definition.call());
-        warnings.addAll(messages(statement.getWarnings()));
-      }
-    }
-    return warnings;
-  }
-
-  private static List<String> messages(SQLWarning first) {
-    return Stream.iterate(first, each -> each != null, SQLWarning::getNextWarning)
-        .map(each -> "Warning: " + each.getMessage())
-        .toList();
+    return new DefinitionRunner(connection).run(definitions);
   }
 }

@@ -1,6 +1,7 @@
 package org.geoquilt.client.backup;
 
 import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,10 +25,10 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
   private static final Set<String> RELATIONS = Set.of("table", "view", "broken view");
 
   /**
-   * Returns a manifest of just that. A sequence that the cluster has is left out, unless a chosen
-   * table owns it.
+   * Returns a manifest of just that. It has the sequences that a chosen table owns, and those other
+   * sequences and functions that the chosen relations use and the cluster lacks.
    */
-  Manifest from(Manifest backup, Set<String> existingSequences) {
+  Manifest from(Manifest backup, Set<String> existing) {
     Manifest whole = snapshot.isEmpty() ? backup : backup.namedSnapshots().get(snapshot.get());
     if (whole == null) {
       throw new IllegalArgumentException(
@@ -38,7 +39,8 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
     }
     Set<String> chosen =
         tables.stream().map(typed -> find(typed, whole)).collect(Collectors.toSet());
-    Set<String> relations = Sets.union(chosen, sequencesOf(chosen, whole, existingSequences));
+    Set<String> relations = new HashSet<>(Sets.union(chosen, sequencesOf(chosen, whole, existing)));
+    addCalled(relations, whole, existing);
     Set<String> schemas =
         relations.stream()
             .map(name -> ListedName.parse(name).schemaOrPublic())
@@ -50,7 +52,15 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
               case "sequence" ->
                   relations.contains(each.name())
                       && (!isOwnership(each) || isOwnedByAny(each, chosen));
-              case "table", "view", "broken view", "comment", "index", "counter", "rights" ->
+              case "table",
+                  "view",
+                  "broken view",
+                  "comment",
+                  "index",
+                  "counter",
+                  "function",
+                  "rights",
+                  "broken policy" ->
                   relations.contains(each.name());
               default -> false;
             };
@@ -100,6 +110,38 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
                         && definitions.contains(Quoting.literal(dumped(each.name())))))
         .map(Manifest.Definition::name)
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Adds the missing functions and sequences that the views, policies and functions among these
+   * relations name. The client has no parser, so it may take one too many, which does no harm.
+   */
+  private static void addCalled(Set<String> relations, Manifest backup, Set<String> existing) {
+    List<String> called;
+    do {
+      String sql =
+          backup.definitions().stream()
+              .filter(each -> relations.contains(each.name()) && each.sql().startsWith("CREATE "))
+              .map(Manifest.Definition::sql)
+              .collect(Collectors.joining(" "));
+      called =
+          backup.definitions().stream()
+              .filter(each -> !existing.contains(each.name()) && isCalledIn(sql, each))
+              .map(Manifest.Definition::name)
+              .toList();
+    } while (relations.addAll(called));
+  }
+
+  private static boolean isCalledIn(String sql, Manifest.Definition definition) {
+    String name = ListedName.parse(definition.name()).name().replace("\"", "\"\"");
+    String use =
+        switch (definition.kind()) {
+          case "function" ->
+              "(?<!\\w)" + Pattern.quote(name.replaceFirst("\\([^(]*$", "")) + "\"?\\s*\\(";
+          case "sequence" -> "val\\s*\\(\\s*'([^']*\\.)?\"?" + Pattern.quote(name) + "\"?'";
+          default -> null;
+        };
+    return use != null && Pattern.compile(use, Pattern.CASE_INSENSITIVE).matcher(sql).find();
   }
 
   private static boolean isOwnership(Manifest.Definition ofSequence) {

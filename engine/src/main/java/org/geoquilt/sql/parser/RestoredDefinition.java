@@ -46,11 +46,24 @@ record RestoredDefinition(String kind, String name) {
     return statement
         .filter(this::isAllowed)
         .map(this::withSchema)
+        .map(RestoredDefinition::marked)
         .orElseThrow(
             () ->
                 new SqlException(
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "this is not just the definition of the %s \"%s\"".formatted(kind, name)));
+  }
+
+  /** Marks the ordinary statements that act differently in a restore. */
+  private static Statement marked(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateSchema _,
+          Statement.CreateSequence _,
+          Statement.CreateFunction _,
+          Statement.ChangeRights(_, RightsChange.RelationOwner _) ->
+          new Statement.RestoreDefinition((Statement.Definition) statement);
+      default -> statement;
+    };
   }
 
   private static Optional<Statement> single(String sql) {

@@ -196,6 +196,9 @@ public sealed interface Statement {
   /** A step of a restore. It puts back what was stored, and does not judge it by today's rules. */
   sealed interface Restoration extends Statement {}
 
+  /** Creates a schema, a sequence or a function, or gives a relation its owner. */
+  record RestoreDefinition(Definition definition) implements Restoration {}
+
   /** The map is as for {@link CreateTable}. */
   record RestoreTable(TableName table, Table definition, Map<String, SequenceClauses> identities)
       implements Restoration {}

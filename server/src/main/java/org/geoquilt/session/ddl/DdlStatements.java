@@ -122,7 +122,13 @@ public final class DdlStatements {
   }
 
   public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
-    return new DefinitionAudit(context).record(step, () -> restoreStep(step, checkpoint));
+    RestoredRights rights =
+        new RestoredRights(
+            new RightsEditor(context, context.transaction().load("a restore"), names));
+    Statement statement =
+        step instanceof Statement.RestoreDefinition(var definition) ? definition : step;
+    return new DefinitionAudit(context)
+        .record(statement, () -> rights.restrict(statement, () -> restoreStep(step, checkpoint)));
   }
 
   private StatementResult restoreStep(Statement.Restoration step, Runnable checkpoint) {
@@ -136,6 +142,7 @@ public final class DdlStatements {
         create(load, names.withIndexesNamed(load, numbered, true));
         yield new StatementResult.Done("CREATE TABLE");
       }
+      case Statement.RestoreDefinition(var definition) -> define(definition);
       case Statement.RestorePosition position -> sequences.restore(position);
       case Statement.RestoreOwner owner -> sequences.restore(owner);
       case Statement.RestoreView view -> SessionZone.inUtc(() -> restoreView(view));

@@ -31,6 +31,8 @@ import org.geoquilt.sql.tree.TableName;
  *     snapshot was taken
  */
 public record RightsDump(Namespace namespace, Predicate<String> exists) {
+  private static final String BROKEN = " /* It read a relation that is gone. */";
+
   public List<String> of(Schema schema) {
     String name = "SCHEMA " + Quoting.name(schema.name());
     List<String> statements = new ArrayList<>();
@@ -151,13 +153,31 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
                 : " GRANTED BY " + Quoting.name(first.grantor()));
   }
 
+  /**
+   * Release 0.3 could drop a table that a policy reads. Its roles' queries then fail, so it is
+   * written as a policy that lets no row pass. Its own text might find another table of that name.
+   */
   private String policy(String table, Policy stored) {
-    Policy policy = stored.mapConditions(text -> RowSecurity.currentText(stored, text, namespace));
+    if (stored.sources().stream()
+        .allMatch(source -> namespace.relation(source.oid()).isPresent())) {
+      Policy current =
+          stored.mapConditions(text -> RowSecurity.currentText(stored, text, namespace));
+      return createPolicy(table, current, stored.permissive());
+    }
+    return createPolicy(table, stored.mapConditions(_ -> "false"), false) + BROKEN;
+  }
+
+  /** Returns the kind under which a backup lists one of a relation's statements. */
+  static String kindOf(String statement) {
+    return statement.endsWith(BROKEN) ? "broken policy" : "rights";
+  }
+
+  private static String createPolicy(String table, Policy policy, boolean permissive) {
     return "CREATE POLICY %s ON %s AS %s FOR %s TO %s%s%s"
         .formatted(
             Quoting.name(policy.name()),
             table,
-            policy.permissive() ? "PERMISSIVE" : "RESTRICTIVE",
+            permissive ? "PERMISSIVE" : "RESTRICTIVE",
             policy.command(),
             policy.roles().stream().map(Quoting::name).collect(joining(", ")),
             policy.using().isEmpty() ? "" : " USING (" + policy.using() + ")",

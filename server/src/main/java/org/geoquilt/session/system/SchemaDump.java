@@ -132,7 +132,7 @@ public record SchemaDump(
                         rows.add(
                             row(
                                 rows.size(),
-                                "rights",
+                                RightsDump.kindOf(sql),
                                 dumpedName(relation, namespace).listed(),
                                 sql,
                                 null)));
