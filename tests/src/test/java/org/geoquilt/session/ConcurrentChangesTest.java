@@ -107,6 +107,10 @@ class ConcurrentChangesTest {
         INCREMENT
             + " # MERGE INTO counts USING (VALUES (1)) v (k) ON id = k"
             + " WHEN MATCHED THEN UPDATE SET n = n * 7 # 1|7",
+        "DELETE FROM counts # INSERT INTO counts VALUES (1, 7) ON CONFLICT DO NOTHING # 1|7",
+        INCREMENT
+            + " # INSERT INTO counts VALUES (1, 0) ON CONFLICT (id)"
+            + " DO UPDATE SET n = excluded.n WHERE counts.n <> excluded.n # 1|0",
         "INSERT INTO counts VALUES (2, 5) # INSERT INTO counts VALUES (2, 1)"
             + " ON CONFLICT (id) DO UPDATE SET n = counts.n + 1 # 1|0 2|6"
       })

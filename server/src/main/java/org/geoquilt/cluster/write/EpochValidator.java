@@ -90,7 +90,8 @@ final class EpochValidator {
                       () ->
                           load.edits().stream()
                               .flatMap(edit -> check(edit, head).stream())
-                              .findFirst());
+                              .findFirst())
+                  .or(() -> checkReads(load, head));
       if (objection.isPresent()) {
         decision.rejected().put(load.ticket().id(), objection.get());
         continue;
@@ -139,6 +140,19 @@ final class EpochValidator {
       case UNKNOWN -> Optional.of(new CommitVerdict.Outdated());
       case UNTOUCHED -> edit.keys().flatMap(checked -> checkKeys(edit, checked, table, history));
     };
+  }
+
+  /** The sender searches for the rows itself, unless they are known to be untouched. */
+  private Optional<CommitVerdict> checkReads(SmallLoad load, Snapshot head) {
+    for (ReadSet.Rows rows : load.reads()) {
+      if (head.table(rows.table())
+          .map(table -> historyAt(table).deletedRows().since(rows.seenDeletions(), rows.ids()))
+          .filter(finding -> finding != WriteHistory.Finding.UNTOUCHED)
+          .isPresent()) {
+        return Optional.of(new CommitVerdict.Outdated());
+      }
+    }
+    return Optional.empty();
   }
 
   private static Optional<CommitVerdict> checkKeys(

@@ -42,7 +42,10 @@ final class GroupCommit {
 
   /** Whether the load is small, and does nothing but add and delete rows. */
   boolean isPossible() {
-    return sorters.unsorted().isPresent() && writes.isBlank() && keys.areAllChecked();
+    return sorters.unsorted().isPresent()
+        && writes.isBlank()
+        && keys.areAllChecked()
+        && writes.reads().size() <= UnsortedRows.MAX_ROWS;
   }
 
   boolean mayBeVisible() {
@@ -148,7 +151,12 @@ final class GroupCommit {
                         keys.checked(id)))
             .toList();
     long added = edits.stream().mapToLong(SmallLoad.Edit::addedRows).sum();
-    return new SmallLoad(catalog.fence().newTicket(), request.withRows(added), edits, rows.bytes());
+    return new SmallLoad(
+        catalog.fence().newTicket(),
+        request.withRows(added),
+        edits,
+        writes.reads().byTable(),
+        rows.bytes());
   }
 
   /** Repeats the load's checks by queries. Returns false if only its own commit can tell. */
@@ -165,6 +173,7 @@ final class GroupCommit {
       }
     }
     checkDeletions(seen, head, queries);
+    writes.reads().validate(head, queries);
     return true;
   }
 }

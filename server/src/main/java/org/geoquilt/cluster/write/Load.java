@@ -142,6 +142,13 @@ public final class Load implements AutoCloseable {
     return readable(committer.replicateForReading());
   }
 
+  /** The same for a statement, which must never see a key twice. It fails with 23505 instead. */
+  public Snapshot snapshotWithUniqueKeys(LoadQueries queries) {
+    Snapshot own = snapshot();
+    keys.checkBase(own, queries);
+    return own;
+  }
+
   private Snapshot readable(boolean onlyAtNewReplicas) {
     Snapshot own = writes.applyToBase();
     return onlyAtNewReplicas ? own.withLayout(committer.layout()) : own;
@@ -244,6 +251,32 @@ public final class Load implements AutoCloseable {
   /** Records the ids of rows that the statement has deleted, here or on the workers. */
   public void recordDeleted(long table, Batch rowIds) {
     recorded.ifPresent(items -> items.noteDeleted(table, rowIds));
+  }
+
+  /** Makes the commit fail with 40001 if others have by then changed one of these rows. */
+  public void requireAtCommit(SkippedRows rows, LoadQueries queries) {
+    addCommitted(rows, writes.reads(), queries);
+  }
+
+  /** Fails with 40001 if others have by now changed one of these rows. */
+  public void requireNow(SkippedRows rows, LoadQueries queries) {
+    ReadSet reads = new ReadSet();
+    addCommitted(rows, reads, queries);
+    try (SnapshotPin latest = catalog.pin()) {
+      reads.validate(latest.snapshot(), queries);
+    }
+  }
+
+  /** Nobody else can change the load's own rows, so those are left out. */
+  private void addCommitted(SkippedRows rows, ReadSet reads, LoadQueries queries) {
+    Optional<Table> table = writes.base().table(rows.table());
+    if (table.isPresent()) {
+      reads.add(
+          table.get(),
+          writes.edit(rows.table()).addedRows() == 0
+              ? rows.ids()
+              : RowSearch.liveAmong(rows.ids(), table.get(), writes.base(), queries));
+    }
   }
 
   public GivenColumnValues givenValues() {

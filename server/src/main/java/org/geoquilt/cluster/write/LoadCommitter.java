@@ -207,7 +207,9 @@ final class LoadCommitter {
   }
 
   private boolean needsQueries(Snapshot head) {
-    return RowConflicts.arePossible(writes, head) || keys.needsSearch(head);
+    return RowConflicts.arePossible(writes, head)
+        || writes.reads().needsSearch(head)
+        || keys.needsSearch(head);
   }
 
   private void runQueries(List<StagedPart> staged, String label, LoadQueries queries) {
@@ -215,6 +217,7 @@ final class LoadCommitter {
       // If an earlier attempt has committed meanwhile, its rows are no duplicates.
       catalog.checkNotCommitted(label);
       RowConflicts.requireNone(writes, pin.snapshot(), queries);
+      writes.reads().validate(pin.snapshot(), queries);
       keys.checkCommit(pin.snapshot(), queries);
     }
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -23,15 +24,37 @@ import org.geoquilt.plan.Values;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
-/** The query that tells whether the rows which a small load deletes are still there. */
+/** The queries that tell whether some rows, whose ids the gateway has, are still there. */
 final class RowSearch {
+  private static final int IDS_PER_QUERY = 1 << 16;
+
   private RowSearch() {}
 
   /** Each row is given as its id and then, if the table has one, its tiled geometry. */
   static boolean findsAll(Table table, List<Batch> rows, Snapshot snapshot, LoadQueries queries) {
-    List<Type> types = List.of(Type.BIGINT);
     long[] ids = SmallLoad.rowIds(rows);
-    Plan stored = idsAround(table, rows);
+    Plan found = matching(idsAround(table, rows), ids);
+    Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    return (Long) queries.firstRows(count, snapshot, purpose(table)).orElseThrow().column(0).get(0)
+        == ids.length;
+  }
+
+  /** Returns those of the ids whose rows the table has. */
+  static long[] liveAmong(long[] ids, Table table, Snapshot snapshot, LoadQueries queries) {
+    List<Batch> found = new ArrayList<>();
+    for (int from = 0; from < ids.length; from += IDS_PER_QUERY) {
+      long[] some = Arrays.copyOfRange(ids, from, Math.min(ids.length, from + IDS_PER_QUERY));
+      queries.run(matching(allIds(table), some), snapshot, purpose(table), found::add);
+    }
+    return SmallLoad.rowIds(found);
+  }
+
+  private static String purpose(Table table) {
+    return "search for conflicts in " + table.name();
+  }
+
+  private static Plan matching(Plan stored, long[] ids) {
+    List<Type> types = List.of(Type.BIGINT);
     Expr id = PlanBuilder.lastColumn(stored);
     LongSummaryStatistics span = Arrays.stream(ids).summaryStatistics();
     Plan near =
@@ -42,16 +65,16 @@ final class RowSearch {
                 Expressions.call("<=", id, PlanBuilder.bigint(span.getMax()))));
     Batch wanted =
         Batch.ofRows(types, Arrays.stream(ids).mapToObj(each -> new Object[] {each}).toList());
-    Plan found =
-        new Join(
-            JoinKind.SEMI,
-            near,
-            new Values(types, wanted),
-            Expressions.call("=", id, PlanBuilder.columns(types, 1).getFirst()));
-    Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
-    String purpose = "search for conflicts in " + table.name();
-    return (Long) queries.firstRows(count, snapshot, purpose).orElseThrow().column(0).get(0)
-        == ids.length;
+    return new Join(
+        JoinKind.SEMI,
+        near,
+        new Values(types, wanted),
+        Expressions.call("=", id, PlanBuilder.columns(types, 1).getFirst()));
+  }
+
+  private static Plan allIds(Table table) {
+    return new Scan(
+        table.id(), table.name(), List.of(Scan.ROW_ID), List.of(Type.BIGINT), Expr.TRUE);
   }
 
   /** Returns a plan for the ids of some rows that include these. It reads only their tiles. */
@@ -60,8 +83,7 @@ final class RowSearch {
     boolean planar = tiled >= 0 && table.columns().get(tiled).type() == Type.GEOMETRY;
     Optional<Geometry> box = planar ? boxAround(rows) : Optional.empty();
     if (box.isEmpty()) {
-      return new Scan(
-          table.id(), table.name(), List.of(Scan.ROW_ID), List.of(Type.BIGINT), Expr.TRUE);
+      return allIds(table);
     }
     Plan scan =
         new Scan(

@@ -16,7 +16,12 @@ import org.geoquilt.metadata.LoadRequest;
  *
  * @param bytes about how much of the heap its rows take
  */
-record SmallLoad(CommitFence.Ticket ticket, LoadRequest request, List<Edit> edits, long bytes) {
+record SmallLoad(
+    CommitFence.Ticket ticket,
+    LoadRequest request,
+    List<Edit> edits,
+    List<ReadSet.Rows> reads,
+    long bytes) {
   /**
    * What it does to one table.
    *

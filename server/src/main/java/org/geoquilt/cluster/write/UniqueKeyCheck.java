@@ -41,6 +41,12 @@ final class UniqueKeyCheck implements AutoCloseable {
     Progress leaving(Unchecked more) {
       return new Progress(seen, true, unchecked == Unchecked.ALL_ROWS ? unchecked : more);
     }
+
+    /** Whether others may have written one of the checked keys by this state of the table. */
+    boolean mayCollideWith(Table now) {
+      boolean othersWrote = chosen ? !now.hasRowsOf(seen) : now.keyWrites() != seen.keyWrites();
+      return othersWrote && now.since(seen).rows() > 0;
+    }
   }
 
   private final WriteSet writes;
@@ -210,13 +216,26 @@ final class UniqueKeyCheck implements AutoCloseable {
 
   private boolean needsSearch(TableEdit edit, Snapshot head) {
     Progress known = progress.get(edit.table().id());
-    if (known == null || !hasKeys(edit)) {
-      return false;
+    return known != null
+        && hasKeys(edit)
+        && (known.unchecked != Unchecked.NONE || known.mayCollideWith(current(edit, head)));
+  }
+
+  /**
+   * Fails with 23505 if the load would see one key twice, because its base has moved on to rows
+   * that its keys were not checked against. A change by that key would take the other's row too.
+   *
+   * @param own all that the load sees
+   */
+  void checkBase(Snapshot own, LoadQueries queries) {
+    for (TableEdit edit : writes.edits()) {
+      Progress known = progress.get(edit.table().id());
+      Table now = current(edit, writes.base());
+      if (known != null && hasKeys(edit) && known.mayCollideWith(now)) {
+        search(edit, now, Unchecked.NONE, own, queries);
+        progress.put(now.id(), new Progress(now, known.chosen, known.unchecked));
+      }
     }
-    Table now = current(edit, head);
-    boolean othersWrote =
-        known.chosen ? !now.hasRowsOf(known.seen) : now.keyWrites() != known.seen.keyWrites();
-    return known.unchecked != Unchecked.NONE || (othersWrote && now.since(known.seen).rows() > 0);
   }
 
   /**
@@ -229,20 +248,25 @@ final class UniqueKeyCheck implements AutoCloseable {
       if (needsSearch(edit, head)) {
         long id = edit.table().id();
         Progress known = progress.get(id);
-        Snapshot next = writes.applyTo(head);
-        Table table = next.table(id).orElseThrow();
-        Wanted own = new Wanted.Stored(withRows(edit.added()));
-        Table since = current(edit, head).since(known.seen);
-        for (UniqueKey key : UniqueKey.of(table)) {
-          KeySearch search = new KeySearch(queries, next, table, key);
-          // Those who wrote meanwhile did not know of a key that this load adds.
-          if (known.unchecked == Unchecked.ALL_ROWS || UniqueKey.hasMore(table, edit.table())) {
-            search.requireUnique(new Wanted.All());
-          } else if (known.unchecked == Unchecked.NEW_ROWS || search.findsAny(own, since)) {
-            search.requireUnique(own);
-          }
-        }
+        search(edit, current(edit, head), known.unchecked, writes.applyTo(head), queries);
         progress.put(id, new Progress(current(edit, head), known.chosen, Unchecked.NONE));
+      }
+    }
+  }
+
+  /** Searches a snapshot that has the edit on top of this committed state of its table. */
+  private void search(
+      TableEdit edit, Table committed, Unchecked unchecked, Snapshot next, LoadQueries queries) {
+    Table table = next.table(committed.id()).orElseThrow();
+    Wanted own = new Wanted.Stored(withRows(edit.added()));
+    Table since = committed.since(progress.get(committed.id()).seen);
+    for (UniqueKey key : UniqueKey.of(table)) {
+      KeySearch search = new KeySearch(queries, next, table, key);
+      // Those who wrote meanwhile did not know of a key that this load adds.
+      if (unchecked == Unchecked.ALL_ROWS || UniqueKey.hasMore(table, edit.table())) {
+        search.requireUnique(new Wanted.All());
+      } else if (unchecked == Unchecked.NEW_ROWS || search.findsAny(own, since)) {
+        search.requireUnique(own);
       }
     }
   }

@@ -31,6 +31,7 @@ final class WriteSet {
   private final List<Table> guarded = new ArrayList<>();
 
   private final LoadStatistics statistics = new LoadStatistics();
+  private final ReadSet reads = new ReadSet();
 
   WriteSet(Snapshot base) {
     this.base = base;
@@ -53,7 +54,9 @@ final class WriteSet {
     Snapshot earlier = base;
     Map<Long, TableEdit> kept = Map.copyOf(edits);
     Map<Long, ObjectEdit> keptObjects = Map.copyOf(objectEdits);
+    Runnable ofReads = reads.savepoint();
     return () -> {
+      ofReads.run();
       base = earlier;
       edits.clear();
       edits.putAll(kept);
@@ -66,6 +69,11 @@ final class WriteSet {
   /** The table's edit, for removing all the rows that the load sees now. */
   TableEdit seen(long table) {
     return base.table(table).map(edit(table)::havingSeen).orElseGet(() -> edit(table));
+  }
+
+  /** Returns the rows on which the edits rely. */
+  ReadSet reads() {
+    return reads;
   }
 
   LoadStatistics statistics() {

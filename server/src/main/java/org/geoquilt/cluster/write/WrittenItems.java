@@ -27,6 +27,15 @@ public final class WrittenItems {
     }
   }
 
+  public void noteSkipped(SkippedRows rows) {
+    deletedRows += rows.ids().length;
+    if (areFew()) {
+      for (long id : rows.ids()) {
+        items.add(combine(rows.table(), id));
+      }
+    }
+  }
+
   void noteAdded(Table table, Batch rows) {
     addedRows += rows.size();
     if (areFew()) {

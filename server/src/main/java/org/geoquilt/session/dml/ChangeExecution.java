@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -34,6 +35,7 @@ public final class ChangeExecution {
   private final Table table;
   private final boolean inBlock;
   private boolean isOutdated;
+  private Optional<SkippedRows> skipped = Optional.empty();
 
   public ChangeExecution(
       StatementContext context, Statement.Change statement, boolean inBlock, Runnable checkpoint) {
@@ -73,6 +75,7 @@ public final class ChangeExecution {
     long count;
     if (!(change instanceof Statement.Insert)) {
       count = load.recording(written, write);
+      skipped.ifPresent(written::noteSkipped);
       isOutdated = !transaction.lock(written.toArray(), checkpoint);
     } else if (inBlock && transaction.locks().mayOffer()) {
       // An insert waits for nobody, but an upsert of one of its keys must wait for its block.
@@ -82,6 +85,7 @@ public final class ChangeExecution {
       count = write.get();
     }
     if (!isOutdated) {
+      skipped.ifPresent(transaction::checkSkipped);
       transaction.checkKeys();
     }
     return count;
@@ -104,9 +108,16 @@ public final class ChangeExecution {
             ? write
             : () -> load.keepingKeys(write);
       }
-      case Statement.Upsert upsert ->
-          new UpsertExecution(context, load, table, upsert, checkpoint, changedRows.orElse(_ -> {}))
-              ::run;
+      case Statement.Upsert upsert -> {
+        UpsertExecution execution =
+            new UpsertExecution(
+                context, load, table, upsert, checkpoint, changedRows.orElse(_ -> {}));
+        yield () -> {
+          long count = execution.run();
+          skipped = Optional.of(execution.skipped()).filter(rows -> rows.ids().length > 0);
+          return count;
+        };
+      }
       case Statement.Merge merge -> prepareMerge(merge);
       case Statement.Returning _ -> throw new IllegalArgumentException("RETURNING is not nested");
     };

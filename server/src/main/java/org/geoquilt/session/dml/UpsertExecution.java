@@ -1,9 +1,11 @@
 package org.geoquilt.session.dml;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +20,7 @@ import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -57,6 +60,7 @@ final class UpsertExecution {
   private long pendingRows;
   private long pendingBytes;
   private long count;
+  private final LongArrayList skipped = new LongArrayList();
 
   /** The rows that the chunk has written, and the position of the proposed row for each. */
   private final List<Batch> written = new ArrayList<>();
@@ -108,13 +112,22 @@ final class UpsertExecution {
     }
   }
 
+  /** Returns the stored rows that have conflicted, and were left as they are. */
+  SkippedRows skipped() {
+    return new SkippedRows(table.id(), skipped.toLongArray(), arbiters.upsert().updates());
+  }
+
   private void add(Batch proposed) {
     pending.add(proposed.flat());
     pendingRows += proposed.size();
     pendingBytes += HeapSize.of(pending.getLast());
     context
         .memory()
-        .resize(this, pendingBytes + keys.stream().mapToLong(KeyConflicts::heapBytes).sum());
+        .resize(
+            this,
+            pendingBytes
+                + (long) Long.BYTES * skipped.size()
+                + keys.stream().mapToLong(KeyConflicts::heapBytes).sum());
     if (pendingRows >= CHUNK_ROWS || pendingBytes >= CHUNK_BYTES) {
       writeChunk();
     }
@@ -132,6 +145,9 @@ final class UpsertExecution {
     IntList conflicting = insertNewRows(proposed);
     while (arbiters.upsert().updates() && !conflicting.isEmpty()) {
       conflicting = updateOnce(proposed, conflicting);
+    }
+    for (int row : conflicting) {
+      keys.forEach(key -> key.storedRowId(proposed, row).ifPresent(id -> skipped.add((long) id)));
     }
     int[] order = RowNumbers.range(0, writtenFor.size());
     IntArrays.radixSortIndirect(order, writtenFor.toIntArray(), false);
@@ -198,6 +214,7 @@ final class UpsertExecution {
             writtenFor.add(firstByRowId.get((Long) oldIds.get(row)).intValue());
           }
         });
+    Sets.difference(firstByRowId.keySet(), updated).forEach(id -> skipped.add((long) id));
     for (int row : later) {
       if (updated.contains(key.storedRowId(proposed, row).orElseThrow())
           && !key.wasWritten(proposed, row)) {

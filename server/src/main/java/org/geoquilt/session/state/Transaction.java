@@ -18,6 +18,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadQueries;
+import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -227,7 +228,7 @@ public final class Transaction implements AutoCloseable {
   /** Its tables with all its own changes, which this sends to the workers. */
   public Snapshot contents() {
     Snapshot base = snapshots.current();
-    return load == null ? base : load.snapshot();
+    return load == null ? base : load.snapshotWithUniqueKeys(queries);
   }
 
   /** The load, for a statement that creates or drops tables. */
@@ -334,6 +335,17 @@ public final class Transaction implements AutoCloseable {
     Duration takeover = settings.duration(Setting.LOCK_TAKEOVER);
     return locks.acquire(items, snapshots.current().version(), takeover, whileWaiting)
         || isRepeatable();
+  }
+
+  /** Makes sure that an upsert has not skipped a row because of a state that is gone. */
+  public void checkSkipped(SkippedRows rows) {
+    if (isRepeatable()) {
+      load.requireNow(rows, queries);
+    }
+    if (rows.compared()) {
+      keep((long) Long.BYTES * rows.ids().length);
+      load.requireAtCommit(rows, queries);
+    }
   }
 
   /** Fails with 23505 if the statement at hand has written a duplicate key. */

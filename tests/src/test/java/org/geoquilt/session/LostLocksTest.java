@@ -1,0 +1,115 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Validation alone keeps keys unique and upserts right, when no lock protects them. */
+class LostLocksTest {
+  private static final TestCluster CLUSTER = new TestCluster(2);
+  private static final String UPSERT = "INSERT INTO t VALUES (1, 'wanted') ON CONFLICT (id) ";
+  private static final String IF_CHANGED =
+      "DO UPDATE SET v = excluded.v WHERE t.v IS DISTINCT FROM excluded.v";
+
+  private SqlClient ann;
+  private SqlClient bob;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    ann = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    ann.run(
+        """
+        DROP TABLE IF EXISTS t;
+        CREATE TABLE t (id int PRIMARY KEY, v text UNIQUE);
+        INSERT INTO t VALUES (1, 'wanted'), (2, 'second')
+        """);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+    bob.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "(5, 'ann') # DELETE FROM t WHERE id = 5",
+        "(5, 'ann') # UPDATE t SET id = id + ascii(v) WHERE id = 5",
+        "(5, 'ann') # TABLE t",
+        "(5, 'ann') # INSERT INTO t VALUES (5, 'x') ON CONFLICT (id) DO UPDATE SET v = NULL",
+        "(6, 'bob') # DELETE FROM t WHERE v = 'bob'",
+        "(5, 'ann') ON CONFLICT DO NOTHING; TABLE t # DELETE FROM t WHERE id = 5"
+      })
+  void testBlockNeverSeesOneKeyTwice(String row, String next) throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES " + row);
+    bob.run("INSERT INTO t VALUES (5, 'bob')");
+    assertThat(ann.failure(next)).isEqualTo("23505");
+    assertThat(bob.run("SELECT * FROM t WHERE id > 2")).containsExactly("5|bob");
+  }
+
+  @Test
+  void testKeyThatIsFreeAgainIsNoConflict() throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES (5, 'ann')");
+    bob.run("INSERT INTO t VALUES (5, 'bob')");
+    bob.run("UPDATE t SET id = 6 WHERE id = 5");
+    assertThat(ann.run("SELECT * FROM t WHERE id > 2 ORDER BY id; COMMIT"))
+        .containsExactly("5|ann", "6|bob");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM t, DO NOTHING",
+    "TRUNCATE t, DO NOTHING",
+    "DELETE FROM t, " + IF_CHANGED,
+    "UPDATE t SET v = NULL, " + IF_CHANGED
+  })
+  void testRepeatableReadSkipsNoRowThatIsGone(String change, String action) throws SQLException {
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
+    bob.run(change);
+    assertThat(ann.failure(UPSERT + action)).isEqualTo("40001");
+  }
+
+  /** The second kind of load commits by itself, and not in an epoch. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "INSERT INTO t VALUES (3); TABLE t; "})
+  void testCommitFailsIfComparedRowHasChanged(String before) throws SQLException {
+    ann.run("BEGIN; " + before + UPSERT + IF_CHANGED);
+    bob.run("UPDATE t SET v = 'other' WHERE id = 1");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "UPDATE t SET v = v WHERE id = 1; "})
+  void testChangesOfOtherRowsDoNotFailTheCommit(String before) throws SQLException {
+    ann.run("BEGIN; " + before + UPSERT + IF_CHANGED + "; " + UPSERT + IF_CHANGED);
+    ann.run("SAVEPOINT s; INSERT INTO t VALUES (2, 'second') ON CONFLICT (id) " + IF_CHANGED);
+    ann.run("ROLLBACK TO s");
+    bob.run("DELETE FROM t WHERE id = 2");
+    ann.run("COMMIT");
+    assertThat(bob.run("TABLE t")).containsExactly("1|wanted");
+  }
+
+  @Test
+  void testRowThatDoNothingSkippedMayChangeAfterTheStatement() throws SQLException {
+    ann.run("BEGIN; " + UPSERT + "DO NOTHING");
+    bob.run("UPDATE t SET v = 'other' WHERE id = 1");
+    ann.run("UPDATE t SET v = v || '!' WHERE id = 1; COMMIT");
+    assertThat(bob.run("SELECT v FROM t WHERE id = 1")).containsExactly("other!");
+  }
+}
