@@ -333,34 +333,61 @@ public final class LayerStore {
    * ones can now be rewritten without them.
    */
   void splitAtFloor(ChangeLog log) {
-    long floor = log.floor();
+    split(log.storage(), log.floor(), layer -> layer.header().oldest() <= log.floor());
+  }
+
+  /** Cuts the chosen layers in two at a version. Nothing changes unless the manifest is written. */
+  private void split(long storage, long version, Predicate<Layer> chosen) {
     Predicate<Layer> spans =
+        chosen.and(layer -> layer.from() < version && version < layer.through());
+    Function<Layer, Stream<Layer>> halves =
         layer ->
-            layer.from() < floor && floor < layer.through() && layer.header().oldest() <= floor;
-    if (set.table(log.storage()).synced.stream().anyMatch(spans)) {
-      shrink(
-          log.storage(),
-          layer ->
-              spans.test(layer)
-                  ? Stream.of(layer.cut(floor, layer.through()), layer.cut(0, floor))
-                  : Stream.of(layer),
-          () -> true);
+            spans.test(layer)
+                ? Stream.of(layer.cut(version, layer.through()), layer.cut(0, version))
+                : Stream.of(layer);
+    saving.lock();
+    try {
+      TableLayers table = set.table(storage);
+      if (table.synced.stream().anyMatch(spans)) {
+        List<Layer> next = set.withoutCovered(table.synced.stream().flatMap(halves).toList());
+        save(table, next);
+        List<Long> unused;
+        synchronized (set) {
+          unused = set.replace(table, next, table.inMemory);
+        }
+        unused.forEach(files::delete);
+      }
+    } finally {
+      saving.unlock();
     }
   }
 
-  /** Gives up changes that no snapshot reads any more, as after a DROP or a TRUNCATE. */
+  /**
+   * Gives up changes that no snapshot reads any more after a truncation. The span must end at a
+   * floor of the storage, since a layer that reaches beyond it loses its beginning.
+   */
   public void drop(VersionSpan span, BooleanSupplier stillGood) {
+    // This frees room for the manifest. A file of a layer that is partly needed may go only after
+    // a manifest has the layer in two, or a crash would leave all of it unsound.
+    dropWholeLayers(span, stillGood);
+    if (stillGood.getAsBoolean()) {
+      split(span.storage(), span.through(), layer -> layer.from() >= span.from());
+      dropWholeLayers(span, stillGood);
+    }
+  }
+
+  /**
+   * Gives up the layers that have no version outside the span. A storage that was created after the
+   * span's end loses nothing, since each of its layers ends at one of its changes.
+   */
+  public void dropWholeLayers(VersionSpan span, BooleanSupplier stillGood) {
     set.table(span.storage()).changes.forget(span.from(), span.through());
     shrink(
         span.storage(),
-        layer -> {
-          if (layer.from() < span.from()) {
-            return Stream.of(layer);
-          }
-          return layer.through() <= span.through()
-              ? Stream.empty()
-              : Stream.of(layer.cut(span.through(), layer.through()));
-        },
+        layer ->
+            span.from() <= layer.from() && layer.through() <= span.through()
+                ? Stream.empty()
+                : Stream.of(layer),
         stillGood);
   }
 

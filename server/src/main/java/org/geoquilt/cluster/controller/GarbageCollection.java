@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas.Discard;
@@ -33,7 +34,9 @@ import org.geoquilt.tiling.Tile;
  * <ul>
  *   <li>A load's part goes once the worker's layers have its rows, or when no snapshot that may be
  *       pinned lists it and no write in progress can commit it.
- *   <li>A storage's changes go when no such snapshot reads them: it was dropped or truncated.
+ *   <li>A storage's changes go when no such snapshot reads them, and they lie below the floor that
+ *       a truncation recorded or the storage was dropped. Such an order stays right however late it
+ *       runs.
  *   <li>Keys go where their tiles moved away, but not while an older layout may be pinned, and
  *       never in a tile with a replica that is down or behind, since the spare copy may be the last
  *       good one.
@@ -47,7 +50,9 @@ final class GarbageCollection {
   private final Snapshot latest;
   private final Map<Long, ListedPart> listed = new HashMap<>();
 
-  /** For each storage, the versions of the changes that some snapshot reads. */
+  /**
+   * For each storage, the versions that some snapshot reads, or that its next changes will cover.
+   */
   private final Map<Long, RangeSet<Long>> read = new HashMap<>();
 
   private final Map<String, KeyRanges> assigned;
@@ -58,6 +63,8 @@ final class GarbageCollection {
     this.retention = retention;
     latest = retention.snapshots().getLast();
     retention.logs().flatMap(ChangeLog::withAttached).forEach(this::note);
+    // A table's next change begins at its last one, however old that is, and even if it is empty.
+    latest.tables().forEach(table -> noteRead(table.id(), Range.greaterThan(table.log().floor())));
     assigned = new HashMap<>(target.rangesByWorker());
     for (Retention.Era era : retention.eras()) {
       era.layout()
@@ -71,9 +78,12 @@ final class GarbageCollection {
             reports);
   }
 
+  private void noteRead(long storage, Range<Long> versions) {
+    read.computeIfAbsent(storage, _ -> TreeRangeSet.create()).add(versions);
+  }
+
   private void note(ChangeLog log) {
-    read.computeIfAbsent(log.storage(), _ -> TreeRangeSet.create())
-        .add(Range.openClosed(log.floor(), log.version()));
+    noteRead(log.storage(), Range.openClosed(log.floor(), log.version()));
     for (Change change : log.changes()) {
       for (PartRef part : change.parts()) {
         listed.computeIfAbsent(
@@ -107,6 +117,10 @@ final class GarbageCollection {
   private Discard discard(String worker, Inventory inventory) {
     KeyRanges kept = assigned.getOrDefault(worker, KeyRanges.NONE).union(endangered);
     Map<Long, List<Layer>> layers = new TreeMap<>(inventory.layers().synced());
+    Map<Boolean, List<VersionSpan>> endsAtFloor =
+        layers.keySet().stream()
+            .flatMap(storage -> unread(storage, layers.get(storage)))
+            .collect(Collectors.partitioningBy(this::endsAtFloor));
     return new Discard(
         latest.version(),
         new TreeSet<>(
@@ -117,7 +131,13 @@ final class GarbageCollection {
         Set.copyOf(
             Maps.filterValues(inventory.damaged(), part -> isMended(part, worker, inventory))
                 .keySet()),
-        layers.keySet().stream().flatMap(storage -> unread(storage, layers.get(storage))).toList());
+        endsAtFloor.get(false),
+        endsAtFloor.get(true));
+  }
+
+  private boolean endsAtFloor(VersionSpan span) {
+    return read.containsKey(span.storage())
+        && read.get(span.storage()).contains(span.through() + 1);
   }
 
   private boolean isGarbage(long part, Inventory worker, KeyRanges kept) {
@@ -150,7 +170,10 @@ final class GarbageCollection {
     return !endangered.intersects(keys);
   }
 
-  /** The spans of versions that nobody reads, and in which one of the layers begins. */
+  /**
+   * Returns the spans of versions that nobody reads, and in which one of the layers begins. A
+   * worker that reports no layer may still have the changes in memory.
+   */
   private Stream<VersionSpan> unread(long storage, List<Layer> layers) {
     if (!read.containsKey(storage)) {
       return Stream.of(new VersionSpan(storage, 0, latest.version()));
@@ -164,9 +187,10 @@ final class GarbageCollection {
         .map(range -> new VersionSpan(storage, range.lowerEndpoint(), range.upperEndpoint()))
         .filter(
             span ->
-                layers.stream()
-                    .anyMatch(
-                        layer -> span.from() <= layer.from() && layer.from() < span.through()));
+                layers.isEmpty()
+                    || layers.stream()
+                        .anyMatch(
+                            layer -> span.from() <= layer.from() && layer.from() < span.through()));
   }
 
   private static KeyRanges endangered(Layout layout, List<ChangeLog> logs, ReplicaReports reports) {

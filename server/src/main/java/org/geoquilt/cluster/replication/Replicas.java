@@ -41,7 +41,9 @@ public interface Replicas {
    * @param version of the catalog on which this was decided; the worker ignores the order if it has
    *     since given its inventory for a later one
    * @param mended corrupt files of parts that have all their replicas again
-   * @param dropped the changes that no snapshot reads any more
+   * @param dropped the unread changes of storages that no table has at that version
+   * @param truncated the unread changes below a floor of their storage. Each span ends at that
+   *     floor
    */
   record Discard(
       long version,
@@ -49,18 +51,24 @@ public interface Replicas {
       Set<Long> trimmed,
       KeyRanges kept,
       Set<String> mended,
-      List<VersionSpan> dropped) {
+      List<VersionSpan> dropped,
+      List<VersionSpan> truncated) {
     public Discard(long version, Set<Long> deleted, Set<Long> trimmed, KeyRanges kept) {
-      this(version, deleted, trimmed, kept, Set.of(), List.of());
+      this(version, deleted, trimmed, kept, Set.of(), List.of(), List.of());
     }
 
     public boolean isEmpty() {
-      return deleted.isEmpty() && trimmed.isEmpty() && mended.isEmpty() && dropped.isEmpty();
+      return deleted.isEmpty()
+          && trimmed.isEmpty()
+          && mended.isEmpty()
+          && dropped.isEmpty()
+          && truncated.isEmpty();
     }
 
     /** Carries out what concerns the layers, if the order is still good at each step. */
     public void applyTo(LayerStore layers, BooleanSupplier stillGood) {
-      dropped.forEach(span -> layers.drop(span, stillGood));
+      dropped.forEach(span -> layers.dropWholeLayers(span, stillGood));
+      truncated.forEach(span -> layers.drop(span, stillGood));
       trimmed.forEach(storage -> layers.keepOnly(storage, kept, stillGood));
     }
 
