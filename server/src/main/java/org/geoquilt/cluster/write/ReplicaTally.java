@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -151,19 +152,23 @@ final class ReplicaTally {
     return WriteQuorum.needed(Math.max(members.size(), assigned.size()));
   }
 
+  /**
+   * Finds a tile that lacks a quorum. A replica counts only if it has every part of the load there.
+   */
   private Optional<Tile> shortfall(
       List<StagedPart> staged, BiFunction<String, StagedPart, KeyRanges> has) {
-    int needed = quorum();
-    return staged.stream()
-        .flatMap(
-            each ->
-                WriteQuorum.shortfall(
-                    layout,
-                    setsAt(each.part().footprint()),
-                    needed,
-                    worker -> has.apply(worker, each))
-                    .stream())
-        .findFirst();
+    KeyRanges touched =
+        staged.stream()
+            .map(each -> each.part().footprint())
+            .reduce(KeyRanges.NONE, KeyRanges::union);
+    Function<String, KeyRanges> withAllParts =
+        worker ->
+            staged.stream()
+                .map(each -> each.part().footprint().minus(has.apply(worker, each)))
+                .reduce(touched, KeyRanges::minus);
+    Map<String, KeyRanges> known = new HashMap<>();
+    return WriteQuorum.shortfall(
+        layout, setsAt(touched), quorum(), worker -> known.computeIfAbsent(worker, withAllParts));
   }
 
   /**
