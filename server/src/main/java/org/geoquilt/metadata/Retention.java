@@ -126,9 +126,12 @@ public record Retention(
             revision.version() > history.oldest()
                 ? log.at(history.oldest()).version()
                 : later.oldest();
-        horizons.put(
-            log.storage(),
-            later.union(new VersionHorizon(later.pinned(), oldest, namedVersions(log, history))));
+        // Repairs and moves copy a retired log at its last version, so that must stay readable. The
+        // successor may share it, since a truncation spares the loads that committed while it was
+        // open.
+        List<Long> named =
+            Stream.concat(namedVersions(log, history).stream(), Stream.of(log.version())).toList();
+        horizons.put(log.storage(), later.union(new VersionHorizon(later.pinned(), oldest, named)));
       }
     }
     return horizons;
