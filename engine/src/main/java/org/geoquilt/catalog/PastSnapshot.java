@@ -101,7 +101,7 @@ public final class PastSnapshot {
     CatalogObject latest = latest(object);
     if (object instanceof UserFunction earlier && latest instanceof UserFunction function) {
       // A view may hide places by a function, so its earlier body must not run.
-      object = new UserFunction(earlier.identity(), function.definition());
+      object = new UserFunction(earlier.identity(), function.definition(), function.sources());
     }
     Protection protection = latest.protection();
     if (dropped.containsKey(object.oid())) {

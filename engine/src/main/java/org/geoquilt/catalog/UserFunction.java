@@ -12,14 +12,26 @@ import org.geoquilt.data.type.Type;
  * they do, and its overloads do not collide with each other or with a table of the bare name.
  *
  * @param definition the text of CREATE FUNCTION after the function's name
+ * @param sources what the names in a RETURN body were bound to. A body that is written as a string
+ *     has none, since its names are looked up at each call, as in PostgreSQL
  */
-public record UserFunction(RelationIdentity identity, String definition) implements Relation {
+public record UserFunction(RelationIdentity identity, String definition, List<ViewSource> sources)
+    implements Relation {
   /** Follows a bare name in place of the parameters, if a statement leaves those out. */
   public static final String ANY_PARAMETERS = "(...)";
 
   /** Every new function has this grant. */
   public static final Grant PUBLIC_EXECUTE =
       new Grant(Grant.PUBLIC, Grant.OWNER, Privilege.EXECUTE, Grant.WHOLE, false);
+
+  public UserFunction {
+    sources = List.copyOf(sources);
+  }
+
+  /** Makes a function whose body is not bound. */
+  public UserFunction(RelationIdentity identity, String definition) {
+    this(identity, definition, List.of());
+  }
 
   public static String signature(String name, List<Type> parameters) {
     return parameters.stream().map(Type::sqlName).collect(Collectors.joining(",", name + "(", ")"));
@@ -40,7 +52,7 @@ public record UserFunction(RelationIdentity identity, String definition) impleme
     return "CREATE FUNCTION " + qualifiedName(namespace) + definition;
   }
 
-  private String qualifiedName(Namespace namespace) {
+  public String qualifiedName(Namespace namespace) {
     return Quoting.name(namespace.schemaOf(this).name()) + "." + Quoting.name(bareName());
   }
 
@@ -49,9 +61,11 @@ public record UserFunction(RelationIdentity identity, String definition) impleme
     return RelationKind.FUNCTION;
   }
 
-  /** As in PostgreSQL, the names in a body are looked up at each call, so it depends on nothing. */
   @Override
   public Set<Long> dependencies() {
-    return Set.of();
+    return sources.stream()
+        .map(ViewSource::oid)
+        .filter(used -> used != oid())
+        .collect(Collectors.toSet());
   }
 }

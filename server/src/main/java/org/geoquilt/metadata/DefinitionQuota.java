@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Index;
@@ -10,6 +11,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -107,6 +109,7 @@ final class DefinitionQuota {
           PER_TABLE
               + function.name().length()
               + function.definition().length()
+              + size(function.sources())
               + function.protection().size();
       case Schema _, Sequence _ ->
           object.equals(Schema.PUBLIC)
@@ -144,12 +147,14 @@ final class DefinitionQuota {
       case TableRule.Identity _ -> 0;
       case TableRule.EarlierSerial serial -> serial.sequence().length();
       case TableRule.Comment comment -> comment.text().length();
-      case TableRule.View view ->
-          view.query().length()
-              + view.sources().stream()
-                  .flatMap(source -> source.columnNames().stream())
-                  .mapToInt(column -> PER_ELEMENT + column.length())
-                  .sum();
+      case TableRule.View view -> view.query().length() + size(view.sources());
     };
+  }
+
+  private static int size(List<ViewSource> sources) {
+    return sources.stream()
+        .flatMap(source -> source.columnNames().stream())
+        .mapToInt(column -> PER_ELEMENT + column.length())
+        .sum();
   }
 }

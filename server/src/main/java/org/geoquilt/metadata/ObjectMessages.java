@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Lists;
 import java.util.Optional;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.RelationIdentity;
@@ -80,6 +81,7 @@ final class ObjectMessages {
     return CatalogProto.Definition.newBuilder()
         .setHeader(header(function.identity()))
         .setFunction(function.definition())
+        .addAllFunctionSources(Lists.transform(function.sources(), RuleMessages::message))
         .build();
   }
 
@@ -95,7 +97,11 @@ final class ObjectMessages {
                   .filter(CatalogProto.Schema::hasGateway)
                   .map(CatalogProto.Schema::getGateway),
               ProtectionMessages.protection(header.getProtection()));
-      case FUNCTION -> new UserFunction(identity(header), message.getFunction());
+      case FUNCTION ->
+          new UserFunction(
+              identity(header),
+              message.getFunction(),
+              Lists.transform(message.getFunctionSourcesList(), RuleMessages::source));
       case SEQUENCE -> sequence(identity(header), message.getSequence());
       case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
     };

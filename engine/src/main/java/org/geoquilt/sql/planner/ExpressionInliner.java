@@ -28,16 +28,19 @@ record ExpressionInliner(FunctionBody body, List<Expr> arguments) {
 
   /** Chooses among the overloads as PostgreSQL does, and converts the arguments for that one. */
   static ExpressionInliner of(List<UserFunction> overloads, List<Expr> given, NameResolver names) {
+    FunctionBody body =
+        new FunctionBody(choose(overloads, given.stream().map(Expr::type).toList()), names);
+    return new ExpressionInliner(
+        body,
+        Streams.zip(given.stream(), body.definition.parameterTypes().stream(), Expressions::coerce)
+            .toList());
+  }
+
+  static UserFunction choose(List<UserFunction> overloads, List<Type> given) {
     Map<List<Type>, UserFunction> byTypes =
         Maps.uniqueIndex(overloads, function -> FunctionDefinition.of(function).parameterTypes());
-    List<Type> types =
-        OverloadResolver.choose(
-            overloads.getFirst().bareName(),
-            given.stream().map(Expr::type).toList(),
-            byTypes.keySet());
-    return new ExpressionInliner(
-        new FunctionBody(byTypes.get(types), names),
-        Streams.zip(given.stream(), types.stream(), Expressions::coerce).toList());
+    return byTypes.get(
+        OverloadResolver.choose(overloads.getFirst().bareName(), given, byTypes.keySet()));
   }
 
   /** Returns what stands for an argument in the body. A constant stands for itself, and folds. */

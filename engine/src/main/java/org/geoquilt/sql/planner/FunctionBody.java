@@ -44,7 +44,9 @@ final class FunctionBody {
   FunctionBody(UserFunction function, NameResolver names) {
     this.function = function;
     this.names = names;
-    definition = FunctionDefinition.of(function);
+    definition =
+        FunctionDefinition.of(
+            FunctionText.current(function, names.environment().snapshot().namespace()));
     nodes = parse(definition.body());
   }
 
@@ -58,18 +60,60 @@ final class FunctionBody {
     return nodes;
   }
 
+  /** Returns the functions in SQL that have a call's name and its number of arguments. */
+  static List<UserFunction> overloads(CallSite call, List<Token> query, NameResolver names) {
+    return names.functions(call.name()).stream()
+        .filter(
+            each ->
+                FunctionDefinition.of(each).parameters().size() == arguments(call, query).size())
+        .toList();
+  }
+
   /** Returns the bodies of all functions in SQL to which these calls may lead. */
   static Collection<FunctionBody> reachedBy(Collection<CallSite> calls, NameResolver names) {
+    return reachedFrom(
+        calls.stream().flatMap(call -> names.functions(call.name()).stream()).toList(), names);
+  }
+
+  private static Collection<FunctionBody> reachedFrom(
+      List<UserFunction> first, NameResolver names) {
     Map<Long, FunctionBody> reached = new LinkedHashMap<>();
-    for (Deque<CallSite> open = new ArrayDeque<>(calls); !open.isEmpty(); ) {
-      for (UserFunction function : names.functions(open.remove().name())) {
-        if (!reached.containsKey(function.oid())) {
-          reached.put(function.oid(), new FunctionBody(function, names));
-          open.addAll(reached.get(function.oid()).calls());
-        }
+    for (Deque<UserFunction> open = new ArrayDeque<>(first); !open.isEmpty(); ) {
+      UserFunction function = open.remove();
+      if (!reached.containsKey(function.oid())) {
+        reached.put(function.oid(), new FunctionBody(function, names));
+        open.addAll(reached.get(function.oid()).called());
       }
     }
     return reached.values();
+  }
+
+  private List<UserFunction> called() {
+    return calls().stream()
+        .flatMap(
+            call ->
+                callableFrom(function, overloads(call, definition.body(), names), names).stream())
+        .toList();
+  }
+
+  /**
+   * Returns those overloads of one name among which a call in a function's body chooses. A view or
+   * a policy may rely on a body that is not bound. Another role must not take over such a body's
+   * calls, so its later functions count there only if there is no other.
+   */
+  static List<UserFunction> callableFrom(
+      UserFunction caller, List<UserFunction> overloads, NameResolver names) {
+    if (!caller.sources().isEmpty()) {
+      return FunctionCalls.among(caller.sources(), overloads);
+    }
+    List<UserFunction> trusted =
+        overloads.stream()
+            .filter(
+                each ->
+                    each.oid() < caller.oid()
+                        || names.environment().rights().authorityOf(each.owningRole()).owns(caller))
+            .toList();
+    return names.isOfStoredText() && !trusted.isEmpty() ? trusted : overloads;
   }
 
   Collection<CallSite> calls() {
@@ -79,7 +123,7 @@ final class FunctionBody {
   /** Returns whether it, and every function that it calls, is one expression without a subquery. */
   boolean isExpression() {
     return selectsOneValue()
-        && reachedBy(calls(), names).stream().allMatch(FunctionBody::selectsOneValue);
+        && reachedFrom(called(), names).stream().allMatch(FunctionBody::selectsOneValue);
   }
 
   private boolean selectsOneValue() {

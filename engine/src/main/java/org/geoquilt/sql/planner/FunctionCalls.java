@@ -12,6 +12,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.CallSite;
 
@@ -94,18 +95,40 @@ final class FunctionCalls {
     if (overloads.isEmpty()) {
       return Optional.empty();
     }
-    ExpressionInliner call = ExpressionInliner.of(overloads, arguments, bindings.names());
-    UserFunction function = call.body().function;
-    if (bound != null && bound.stream().noneMatch(source -> source.oid() == function.oid())) {
+    List<UserFunction> callable = callable(overloads, arguments.size());
+    if (callable.isEmpty()) {
       throw SqlException.unsupported(
           "calling "
-              + function.name()
+              + overloads.getFirst().name()
               + " in a table's definition, or in a view or policy that is older than it");
     }
+    ExpressionInliner call = ExpressionInliner.of(callable, arguments, bindings.names());
     call.arguments().forEach(bindings::note);
     StatementBindings inner = bindings.forFunction();
     inner.functions().enter(call, this);
     return Optional.of(call.inline(inner));
+  }
+
+  /** Stored SQL chooses among the overloads that it was made with, and sees no later one. */
+  private List<UserFunction> callable(List<UserFunction> overloads, int arguments) {
+    if (bound != null) {
+      return among(bound, overloads);
+    } else if (enclosing == null) {
+      return overloads;
+    }
+    List<UserFunction> fitting =
+        overloads.stream()
+            .filter(each -> FunctionDefinition.of(each).parameters().size() == arguments)
+            .toList();
+    return fitting.isEmpty()
+        ? overloads
+        : FunctionBody.callableFrom(enclosing.body().function, fitting, bindings.names());
+  }
+
+  static List<UserFunction> among(List<ViewSource> sources, List<UserFunction> overloads) {
+    return overloads.stream()
+        .filter(each -> sources.stream().anyMatch(source -> source.oid() == each.oid()))
+        .toList();
   }
 
   private void enter(ExpressionInliner call, FunctionCalls caller) {

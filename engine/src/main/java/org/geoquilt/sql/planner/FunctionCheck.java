@@ -41,6 +41,14 @@ public final class FunctionCheck {
     }
   }
 
+  /** Fails unless the body is one expression. */
+  public static void requireUsableInPolicy(UserFunction function, NameEnvironment environment) {
+    if (!new FunctionBody(function, environment.names()).isExpression()) {
+      throw SqlException.unsupported(
+          "a query as the body of " + function.name() + ", which a policy calls,");
+    }
+  }
+
   /** A literal is described as text, and may stand for a value of any type. */
   private static boolean fits(Column given, Column declared) {
     return given.type() == Type.TEXT

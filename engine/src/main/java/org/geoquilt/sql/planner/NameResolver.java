@@ -23,6 +23,12 @@ import org.geoquilt.sql.tree.TableName;
  * answer when the catalog does not.
  */
 public record NameResolver(NameEnvironment environment, SearchPath path) {
+  /** Whether it resolves the names of a view or a policy, to which no session's path applies. */
+  @SuppressWarnings("ReferenceEquality") // A session may have chosen an equal path.
+  boolean isOfStoredText() {
+    return path == SearchPath.PUBLIC;
+  }
+
   private Namespace namespace() {
     return environment.snapshot().namespace();
   }

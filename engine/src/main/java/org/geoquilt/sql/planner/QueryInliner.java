@@ -45,11 +45,8 @@ record QueryInliner(NameResolver names, StatementRights rights) {
   }
 
   private List<FunctionBody> overloads(CallSite call, List<Token> query) {
-    return names.functions(call.name()).stream()
+    return FunctionBody.overloads(call, query, names).stream()
         .map(function -> new FunctionBody(function, names))
-        .filter(
-            body ->
-                body.definition.parameters().size() == FunctionBody.arguments(call, query).size())
         .toList();
   }
 
@@ -182,7 +179,7 @@ record QueryInliner(NameResolver names, StatementRights rights) {
   }
 
   /** In SQL, "character" alone has a length of 1. */
-  private static String sql(Type type) {
+  static String sql(Type type) {
     return type.sqlName().replaceFirst("^character(?! )", "bpchar");
   }
 

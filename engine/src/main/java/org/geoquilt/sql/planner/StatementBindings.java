@@ -462,7 +462,13 @@ final class StatementBindings implements Bindings {
     if (viewDepth > 0) {
       environment.requireNoEffect(function);
     }
-    Optional<Expr> call = clock.call(environment, function, arguments);
+    Optional<Expr> call =
+        clock.call(
+            environment,
+            function,
+            ignoresSearchPath
+                ? RegclassLiterals.qualified(function, arguments, names())
+                : arguments);
     if (call.filter(value -> value.type().isNamedOid()).isEmpty()
         || !(arguments.getFirst().type() == Type.OID || arguments.getFirst().type().isInteger())) {
       return call;

@@ -3,6 +3,7 @@ package org.geoquilt.sql.planner;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.TableReferences;
@@ -57,19 +59,57 @@ public final class ViewText {
           .ifPresent(used -> sources.add(source(name, used)));
     }
     for (CallSite call : FunctionBody.parse(query.tokens()).calls().values()) {
-      List<UserFunction> overloads = names.functions(call.name());
+      List<UserFunction> overloads = FunctionBody.overloads(call, query.tokens(), names);
       if (!overloads.equals(
-          new NameResolver(environment, SearchPath.PUBLIC).functions(call.name()))) {
+          FunctionBody.overloads(
+              call, query.tokens(), new NameResolver(environment, SearchPath.PUBLIC)))) {
         throw SqlException.unsupported(
             "a view that finds a function by the search path",
             "Write the schema of " + call.name() + ".");
       }
-      overloads.stream()
-          .map(used -> new ViewSource(null, used.name(), used.oid(), List.of(), List.of()))
-          .filter(source -> !sources.contains(source))
-          .forEach(sources::add);
+      overloads.stream().map(used -> source(call, used)).forEach(sources::add);
     }
-    return sources;
+    sources.addAll(RegclassLiterals.bind(query.tokens(), names));
+    return sources.stream().distinct().toList();
+  }
+
+  /** A function's source has the schema that the call writes, and the function's signature. */
+  static ViewSource source(CallSite call, UserFunction used) {
+    int point = call.name().lastIndexOf('.');
+    return new ViewSource(
+        point < 0 ? null : call.name().substring(0, point),
+        used.name(),
+        used.oid(),
+        List.of(),
+        List.of());
+  }
+
+  /** Returns those of a view's sources that its text still names. */
+  public static List<ViewSource> sourcesNamedBy(TableRule.View view) {
+    List<Token> text = Lexer.tokens(view.query());
+    List<TableName> names =
+        PlanBuilder.concat(TableReferences.namesIn(text), RegclassLiterals.sourceNames(text));
+    Collection<CallSite> calls = FunctionBody.parse(text).calls().values();
+    return view.sources().stream()
+        .filter(
+            source ->
+                names.contains(new TableName(source.schema(), source.name()))
+                    || calls.stream()
+                        .anyMatch(
+                            call ->
+                                source
+                                    .name()
+                                    .startsWith(
+                                        call.name().substring(call.name().lastIndexOf('.') + 1)
+                                            + "(")))
+        .toList();
+  }
+
+  /** Fails if the relation is gone, since its name must not come to mean another. */
+  static Relation relationOf(ViewSource source, Namespace namespace) {
+    return namespace
+        .relation(source.oid())
+        .orElseThrow(() -> SqlException.noSuchTable(source.name()));
   }
 
   private static ViewSource source(TableName name, Relation used) {
@@ -78,10 +118,10 @@ public final class ViewText {
         : ViewSource.of(name.schema(), name.name(), NameResolver.asTable(used));
   }
 
-  /** The view's query, with the present full name of each sequence that it calls a function on. */
+  /** The view's query, with the present full name of each relation that a literal names. */
   static List<Token> tokens(TableRule.View view, Namespace namespace) {
     return SequenceLiterals.replace(
-        Lexer.tokens(view.query()),
+        RegclassLiterals.qualified(Lexer.tokens(view.query()), view.sources(), namespace),
         name ->
             sourceOf(name, view.sources())
                 .flatMap(source -> namespace.sequence(source.oid()))
@@ -90,7 +130,7 @@ public final class ViewText {
                         List.of(new Token(Token.Kind.STRING, fullName(used, namespace).sql()))));
   }
 
-  private static TableName fullName(Relation relation, Namespace namespace) {
+  static TableName fullName(Relation relation, Namespace namespace) {
     return new TableName(namespace.schemaOf(relation).name(), relation.name());
   }
 
@@ -105,6 +145,15 @@ public final class ViewText {
    * text as long as nothing that the view reads has been renamed or moved.
    */
   public static String current(TableRule.View view, Namespace namespace) {
+    return current(view, namespace, false);
+  }
+
+  /** Returns such a query, in which every table has its schema. */
+  static String qualified(TableRule.View view, Namespace namespace) {
+    return current(view, namespace, true);
+  }
+
+  private static String current(TableRule.View view, Namespace namespace, boolean qualifies) {
     if (view.sources().isEmpty()) {
       return view.query();
     }
@@ -114,7 +163,7 @@ public final class ViewText {
     for (TableReference reference : references.all().reversed()) {
       Optional<String> now =
           sourceOf(reference.name(), view.sources())
-              .flatMap(source -> rewritten(reference, source, references, namespace));
+              .flatMap(source -> rewritten(reference, source, references, namespace, qualifies));
       if (now.isPresent()) {
         boolean afterKeyword = stored.get(reference.start() - 1).is("table");
         List<Token> place =
@@ -128,8 +177,12 @@ public final class ViewText {
 
   /** Nothing if the reference can stay as it is. */
   private static Optional<String> rewritten(
-      TableReference reference, ViewSource source, TableReferences query, Namespace namespace) {
-    Relation used = namespace.relation(source.oid()).orElseThrow();
+      TableReference reference,
+      ViewSource source,
+      TableReferences query,
+      Namespace namespace,
+      boolean qualifies) {
+    Relation used = relationOf(source, namespace);
     TableName name = fullName(used, namespace);
     String alias = reference.alias() == null ? " AS " + Quoting.name(source.name()) : "";
     if (!(used instanceof Table table)) {
@@ -144,7 +197,7 @@ public final class ViewText {
     // A name that starts so might be that of a system table, which would be found first.
     boolean foundAsWritten =
         source.schema() == null
-            ? table.schema() == Schema.PUBLIC.oid() && !table.name().startsWith("pg_")
+            ? !qualifies && table.schema() == Schema.PUBLIC.oid() && !table.name().startsWith("pg_")
             : source.schema().equals(name.schema());
     return foundAsWritten ? Optional.empty() : Optional.of(name.sql());
   }

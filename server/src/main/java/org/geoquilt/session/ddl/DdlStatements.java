@@ -35,6 +35,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.parser.TableBuilder;
+import org.geoquilt.sql.planner.CallBinding;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
@@ -298,7 +299,7 @@ public final class DdlStatements {
             .anyMatch(namespace::isTemporary)) {
       throw SqlException.unsupported("a lasting view of a temporary table");
     }
-    String query = TimeLiterals.ofView(rows.query(), context);
+    String query = TimeLiterals.ofView(CallBinding.withCasts(rows.query(), context), context);
     return List.of(new TableRule.View(query, sources, materialised, rows.withData()));
   }
 

@@ -10,6 +10,7 @@ import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TypeModifierText;
@@ -21,6 +22,7 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.TableReferences;
 import org.geoquilt.sql.planner.DescribingEnvironment;
+import org.geoquilt.sql.planner.FunctionText;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.Statement;
@@ -106,6 +108,11 @@ record DependentViews(StatementContext context) {
 
   private void refuseFor(Table table, Predicate<TableRule.View> affected) {
     for (Relation user : context.snapshot().namespace().dependents(table.oid())) {
+      if (user instanceof UserFunction function && affected.test(FunctionText.asView(function))) {
+        throw SqlException.unsupported(
+            "this change of \"%s\" while function %s reads it"
+                .formatted(table.name(), function.name()));
+      }
       for (Policy policy :
           user instanceof Table ? user.protection().policies() : List.<Policy>of()) {
         if (policy.reads(table.oid()) && affected.test(policy.asView())) {
@@ -224,8 +231,10 @@ record DependentViews(StatementContext context) {
         .toList();
   }
 
-  String dropFirst(List<Table> views) {
-    return "Drop these views first: "
+  String dropFirst(List<? extends Relation> views) {
+    return (views.stream().allMatch(Table.class::isInstance)
+            ? "Drop these views first: "
+            : "Drop these first: ")
         + String.join(", ", views.stream().map(context.names()::sqlName).toList())
         + ".";
   }

@@ -178,7 +178,8 @@ record DropStatements(StatementContext context, RelationNames names) {
   }
 
   /**
-   * These relations, the sequences that they own, and with CASCADE all the views that read either.
+   * These relations, the sequences that they own, and with CASCADE all the views and functions that
+   * use either.
    */
   private List<Relation> withDependents(List<Relation> named, boolean cascade) {
     Namespace namespace = context.snapshot().namespace();
@@ -186,8 +187,12 @@ record DropStatements(StatementContext context, RelationNames names) {
     named.forEach(relation -> seen.put(relation.oid(), relation));
     List<Relation> dropped = new ArrayList<>(seen.values());
     for (int next = 0; next < dropped.size(); next++) {
-      List<Table> views =
-          namespace.viewsOn(dropped.get(next).oid()).stream()
+      List<Relation> views =
+          namespace.dependents(dropped.get(next).oid()).stream()
+              .filter(
+                  user ->
+                      user instanceof UserFunction
+                          || (user instanceof Table table && table.view().isPresent()))
               .filter(view -> !seen.containsKey(view.oid()))
               .toList();
       if (!cascade && !views.isEmpty()) {

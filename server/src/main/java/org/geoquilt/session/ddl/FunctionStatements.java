@@ -1,9 +1,13 @@
 package org.geoquilt.session.ddl;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.catalog.AccessControlList;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.ObjectClass;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
@@ -16,6 +20,7 @@ import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.FunctionCheck;
+import org.geoquilt.sql.planner.FunctionText;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.CallSite;
@@ -40,14 +45,34 @@ record FunctionStatements(StatementContext context) {
     }
     context.transaction().keep(create.definition().length());
     load.ddl().put(function);
-    if (!create.restored()
-        && !context.setting("check_function_bodies").matches("(?i)off|false|no|0")) {
+    try {
       FunctionCheck.requireValid(function, context);
+      load.ddl().put(FunctionText.bind(function, context));
+    } catch (SqlException invalid) {
+      // A dump may make a function before what it names. Such a body is then not bound.
+      if (!invalid.blamesStatement()
+          || !(create.restored()
+              || context.setting("check_function_bodies").matches("(?i)off|false|no|0"))) {
+        throw invalid;
+      }
     }
-    for (Table view : context.snapshot().namespace().viewsOn(function.oid())) {
-      Planner.requireWorking(view, new DescribingEnvironment(context));
-    }
+    requireWorkingUsers(function);
     return new StatementResult.Done(COMMAND);
+  }
+
+  /** Fails if a view or a policy that leads to a replaced function cannot use its new body. */
+  private void requireWorkingUsers(UserFunction function) {
+    Namespace namespace = context.snapshot().namespace();
+    Traverser<Relation> callers =
+        Traverser.forGraph(
+            used -> used instanceof UserFunction ? namespace.dependents(used.oid()) : List.of());
+    for (Table user : Iterables.filter(callers.breadthFirst(function), Table.class)) {
+      if (user.view().isPresent()) {
+        Planner.requireWorking(user, new DescribingEnvironment(context));
+      } else {
+        FunctionCheck.requireUsableInPolicy(function, context);
+      }
+    }
   }
 
   /**

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
@@ -22,7 +21,7 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.parser.TableReferences;
+import org.geoquilt.sql.planner.CallBinding;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.Planner;
@@ -64,7 +63,8 @@ record PolicyStatements(RightsEditor editor) {
     List<Policy> policies = new ArrayList<>(table.protection().policies());
     switch (change) {
       case RightsChange.CreatePolicy(_, Policy policy) ->
-          policies.add(bind(policy.mapConditions(text -> validated(text, table)), table));
+          policies.add(
+              bind(policy.mapConditions(text -> validated(text, table)), table, List.of()));
       case RightsChange.AlterPolicy alter -> {
         Policy old = find(alter.name(), table).orElseThrow(() -> missing(alter.name(), table));
         policies.set(policies.indexOf(old), altered(old, alter, table));
@@ -110,11 +110,8 @@ record PolicyStatements(RightsEditor editor) {
   private Policy altered(Policy old, RightsChange.AlterPolicy alter, Table table) {
     boolean keepsUsing = alter.using().isEmpty();
     boolean keepsCheck = alter.check().isEmpty();
-    List<TableName> stillRead =
-        Stream.of(keepsUsing ? old.using() : "", keepsCheck ? old.check() : "")
-            .flatMap(
-                text -> TableReferences.namesIn(Lexer.tokens(old.viewOf(text).query())).stream())
-            .toList();
+    List<String> kept = List.of(keepsUsing ? old.using() : "", keepsCheck ? old.check() : "");
+
     return bind(
         new Policy(
             alter.newName().isEmpty() ? old.name() : alter.newName(),
@@ -123,14 +120,17 @@ record PolicyStatements(RightsEditor editor) {
             alter.roles().isEmpty() ? old.roles() : alter.roles(),
             keepsUsing ? old.using() : validated(alter.using(), table),
             keepsCheck ? old.check() : validated(alter.check(), table),
-            old.sources().stream()
-                .filter(source -> stillRead.contains(new TableName(source.schema(), source.name())))
+            kept.stream()
+                .flatMap(text -> ViewText.sourcesNamedBy(old.viewOf(text)).stream())
                 .toList()),
-        table);
+        table,
+        kept);
   }
 
-  /** Resolves the policy's roles, and those of its names of relations that are not bound yet. */
-  private Policy bind(Policy policy, Table table) {
+  /**
+   * Resolves the policy's roles, and the names in those conditions that are not kept as they were.
+   */
+  private Policy bind(Policy policy, Table table, List<String> kept) {
     if (policy.command() == Policy.Command.INSERT && !policy.using().isEmpty()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "only WITH CHECK expression allowed for INSERT");
@@ -140,7 +140,10 @@ record PolicyStatements(RightsEditor editor) {
           SqlState.SYNTAX_ERROR, "WITH CHECK cannot be applied to SELECT or DELETE");
     }
     Map<TableName, ViewSource> sources = new LinkedHashMap<>();
-    Statement.Query query = new Statement.Query(Lexer.tokens(policy.asView().query()));
+    Statement.Query query =
+        new Statement.Query(
+            Lexer.tokens(
+                policy.mapConditions(text -> kept.contains(text) ? "" : text).asView().query()));
     for (ViewSource source :
         Iterables.concat(policy.sources(), ViewText.bind(query, editor.context()))) {
       Relation used = editor.namespace().relation(source.oid()).orElseThrow();
@@ -173,7 +176,8 @@ record PolicyStatements(RightsEditor editor) {
     }
     NameEnvironment anySession = new DescribingEnvironment(context);
     Planner.describe(query, anySession, List.of());
-    List<Token> fixed = Lexer.tokens(TimeLiterals.ofView(query, anySession));
+    List<Token> fixed =
+        Lexer.tokens(TimeLiterals.ofView(CallBinding.withCasts(query, context), anySession));
     return Token.written(fixed.subList(start.size(), fixed.size()));
   }
 }

@@ -5,11 +5,11 @@ import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
 import static org.geoquilt.session.system.SystemView.row;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
@@ -31,6 +32,7 @@ import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
+import org.geoquilt.sql.planner.FunctionText;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.tree.TableName;
 
@@ -76,22 +78,22 @@ public record SchemaDump(
                 null));
       }
     }
-    for (UserFunction function : namespace.functions()) {
-      rows.add(
-          row(
-              rows.size(),
-              "function",
-              dumpedName(function, namespace).listed(),
-              function.createStatement(namespace),
-              null));
-    }
+    namespace.functions().stream()
+        .filter(function -> function.dependencies().isEmpty())
+        .forEach(function -> addFunction(function, namespace, rows));
     SequenceDump sequences = new SequenceDump(namespace, counters);
     BiConsumer<Sequence, String> ofSequence =
         (sequence, sql) ->
             rows.add(
                 row(rows.size(), "sequence", dumpedName(sequence, namespace).listed(), sql, null));
     sequences.beforeTables(ofSequence);
-    usedFirst(namespace).forEach(table -> addTable(table, namespace, rows));
+    for (Relation relation : usedFirst(namespace)) {
+      if (relation instanceof Table table) {
+        addTable(table, namespace, rows);
+      } else if (relation instanceof UserFunction function && !function.dependencies().isEmpty()) {
+        addFunction(function, namespace, rows);
+      }
+    }
     sequences.afterTables(ofSequence);
     accounts
         .get()
@@ -101,6 +103,11 @@ public record SchemaDump(
               addRights(namespace, all, rows);
             });
     return rows.stream();
+  }
+
+  private static void addFunction(UserFunction function, Namespace namespace, List<Object[]> rows) {
+    String sql = FunctionText.current(function, namespace).createStatement(namespace);
+    rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), sql, null));
   }
 
   /** These come last, since they name both relations and roles. */
@@ -207,26 +214,28 @@ public record SchemaDump(
     return CatalogType.format(column) + (column.collated() ? " COLLATE \"C\"" : "");
   }
 
-  /** All but the temporary tables, with each view after what it reads. */
-  private static List<Table> usedFirst(Namespace namespace) {
-    Set<Long> met = new HashSet<>();
-    List<Table> ordered = new ArrayList<>();
-    namespace.tables().stream()
-        .filter(table -> !namespace.isTemporary(table))
-        .forEach(table -> add(table, namespace, met, ordered));
-    return ordered;
-  }
-
-  private static void add(Table table, Namespace namespace, Set<Long> met, List<Table> ordered) {
-    if (met.add(table.oid())) {
-      // A table needs nothing first, since its policies are restored after all relations.
-      table.dependencies().stream()
-          .filter(_ -> table.view().isPresent())
-          .sorted()
-          .flatMap(oid -> namespace.table(oid).stream())
-          .forEach(used -> add(used, namespace, met, ordered));
-      ordered.add(table);
-    }
+  /**
+   * Returns all functions and lasting tables, each after what it is bound to. A view may reach a
+   * function through a body that is not bound, so functions come as early as they can.
+   */
+  private static Iterable<Relation> usedFirst(Namespace namespace) {
+    List<Long> all =
+        Stream.concat(namespace.functions().stream(), namespace.tables().stream())
+            .filter(each -> !namespace.isTemporary(each))
+            .map(each -> each.oid())
+            .toList();
+    // A table needs nothing first, since its policies are restored after all relations.
+    Traverser<Long> used =
+        Traverser.forGraph(
+            oid ->
+                namespace.relation(oid).stream()
+                    .filter(
+                        user -> user.kind() != RelationKind.TABLE && !(user instanceof Sequence))
+                    .flatMap(user -> user.dependencies().stream().sorted())
+                    .toList());
+    return Streams.stream(used.depthFirstPostOrder(all))
+        .flatMap(oid -> namespace.relation(oid).stream())
+        .toList();
   }
 
   private static String create(Table table, TableName name, Namespace namespace) {

@@ -1,0 +1,185 @@
+package org.geoquilt.sql.planner;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.CallSite;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * Early binding of the calls in stored SQL. As PostgreSQL does when it prints a definition, it
+ * casts each argument to the type of the chosen function's parameter. An exact match beats every
+ * overload that is made later, also in a cluster into which the text is restored.
+ *
+ * <p>Only planning knows the types of arguments. So the text is described once, with a probe in
+ * place of each function's name.
+ */
+public final class CallBinding {
+  private static final String PROBE = "pg_probe ";
+
+  private final List<Token> text;
+  private final NameEnvironment session;
+
+  /** The calls of functions in SQL. */
+  private final List<CallSite> calls;
+
+  /** Calls that are written alike share a probe, since a grouping must still find them equal. */
+  private final Map<String, CallSite> probes = new HashMap<>();
+
+  private final Map<List<Token>, String> probeNames = new HashMap<>();
+  private final SetMultimap<String, List<Type>> argumentTypes = HashMultimap.create();
+
+  /** {@code describing} must describe a variant of the text in the environment that it is given. */
+  CallBinding(
+      List<Token> text,
+      NameEnvironment session,
+      BiConsumer<List<Token>, NameEnvironment> describing) {
+    this.text = text;
+    this.session = session;
+    calls =
+        FunctionBody.parse(text).calls().values().stream()
+            .filter(call -> !overloads(call).isEmpty())
+            .toList();
+    TokenEdits probed = new TokenEdits(text);
+    for (CallSite call : calls) {
+      if (!call.inFrom()
+          && overloads(call).stream()
+              .allMatch(each -> new FunctionBody(each, session.names()).isExpression())) {
+        // A probe differs in its schema alone, so the call's column keeps its name.
+        String bare = overloads(call).getFirst().bareName();
+        String probe =
+            probeNames.computeIfAbsent(tokensOf(call), _ -> PROBE + probes.size() + "." + bare);
+        probes.put(probe, call);
+        probed.rename(call, new TableName(probe.substring(0, probe.indexOf('.')), bare).sql());
+      }
+    }
+    try {
+      if (!probes.isEmpty()) {
+        describing.accept(probed.result(), new Prober());
+      }
+    } catch (SqlException failure) {
+      if (!failure.blamesStatement()) {
+        throw failure;
+      }
+      // The calls are then bound to all of today's overloads, among which each use chooses.
+      argumentTypes.clear();
+    }
+  }
+
+  /** Returns the query of a new view or policy, with its arguments cast. */
+  public static Statement.Query withCasts(Statement.Query query, NameEnvironment session) {
+    CallBinding binding =
+        new CallBinding(
+            query.tokens(),
+            session,
+            (probed, prober) -> Planner.describe(new Statement.Query(probed), prober, List.of()));
+    return new Statement.Query(binding.text());
+  }
+
+  /** Returns the text with those casts, and with the schema of each function outside public. */
+  List<Token> text() {
+    TokenEdits edits = new TokenEdits(text);
+    for (CallSite call : calls) {
+      List<UserFunction> meant = meantBy(call);
+      if (meant.size() == 1
+          && meant.getFirst().schema() != Schema.PUBLIC.oid()
+          && !call.name().contains(".")) {
+        edits.rename(call, meant.getFirst().qualifiedName(session.snapshot().namespace()));
+      }
+      typesOf(call).ifPresent(given -> cast(call, given, meant.getFirst(), edits));
+    }
+    return edits.result();
+  }
+
+  private void cast(CallSite call, List<Type> given, UserFunction function, TokenEdits edits) {
+    List<Type> wanted = FunctionDefinition.of(function).parameterTypes();
+    var arguments = List.copyOf(FunctionBody.arguments(call, text).entrySet());
+    for (int at = 0; at < wanted.size(); at++) {
+      if (given.get(at) != wanted.get(at)) {
+        int start = arguments.get(at).getKey();
+        edits.enclose(
+            start,
+            start + arguments.get(at).getValue().size(),
+            "(",
+            ")::" + QueryInliner.sql(wanted.get(at)));
+      }
+    }
+  }
+
+  /** Returns the oids of the functions that the text calls. */
+  Set<Long> called() {
+    return calls.stream()
+        .flatMap(call -> meantBy(call).stream())
+        .map(UserFunction::oid)
+        .collect(Collectors.toSet());
+  }
+
+  private List<UserFunction> meantBy(CallSite call) {
+    return typesOf(call)
+        .map(types -> List.of(ExpressionInliner.choose(overloads(call), types)))
+        .orElseGet(() -> overloads(call));
+  }
+
+  private Optional<List<Type>> typesOf(CallSite call) {
+    Set<List<Type>> seen = argumentTypes.get(probeNames.get(tokensOf(call)));
+    return seen.stream().findAny().filter(_ -> seen.size() == 1);
+  }
+
+  private List<Token> tokensOf(CallSite call) {
+    return text.subList(call.start(), call.end());
+  }
+
+  private List<UserFunction> overloads(CallSite call) {
+    return FunctionBody.overloads(call, text, session.names());
+  }
+
+  /** Notes the types of each probe's arguments, and gives a value of the call's type. */
+  private final class Prober implements NameEnvironment {
+    @Override
+    public Snapshot snapshot() {
+      return session.snapshot();
+    }
+
+    @Override
+    public SearchPath searchPath() {
+      return session.searchPath();
+    }
+
+    @Override
+    public StatementRights rights() {
+      return session.rights();
+    }
+
+    @Override
+    public Optional<VirtualTable> virtualTable(String schema, String name) {
+      return session.virtualTable(schema, name);
+    }
+
+    @Override
+    public Optional<Expr> call(String function, List<Expr> arguments) {
+      if (!probes.containsKey(function)) {
+        return new DescribingEnvironment(session).call(function, arguments);
+      }
+      List<Type> types = arguments.stream().map(Expr::type).toList();
+      argumentTypes.put(function, types);
+      UserFunction chosen = ExpressionInliner.choose(overloads(probes.get(function)), types);
+      return Optional.of(
+          new Expr.Constant(null, FunctionDefinition.of(chosen).results().getFirst().type()));
+    }
+  }
+}

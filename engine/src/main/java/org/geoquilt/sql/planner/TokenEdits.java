@@ -1,0 +1,48 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.tree.CallSite;
+
+/** Changes of a text, all of which name its tokens by their positions before any change. */
+final class TokenEdits {
+  private final List<Token> text;
+  private final Map<Integer, String> before = new HashMap<>();
+  private final Map<Integer, String> instead = new HashMap<>();
+  private final Map<Integer, String> after = new HashMap<>();
+
+  TokenEdits(List<Token> text) {
+    this.text = text;
+  }
+
+  /** Gives a call another name, which is written in SQL. */
+  void rename(CallSite call, String name) {
+    for (int at = call.start(); !text.get(at).is("("); at++) {
+      instead.put(at, at == call.start() ? name : "");
+    }
+  }
+
+  /** Puts SQL around the tokens from the start to before the end. Outer ranges must come first. */
+  void enclose(int start, int end, String opening, String closing) {
+    before.merge(start, opening, (outer, inner) -> outer + " " + inner);
+    after.merge(end - 1, closing, (outer, inner) -> inner + " " + outer);
+  }
+
+  List<Token> result() {
+    List<Token> result = new ArrayList<>();
+    for (int at = 0; at < text.size(); at++) {
+      result.addAll(tokensOf(before.get(at), List.of()));
+      result.addAll(tokensOf(instead.get(at), List.of(text.get(at))));
+      result.addAll(tokensOf(after.get(at), List.of()));
+    }
+    return result;
+  }
+
+  private static List<Token> tokensOf(String sql, List<Token> ifNull) {
+    return sql == null ? ifNull : Lexer.tokens(sql);
+  }
+}
