@@ -20,6 +20,8 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.locationtech.jts.geom.Geometry;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /** One layer of a GeoPackage, which is an SQLite database whose shapes are WKB after a header. */
 final class GeoPackageInput {
@@ -51,6 +53,12 @@ final class GeoPackageInput {
         features(rows, layer, srid(layer, hints), visitor);
       }
     } catch (SQLException e) {
+      if (e instanceof SQLiteException failure
+          && failure.getResultCode() == SQLiteErrorCode.SQLITE_READONLY_ROLLBACK) {
+        throw new IOException(
+            "its journal holds an unfinished change; open it once in QGIS or sqlite3 to undo that",
+            e);
+      }
       throw new IOException("it cannot be read as a GeoPackage: " + e.getMessage(), e);
     }
   }

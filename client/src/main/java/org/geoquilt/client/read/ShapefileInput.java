@@ -1,7 +1,6 @@
 package org.geoquilt.client.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -59,21 +58,15 @@ final class ShapefileInput {
   static void read(SourceFile source, InputOptions hints, RowVisitor visitor) throws IOException {
     SourceFile attributes =
         source.sidecar("dbf").orElseThrow(() -> new IOException("its .dbf file is missing"));
-    int srid = hints.sridOfDefinition(text(source, "prj"));
-    String codePage = text(source, "cpg");
+    int srid = hints.sridOfDefinition(source.sidecarText("prj"));
+    // GeoServer names the encoding in a .cst file.
+    String codePage = source.sidecarText(source.sidecar("cpg").isPresent() ? "cpg" : "cst");
     Charset encoding = codePage.isEmpty() ? hints.encoding() : TextEncodings.named(codePage);
     try (FileChannel file = FileChannel.open(source.localPath());
         InputStream rows = attributes.bytes().openBufferedStream()) {
       new ShapefileInput(file, index(source))
           .features(new DbaseTable(rows, encoding), srid, visitor);
     }
-  }
-
-  private static String text(SourceFile source, String extension) throws IOException {
-    Optional<SourceFile> sidecar = source.sidecar(extension);
-    return sidecar.isEmpty()
-        ? ""
-        : sidecar.get().bytes().asCharSource(UTF_8).read().replace("\uFEFF", "").trim();
   }
 
   private static ByteBuffer index(SourceFile source) throws IOException {

@@ -1,10 +1,12 @@
 package org.geoquilt.client.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.xml.sax.helpers.DefaultHandler;
  * table.
  *
  * @param quote null if fields are never quoted
+ * @param terms the meaning of each column by its position, whatever the header calls it
  * @param constants the terms that have one value for all rows, and no column in the file
  */
 public record DarwinCoreTable(
@@ -30,10 +33,14 @@ public record DarwinCoreTable(
     Charset encoding,
     char separator,
     Character quote,
+    Map<Integer, String> terms,
     Map<String, String> constants) {
 
   /** Returns nothing if the file describes something other than a Darwin Core archive. */
   static Optional<DarwinCoreTable> coreOf(SourceFile descriptor) throws IOException {
+    if (!descriptor.bytes().asCharSource(ISO_8859_1).read().contains("archive")) {
+      return Optional.empty();
+    }
     try (InputStream in = descriptor.bytes().openStream()) {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
@@ -51,14 +58,18 @@ public record DarwinCoreTable(
     List<Element> locations = elements(core, "location");
     checkArgument(
         locations.size() == 1 && core.getAttribute("ignoreHeaderLines").equals("1"),
-        "the core table is not one file with a header; unpack the archive, and add a header");
+        "the core table is not one file with a header; add a header, and load that file alone");
     Map<String, String> constants = new LinkedHashMap<>();
+    Map<Integer, String> terms = new HashMap<>();
     for (Element field : elements(core, "field")) {
+      String term = field.getAttribute("term").replaceFirst(".*[/#]", "");
+      if (field.hasAttribute("index")) {
+        terms.put(Integer.valueOf(field.getAttribute("index").strip()), term);
+      }
       if (!field.getAttribute("default").isEmpty()) {
-        String term = field.getAttribute("term").replaceFirst(".*[/#]", "");
         checkArgument(
             !field.hasAttribute("index"),
-            "it gives a default for the empty values of %s; unpack the archive to load them as NULL",
+            "it gives a default for the empty values of %s; load the table's file alone to make them NULL",
             term);
         constants.put(term, field.getAttribute("default"));
       }
@@ -71,6 +82,7 @@ public record DarwinCoreTable(
         Charset.forName(attribute(core, "encoding", "UTF-8")),
         separator.charAt(0),
         quote.isEmpty() ? null : quote.charAt(0),
+        terms,
         constants);
   }
 

@@ -3,25 +3,41 @@ package org.geoquilt.client.source;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Tells by their names which files of a folder, an archive or an S3 prefix hold rows. */
 final class DataFiles {
-  private static final Pattern SIDECAR =
+  /** For the extension of a data file, those of the files that describe it. */
+  private static final Map<String, Pattern> SIDECARS = sidecars();
+
+  /** What Spark, Hadoop, macOS and Windows leave beside data. It never holds rows. */
+  private static final Pattern MARKER =
       Pattern.compile(
-          "(?is)(.*)\\.(shx|dbf|prj|cpg|cst|qpj|qmd|qml|qix|fix|sb[nx]|fb[nx]|ai[nh]|ixs|mxs|lyr)");
+          "(?s)_SUCCESS|_(common_)?metadata|_(committed|started)_(vacuum)?\\d+|.*_\\$folder\\$|\\..*\\.crc"
+              + "|__MACOSX|\\._.*|\\.DS_Store|(?i:thumbs\\.db|desktop\\.ini)");
+
+  /** Hidden files, and the folders of a job's unfinished work, may hold rows or copies of them. */
+  private static final Pattern HIDDEN =
+      Pattern.compile(
+          "(?s)\\.(?!\\.?$)[^=]*|_temporary|_logs|_spark_metadata|_symlink_format_manifest");
+
   private static final Pattern DOCUMENT =
       Pattern.compile(
           "(?is).*\\.(xml|html?|pdf|md|rtf|docx?|png|jpe?g|atx)"
               + "|(.*\\.)?(read_?me|licen[cs]e|copyright|version|citations?|rights)(\\.txt)?");
-  private static final Pattern SQLITE_LOG = Pattern.compile("(?is).*\\.gpkg-(wal|shm|journal)");
+  private static final Pattern SQLITE_LOG = Pattern.compile("(?is)(.*)-(wal|shm|journal)");
 
   private DataFiles() {}
 
@@ -29,45 +45,94 @@ final class DataFiles {
     return name.replaceFirst("\\.[^./]*$", "");
   }
 
-  /**
-   * Returns whether a file is its writer's own note, such as {@code _SUCCESS}: it or a folder below
-   * the container starts with a point or an underscore.
-   */
-  static boolean isHidden(String container, String relative) {
-    List<String> parts = Splitter.on('/').omitEmptyStrings().splitToList(relative);
-    checkArgument(
-        !parts.contains("_delta_log") && !parts.contains(".hoodie"),
-        "%s is a Delta Lake or Hudi table, whose files hold deleted rows too; export it first",
-        container);
-    return parts.stream().anyMatch(part -> part.matches("(?!\\.\\.?$)[._][^=]*"));
+  private static Map<String, Pattern> sidecars() {
+    Pattern ofShapefile =
+        Pattern.compile("shx|dbf|prj|cpg|cst|qpj|qmd|qml|qix|fix|sb[nx]|fb[nx]|ai[nh]|ixs|mxs|lyr");
+    Pattern ofText = Pattern.compile("prj|csvt|qpj|qmd|qml");
+    return Map.of("shp", ofShapefile, "csv", ofText, "tsv", ofText, "txt", ofText);
   }
 
-  /** Leaves out the files that another is read with, and documents, of which it gives a note. */
+  /** Returns the stem that a file's sidecars have, which is {@code a} for {@code a.csv.gz}. */
+  static String companionStem(String name) {
+    return stem(uncompressed(name));
+  }
+
+  private static String uncompressed(String name) {
+    return name.replaceFirst("(?i)\\.gz$", "");
+  }
+
+  static String folded(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the extension in lower case, without its point. */
+  static String extension(String name) {
+    return folded(name.substring(Math.min(name.length(), stem(name).length() + 1)));
+  }
+
+  /**
+   * Leaves out markers and hidden files, and gives one note for each hidden file or folder.
+   *
+   * @param names the paths of files below the container
+   */
+  static List<String> visible(String container, Collection<String> names, Consumer<String> notes) {
+    List<String> visible = new ArrayList<>();
+    Set<String> hidden = new LinkedHashSet<>();
+    for (String name : names) {
+      List<String> parts = Splitter.on('/').omitEmptyStrings().splitToList(name);
+      checkArgument(
+          !parts.contains("_delta_log") && !parts.contains(".hoodie"),
+          "%s is a Delta Lake or Hudi table, whose files hold deleted rows too; export it first",
+          container);
+      if (parts.stream().noneMatch(MARKER.asMatchPredicate())) {
+        int first = Iterables.indexOf(parts, part -> HIDDEN.matcher(part).matches());
+        if (first < 0) {
+          visible.add(name);
+        } else {
+          hidden.add(String.join("/", parts.subList(0, first + 1)));
+        }
+      }
+    }
+    String folder = container.endsWith("/") ? container : container + "/";
+    hidden.forEach(name -> notes.accept(folder + name + " is hidden or temporary, and left out"));
+    return visible;
+  }
+
+  /** Leaves out the companions of other files, and documents, of which it gives a note. */
   static List<SourceFile> among(List<SourceFile> files, Consumer<String> notes) {
-    Set<String> names =
-        files.stream()
-            .map(file -> file.name().toLowerCase(Locale.ROOT))
-            .collect(Collectors.toSet());
+    ListMultimap<String, SourceFile> byStem =
+        Multimaps.index(files, file -> folded(companionStem(file.name())));
     List<SourceFile> data = new ArrayList<>();
     for (SourceFile file : files) {
-      Matcher sidecar = SIDECAR.matcher(file.name().toLowerCase(Locale.ROOT));
-      boolean isCompanion =
-          (sidecar.matches() && names.contains(sidecar.group(1) + ".shp"))
-              || SQLITE_LOG.matcher(file.name()).matches();
+      String name = file.name();
+      if (byStem.get(folded(stem(name))).stream()
+          .anyMatch(other -> isReadWith(name, other.name()))) {
+        continue;
+      }
       if (DOCUMENT.matcher(file.fileName()).matches()) {
-        notes.accept(file.name() + " is taken for a document, and left out");
-      } else if (!isCompanion) {
+        notes.accept(name + " is taken for a document, and left out");
+      } else if (extension(name).startsWith("gpkg-")) {
+        notes.accept(name + " belongs to no GeoPackage here, and is left out");
+      } else {
         data.add(file);
       }
     }
     return data;
   }
 
-  /** Returns whether a file is needed to read another, as a Shapefile needs its attributes. */
+  static boolean mayHaveCompanions(String file) {
+    return extension(file).equals("gpkg") || SIDECARS.containsKey(extension(uncompressed(file)));
+  }
+
+  /** Returns whether a file is part of another, as its attributes are of a Shapefile. */
   static boolean isReadWith(String companion, String file) {
-    return companion.equals(file + "-wal")
-        || (file.matches("(?is).*\\.shp")
-            && stem(companion).equals(stem(file))
-            && SIDECAR.matcher(companion).matches());
+    Matcher log = SQLITE_LOG.matcher(companion);
+    if (log.matches()) {
+      return folded(log.group(1)).equals(folded(file));
+    }
+    Pattern sidecars = SIDECARS.get(extension(uncompressed(file)));
+    return sidecars != null
+        && folded(stem(companion)).equals(folded(companionStem(file)))
+        && sidecars.matcher(extension(companion)).matches();
   }
 }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,8 +15,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -23,11 +27,13 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -85,22 +91,26 @@ final class S3Download implements Closeable {
   }
 
   /** Returns the object that the address names, or else the visible objects under it. */
-  List<SourceFile> fetch(String address) throws IOException {
+  List<SourceFile> fetch(String address, Consumer<String> notes) throws IOException {
     List<String> parts = Splitter.on('/').limit(2).splitToList(address.substring(SCHEME.length()));
     String bucket = parts.getFirst();
     String key = parts.size() == 1 ? "" : parts.getLast();
     String folder = key.isEmpty() || key.endsWith("/") ? key : key + "/";
     try {
-      List<S3Object> objects = key.equals(folder) ? List.of() : objectWithCompanions(bucket, key);
-      if (!objects.isEmpty()) {
-        return download(bucket, objects).subList(0, 1);
+      // Some programs mark a folder with an empty object of its name.
+      Optional<S3Object> named =
+          key.equals(folder)
+              ? Optional.empty()
+              : head(bucket, key).filter(object -> object.size() > 0);
+      if (named.isPresent()) {
+        return download(bucket, withCompanions(bucket, named.get())).subList(0, 1);
       }
+      Map<String, S3Object> objects =
+          Maps.uniqueIndex(
+              list(bucket, folder, null), object -> object.key().substring(folder.length()));
       return download(
           bucket,
-          list(bucket, folder)
-              .filter(
-                  object -> !DataFiles.isHidden(address, object.key().substring(folder.length())))
-              .toList());
+          DataFiles.visible(address, objects.keySet(), notes).stream().map(objects::get).toList());
     } catch (SdkException e) {
       String hint =
           anonymous ? "; it was asked without keys: set AWS_ACCESS_KEY_ID or AWS_PROFILE" : "";
@@ -108,29 +118,70 @@ final class S3Download implements Closeable {
     }
   }
 
-  /** A file that stands alone is found without a listing, which many public buckets forbid. */
-  private List<S3Object> objectWithCompanions(String bucket, String key) {
-    List<S3Object> objects = new ArrayList<>();
+  private Optional<S3Object> head(String bucket, String key) {
     try {
       var head = client.headObject(request -> request.bucket(bucket).key(key));
-      objects.add(S3Object.builder().key(key).eTag(head.eTag()).size(head.contentLength()).build());
+      return Optional.of(
+          S3Object.builder().key(key).eTag(head.eTag()).size(head.contentLength()).build());
     } catch (NoSuchKeyException _) {
-      return objects;
+      return Optional.empty();
     }
-    if (key.matches("(?is).*\\.(shp|gpkg)")) {
-      list(bucket, DataFiles.stem(key) + ".")
-          .filter(object -> DataFiles.isReadWith(object.key(), key))
-          .forEach(objects::add);
-    }
-    return objects;
   }
 
-  private Stream<S3Object> list(String bucket, String prefix) {
-    return client
-        .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
-        .contents()
-        .stream()
-        .filter(object -> !object.key().endsWith("/"));
+  /** Returns the object, its companions, and any Shapefile to which those may belong instead. */
+  private List<S3Object> withCompanions(String bucket, S3Object object) {
+    String key = object.key();
+    List<S3Object> beside =
+        DataFiles.mayHaveCompanions(key) ? objectsBeside(bucket, key) : List.of();
+    List<S3Object> found = new ArrayList<>(List.of(object));
+    beside.stream().filter(other -> DataFiles.isReadWith(other.key(), key)).forEach(found::add);
+    String shapefile = DataFiles.companionStem(key) + ".shp";
+    if (found.size() > 1 && !key.equalsIgnoreCase(shapefile)) {
+      beside.stream().filter(other -> other.key().equalsIgnoreCase(shapefile)).forEach(found::add);
+    }
+    return found;
+  }
+
+  /** Many public buckets forbid listings. Text can do without, since it has only a .prj to find. */
+  private List<S3Object> objectsBeside(String bucket, String key) {
+    String folder = key.substring(0, key.lastIndexOf('/') + 1);
+    return DataFiles.extension(key).matches("shp|gpkg")
+        ? list(bucket, folder, "/")
+        : ifAllowed(() -> list(bucket, folder, "/"))
+            .or(
+                () ->
+                    ifAllowed(
+                        () ->
+                            head(bucket, DataFiles.companionStem(key) + ".prj").stream().toList()))
+            .orElse(List.of());
+  }
+
+  private static Optional<List<S3Object>> ifAllowed(Supplier<List<S3Object>> request) {
+    try {
+      return Optional.of(request.get());
+    } catch (S3Exception e) {
+      if (e.statusCode() != HttpStatusCode.FORBIDDEN) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** With a delimiter, the objects of deeper folders are not listed. */
+  private List<S3Object> list(String bucket, String prefix, String delimiter) {
+    List<S3Object> objects = new ArrayList<>();
+    for (var page :
+        client.listObjectsV2Paginator(
+            request -> request.bucket(bucket).prefix(prefix).delimiter(delimiter))) {
+      // The paginator would take a page without a token for the last.
+      checkArgument(
+          !Boolean.TRUE.equals(page.isTruncated())
+              || !Strings.isNullOrEmpty(page.nextContinuationToken()),
+          "%s: the server cut its listing short, and cannot continue it; copy the objects to a folder, and load that",
+          SCHEME + bucket + "/" + prefix);
+      page.contents().stream().filter(object -> !object.key().endsWith("/")).forEach(objects::add);
+    }
+    return objects;
   }
 
   private List<SourceFile> download(String bucket, List<S3Object> objects) throws IOException {
@@ -141,24 +192,33 @@ final class S3Download implements Closeable {
         "%s MiB from S3 do not fit in %s; set TMPDIR to a larger disk, or load fewer objects",
         bytes >> 20,
         folder);
-    return objects.stream()
-        .gather(
+    Map<String, S3Object> byName =
+        Maps.uniqueIndex(objects, object -> SCHEME + bucket + "/" + object.key());
+    Siblings siblings =
+        Siblings.among(
+            byName.keySet(), name -> new DiskSource(name, copyOf(name, folder), Siblings.NONE));
+    return byName.keySet().stream()
+        .<SourceFile>gather(
             Gatherers.mapConcurrent(
-                CONCURRENT_DOWNLOADS, object -> download(bucket, object, folder)))
+                CONCURRENT_DOWNLOADS,
+                name -> {
+                  Path copy = copyOf(name, folder);
+                  S3Object object = byName.get(name);
+                  client.getObject(
+                      request -> request.bucket(bucket).key(object.key()).ifMatch(object.eTag()),
+                      copy);
+                  checkArgument(
+                      copy.toFile().length() == object.size(),
+                      "%s: the download was cut short",
+                      name);
+                  return new DiskSource(name, copy, siblings);
+                }))
         .toList();
   }
 
-  /** A key is no safe path, so the copy is named by its stem's hash, which sidecars share. */
-  private SourceFile download(String bucket, S3Object object, Path folder) {
-    String stem = DataFiles.stem(object.key());
-    Path copy =
-        folder.resolve(
-            Hashing.sha256().hashString(stem, UTF_8) + object.key().substring(stem.length()));
-    client.getObject(
-        request -> request.bucket(bucket).key(object.key()).ifMatch(object.eTag()), copy);
-    String name = SCHEME + bucket + "/" + object.key();
-    checkArgument(copy.toFile().length() == object.size(), "%s: the download was cut short", name);
-    return new DiskSource(name, copy);
+  /** A key is no safe path, so the copy is named by a hash. */
+  private static Path copyOf(String name, Path folder) {
+    return folder.resolve(Hashing.sha256().hashString(name, UTF_8).toString());
   }
 
   @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ public final class SourceResolver implements Closeable {
   private final Consumer<String> notes;
   private final Closer resources = Closer.create();
   private final TemporaryCopies copies;
+  private final Map<Path, Siblings> folders = new HashMap<>();
 
   /**
    * Creates a resolver.
@@ -45,12 +48,20 @@ public final class SourceResolver implements Closeable {
    * @param layer if not null, only files of this stem and GeoPackages are taken from a container
    */
   public List<SourceFile> resolve(String argument, String layer) throws IOException {
+    List<SourceFile> files = new ArrayList<>();
+    for (SourceFile file : find(argument, layer)) {
+      files.add(besideItsLogs(file));
+    }
+    return files;
+  }
+
+  private List<SourceFile> find(String argument, String layer) throws IOException {
     if (argument.equals("-")) {
       return unpack(copyOf("standard input", standardInput), layer);
     }
     if (argument.startsWith(S3Download.SCHEME)) {
       try (S3Download s3 = new S3Download(variables, copies)) {
-        List<SourceFile> objects = s3.fetch(argument);
+        List<SourceFile> objects = s3.fetch(argument, notes);
         return objects.size() == 1 && objects.getFirst().name().equals(argument)
             ? unpack(objects.getFirst(), layer)
             : unpackAll(argument, objects, layer);
@@ -61,35 +72,68 @@ public final class SourceResolver implements Closeable {
       return unpackAll(argument, filesIn(path), layer);
     }
     if (Files.isRegularFile(path) || !Files.isReadable(path)) {
-      return unpack(SourceFile.of(path), layer);
+      return unpack(onDisk(path), layer);
     }
     try (InputStream pipe = Files.newInputStream(path)) {
       return unpack(copyOf(argument, pipe), layer);
     }
   }
 
-  private static List<SourceFile> filesIn(Path folder) throws IOException {
+  private List<SourceFile> filesIn(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      return all.filter(
-              file -> !DataFiles.isHidden(folder.toString(), folder.relativize(file).toString()))
-          .filter(file -> !Files.isDirectory(file))
-          .sorted()
-          .map(SourceFile::of)
+      List<String> names =
+          all.filter(file -> !Files.isDirectory(file))
+              .sorted()
+              .map(file -> folder.relativize(file).toString())
+              .toList();
+      return DataFiles.visible(folder.toString(), names, notes).stream()
+          .map(name -> onDisk(folder.resolve(name)))
           .toList();
     }
+  }
+
+  private SourceFile onDisk(Path file) {
+    return new DiskSource(
+        file.toString(),
+        file,
+        folders.computeIfAbsent(DiskSource.folderOf(file), Siblings::inFolder));
+  }
+
+  /**
+   * A GeoPackage is whole only together with its log or journal, which SQLite looks for under one
+   * exact name. Where one lies elsewhere, they are all copied side by side.
+   */
+  private SourceFile besideItsLogs(SourceFile file) throws IOException {
+    Map<String, SourceFile> logs = new HashMap<>();
+    for (String suffix : List.of("-wal", "-journal")) {
+      file.companion(file.name() + suffix).ifPresent(log -> logs.put(suffix, log));
+    }
+    if (logs.keySet().stream()
+        .allMatch(
+            suffix ->
+                file instanceof DiskSource disk
+                    && Files.exists(Path.of(disk.localPath() + suffix)))) {
+      return file;
+    }
+    Path copy = copies.newFolder().resolve("database");
+    file.bytes().copyTo(MoreFiles.asByteSink(copy));
+    for (var log : logs.entrySet()) {
+      log.getValue().bytes().copyTo(MoreFiles.asByteSink(Path.of(copy + log.getKey())));
+    }
+    return new DiskSource(file.name(), copy, Siblings.NONE);
   }
 
   /** A stream is kept on disk, because a load reads its input more than once. */
   private SourceFile copyOf(String name, InputStream stream) throws IOException {
     Path copy = copies.newFolder().resolve("stream");
     Files.copy(stream, copy);
-    return new DiskSource(name, copy);
+    return new DiskSource(name, copy, Siblings.NONE);
   }
 
   private List<SourceFile> unpackAll(String container, List<SourceFile> files, String layer)
       throws IOException {
     List<SourceFile> unpacked = new ArrayList<>();
-    for (SourceFile file : DataFiles.among(files, notes)) {
+    for (SourceFile file : dataAmong(files)) {
       unpacked.addAll(unpack(file, null));
     }
     return ofLayer(container, unpacked, layer);
@@ -100,12 +144,12 @@ public final class SourceResolver implements Closeable {
     if (!ZipArchive.isArchive(file)) {
       return List.of(file);
     }
-    String name = file.name();
-    List<SourceFile> members =
-        resources.register(new ZipArchive(file, copies)).members(notes).stream()
-            .filter(member -> !DataFiles.isHidden(name, member.name().substring(name.length())))
-            .toList();
-    return ofLayer(name, DataFiles.among(members, notes), layer);
+    List<SourceFile> members = resources.register(new ZipArchive(file, copies)).members(notes);
+    return ofLayer(file.name(), dataAmong(members), layer);
+  }
+
+  private List<SourceFile> dataAmong(List<SourceFile> files) throws IOException {
+    return DataFiles.among(DarwinCoreArchives.reduceToCoreTables(files, notes), notes);
   }
 
   private static List<SourceFile> ofLayer(String container, List<SourceFile> files, String layer) {

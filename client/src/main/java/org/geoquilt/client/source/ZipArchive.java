@@ -11,13 +11,10 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -35,7 +32,11 @@ final class ZipArchive implements Closeable {
   private final String name;
   private final ZipFile zip;
   private final TemporaryCopies copies;
+
+  /** The members by their paths, with slashes where Windows PowerShell 5 writes backslashes. */
   private final Map<String, ZipEntry> entries = new TreeMap<>();
+
+  private final Siblings siblings;
 
   ZipArchive(SourceFile file, TemporaryCopies copies) throws IOException {
     name = file.name();
@@ -46,7 +47,11 @@ final class ZipArchive implements Closeable {
       throw new IllegalArgumentException(
           name + ": the archive is cut short, damaged or encrypted: " + e.getMessage(), e);
     }
-    zip.stream().forEach(entry -> entries.put(entry.getName(), entry));
+    zip.stream().forEach(entry -> entries.put(entry.getName().replace('\\', '/'), entry));
+    siblings =
+        Siblings.among(
+            entries.keySet().stream().map(path -> name + "/" + path).toList(),
+            full -> new Member(full.substring(name.length() + 1)));
   }
 
   static boolean isArchive(SourceFile file) throws IOException {
@@ -54,30 +59,15 @@ final class ZipArchive implements Closeable {
     return start.equals("PK\3\4") || start.equals("PK\5\6");
   }
 
-  /** Returns the members, or of a Darwin Core archive only its core table. */
-  List<SourceFile> members(Consumer<String> notes) throws IOException {
+  /** Returns the members that are not hidden. */
+  List<SourceFile> members(Consumer<String> notes) {
     checkArgument(entries.size() == zip.size(), "%s has two members of one name", name);
     checkArgument(
         !entries.containsKey("[Content_Types].xml") && !entries.containsKey("mimetype"),
         "%s is a spreadsheet or another office document; save it as CSV",
         name);
-    List<String> descriptors =
-        entries.keySet().stream().filter(entry -> entry.matches("([^/]+/)?meta\\.xml")).toList();
-    if (descriptors.size() == 1) {
-      Optional<DarwinCoreTable> core =
-          DarwinCoreTable.coreOf(new Member(entries.get(descriptors.getFirst()), Optional.empty()));
-      if (core.isPresent()) {
-        String location = descriptors.getFirst().replaceFirst("[^/]+$", "") + core.get().location();
-        checkArgument(entries.containsKey(location), "%s lacks its table %s", name, location);
-        notes.accept(
-            name + " is a Darwin Core archive; only its core table " + location + " is loaded");
-        return List.of(new Member(entries.get(location), core));
-      }
-    }
-    return entries.values().stream()
-        .filter(entry -> !entry.isDirectory())
-        .<SourceFile>map(entry -> new Member(entry, Optional.empty()))
-        .toList();
+    List<String> files = entries.keySet().stream().filter(path -> !path.endsWith("/")).toList();
+    return DataFiles.visible(name, files, notes).stream().<SourceFile>map(Member::new).toList();
   }
 
   @Override
@@ -86,28 +76,23 @@ final class ZipArchive implements Closeable {
   }
 
   private final class Member extends ByteSource implements SourceFile {
+    private final String path;
     private final ZipEntry entry;
-    private final Optional<DarwinCoreTable> description;
     private Path copy;
 
-    Member(ZipEntry entry, Optional<DarwinCoreTable> description) {
-      this.entry = entry;
-      this.description = description;
+    Member(String path) {
+      this.path = path;
+      entry = entries.get(path);
     }
 
     @Override
     public String name() {
-      return name + "/" + entry.getName();
+      return name + "/" + path;
     }
 
     @Override
     public ByteSource bytes() {
       return this;
-    }
-
-    @Override
-    public Optional<DarwinCoreTable> description() {
-      return description;
     }
 
     /** The checksum is compared here, at the member's end, because ZipFile never does. */
@@ -128,25 +113,16 @@ final class ZipArchive implements Closeable {
     @Override
     public synchronized Path localPath() throws IOException {
       if (copy == null) {
-        Path path = copies.newFolder().resolve("member");
-        copyTo(MoreFiles.asByteSink(path));
-        // SQLite keeps a GeoPackage's latest changes in a log beside it.
-        ZipEntry log = entries.get(entry.getName() + "-wal");
-        if (log != null) {
-          new Member(log, description).copyTo(MoreFiles.asByteSink(Path.of(path + "-wal")));
-        }
-        copy = path;
+        Path written = copies.newFolder().resolve("member");
+        copyTo(MoreFiles.asByteSink(written));
+        copy = written;
       }
       return copy;
     }
 
     @Override
-    public Optional<SourceFile> sidecar(String extension) {
-      return Stream.of(extension, extension.toUpperCase(Locale.ROOT))
-          .map(spelling -> entries.get(DataFiles.stem(entry.getName()) + "." + spelling))
-          .filter(Objects::nonNull)
-          .findFirst()
-          .map(found -> new Member(found, Optional.empty()));
+    public Optional<SourceFile> companion(String wanted) {
+      return siblings.find(name(), wanted);
     }
   }
 }
