@@ -138,6 +138,7 @@ class ManyWritersTest {
         (connection, into, sent) -> {
           if (attempts.incrementAndGet() > 1) {
             whole.rows().copy(connection, into, sent);
+            connection.commit();
           }
           throw new SQLException("the connection broke", "08006");
         };
@@ -153,6 +154,7 @@ class ManyWritersTest {
         (connection, into, _) -> {
           for (int time = 0; time < 2; time++) {
             connection.createStatement().execute("INSERT INTO " + into + " VALUES (1, NULL)");
+            connection.commit();
           }
         };
     BulkLoad load = load(1, 1, new Unsampled(List.of(new RowSource.Share(table, "", twice))));

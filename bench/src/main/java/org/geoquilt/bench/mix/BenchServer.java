@@ -94,6 +94,9 @@ public record BenchServer(
     List<String> order = new ArrayList<>(gateways);
     Collections.rotate(order, -number);
     tls.forEach(properties::setProperty);
+    // A named statement would outlive this client on a pooler's connection, and collide with the
+    // next one's.
+    properties.setProperty("prepareThreshold", "0");
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("socketFactory", ProbedSockets.class.getName());
     properties.setProperty("user", user);

@@ -257,7 +257,7 @@ public final class BulkLoad {
     if (LoadLabels.read(connection, group.label, group.machines).has(slot)) {
       return null;
     }
-    new Statements(connection).label(slot.label(group.label), "");
+    new Statements(connection).beginLoad(slot.label(group.label), "");
     RowSource.Share share = share(slot);
     AtomicLong unconfirmed = new AtomicLong();
     try {
@@ -270,6 +270,7 @@ public final class BulkLoad {
                 unconfirmed.addAndGet(rows);
                 progress.add(rows);
               });
+      connection.commit();
       unconfirmed.set(0);
     } catch (IOException | SQLException | RuntimeException failure) {
       // An earlier attempt may have committed just now. The label itself holds the share's digest.

@@ -2,7 +2,6 @@ package org.geoquilt.client.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,14 +78,12 @@ public final class FileRowSource implements RowSource {
   /** The bad rows are on disk before the good ones are committed. */
   private void copy(int writer, TargetTable target, LongConsumer sent)
       throws IOException, SQLException {
-    Connection connection = target.connection();
-    connection.setAutoCommit(false);
+
     Path rejects = load.rejects() == null ? null : Path.of(load.rejects() + "." + (writer + 1));
     try (BadRows bad = new BadRows(rejects)) {
       new RowSender(target, columns, bad, () -> sent.accept(1)).send(load, files(writer), naming);
       rejected.set(writer, bad.publish());
     }
-    connection.commit();
   }
 
   /** Reads every row, since a file may well be in order of place. */

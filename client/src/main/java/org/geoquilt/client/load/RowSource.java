@@ -10,7 +10,10 @@ import java.util.function.LongConsumer;
 public interface RowSource {
   /** Rows that can be sent any number of times, and are the same each time. */
   interface Rows {
-    /** Sends one COPY to a table that has the target's columns, and tells of rows as they go. */
+    /**
+     * Copies them to a table that has the target's columns, and tells of rows as they go. The
+     * caller commits.
+     */
     void copy(Connection connection, String table, LongConsumer sent)
         throws IOException, SQLException;
   }

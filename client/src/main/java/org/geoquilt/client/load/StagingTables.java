@@ -14,7 +14,8 @@ import org.geoquilt.error.SqlState;
 
 /**
  * The tables in which the rows of a {@link BulkLoad} wait, one for each of its targets. They are in
- * the schema public.
+ * the schema public, and have row security without any policy, so that only their owner and
+ * administrators reach their rows.
  *
  * @param label of the load that hands the rows over; the tables' names follow from it
  */
@@ -34,8 +35,20 @@ record StagingTables(String label, List<String> targets) {
     connection.setAutoCommit(false);
     for (String target : targets) {
       TargetTable staged = new TargetTable(connection, of(target));
+      TargetTable model = new TargetTable(connection, target);
+      // All loaders reach every row of a table without row security, so they may share its load.
+      boolean isPrivate = model.hasRowSecurity();
       if (staged.columns().isEmpty()) {
-        staged.createLike(new TargetTable(connection, target));
+        staged.createLike(model);
+        staged.alter(List.of("OWNER TO " + (isPrivate ? "CURRENT_USER" : "loader")));
+      } else if (isPrivate && !staged.belongsToUser()) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "the rows of %s would wait in a table of another role; start again after %s"
+                .formatted(target, dropping()));
+      }
+      if (!staged.hasRowSecurity()) {
+        staged.closeToOthers();
       }
     }
     connection.setAutoCommit(true);
@@ -73,13 +86,14 @@ record StagingTables(String label, List<String> targets) {
 
   /** Gives all their rows to the targets and drops them, unless the label has been committed. */
   void publish(Connection connection, String digest) throws SQLException {
-    Statements statements = new Statements(connection);
-    statements.label(label, digest);
     try {
-      statements.execute(
-          targets.stream()
-              .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
-              .collect(joining(", ", "CALL system.append(", ")")));
+      new Statements(connection)
+          .executeAsLoad(
+              label,
+              digest,
+              targets.stream()
+                  .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
+                  .collect(joining(", ", "CALL system.append(", ")")));
     } catch (SQLException e) {
       if (!CommittedLoad.isCauseOf(e)) {
         throw e;
@@ -92,8 +106,7 @@ record StagingTables(String label, List<String> targets) {
         + targets.stream().map(target -> "public." + of(target)).collect(joining(", "));
   }
 
-  /** It works on a connection on which {@link #publish} has failed, too. */
   void drop(Connection connection) throws SQLException {
-    new Statements(connection).execute("RESET geoquilt.load_label; " + dropping());
+    new Statements(connection).execute(dropping());
   }
 }

@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import org.geoquilt.data.format.Quoting;
 
 /** Runs SQL that has no parameters. */
@@ -23,19 +25,34 @@ record Statements(Connection connection) {
     }
   }
 
-  /** Names the next load, and the digest to store with it, which may be empty. */
-  void label(String label, String digest) throws SQLException {
-    execute(labelling("SET", label, digest));
+  /** The first value of each row of a query. */
+  List<String> texts(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      List<String> texts = new ArrayList<>();
+      while (rows.next()) {
+        texts.add(rows.getString(1));
+      }
+      return texts;
+    }
   }
 
-  /** Begins a transaction that has the label to itself, as it must behind a connection pooler. */
+  /** Begins a transaction under a label. The digest is stored with it, and may be empty. */
   void beginLoad(String label, String digest) throws SQLException {
     connection.setAutoCommit(false);
-    execute(labelling("SET LOCAL", label, digest));
+    execute(labelling(label, digest));
   }
 
-  private static String labelling(String set, String label, String digest) {
-    return "%s geoquilt.load_label = %s; %s geoquilt.load_digest = %s"
-        .formatted(set, Quoting.literal(label), set, Quoting.literal(digest));
+  /**
+   * Runs a statement as a load of its own. It is sent with its label, as one implicit transaction.
+   */
+  void executeAsLoad(String label, String digest, String sql) throws SQLException {
+    execute(labelling(label, digest) + "; " + sql);
+  }
+
+  /** A label never outlives its transaction, since a pooler would hand it to another client. */
+  private static String labelling(String label, String digest) {
+    return "SET LOCAL geoquilt.load_label = %s; SET LOCAL geoquilt.load_digest = %s"
+        .formatted(Quoting.literal(label), Quoting.literal(digest));
   }
 }

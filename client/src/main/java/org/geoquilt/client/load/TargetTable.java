@@ -30,6 +30,10 @@ record TargetTable(Connection connection, String name) {
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind NOT IN ('i', 'S')
         AND a.attnum > 0 AND a.attgenerated = ''
       ORDER BY a.attnum""";
+  private static final String GRANTEES =
+      """
+      SELECT DISTINCT grantee FROM information_schema.table_privileges
+      WHERE table_schema = %s AND table_name = %s AND grantee <> grantor""";
   private static final Pattern MODIFIERS = Pattern.compile("\\((.*)\\)");
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -88,6 +92,40 @@ record TargetTable(Connection connection, String name) {
     String rules = model.columns().stream().anyMatch(Column::serial) ? "" : " INCLUDING ALL";
     new Statements(connection)
         .execute("CREATE TABLE %s (LIKE %s%s)".formatted(sql(), model.sql(), rules));
+  }
+
+  boolean hasRowSecurity() throws SQLException {
+    return is("relrowsecurity");
+  }
+
+  boolean belongsToUser() throws SQLException {
+    return is("pg_get_userbyid(relowner) = current_user");
+  }
+
+  /** Tests the table's row of pg_class. */
+  private boolean is(String condition) throws SQLException {
+    return new Statements(connection)
+            .number(
+                "SELECT count(*) FROM pg_class WHERE oid = %s::regclass AND %s"
+                    .formatted(Quoting.literal(sql()), condition))
+        > 0;
+  }
+
+  /**
+   * Takes back what default privileges have granted, and hides all rows from readers and loaders.
+   */
+  void closeToOthers() throws SQLException {
+    Statements statements = new Statements(connection);
+    ListedName parts = ListedName.parse(name);
+    for (String grantee :
+        statements.texts(
+            GRANTEES.formatted(
+                Quoting.literal(parts.schemaOrPublic()), Quoting.literal(parts.name())))) {
+      statements.execute(
+          "REVOKE ALL ON %s FROM %s"
+              .formatted(sql(), grantee.equals("PUBLIC") ? grantee : Quoting.name(grantee)));
+    }
+    alter(List.of("ENABLE ROW LEVEL SECURITY"));
   }
 
   static String written(Column column) {

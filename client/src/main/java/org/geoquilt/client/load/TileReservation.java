@@ -48,8 +48,8 @@ final class TileReservation implements AutoCloseable {
     close();
     connection = gateways.open(0);
     Statements statements = new Statements(connection);
-    statements.execute("SET idle_in_transaction_session_timeout = 0");
     statements.beginLoad(label, "");
+    statements.execute("SET LOCAL idle_in_transaction_session_timeout = 0");
     statements.execute("CALL system.expect(1)");
     return statements;
   }
