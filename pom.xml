@@ -190,6 +190,18 @@
         <version>4.4.0</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.arrow</groupId>
+        <artifactId>arrow-format</artifactId>
+        <version>18.1.0</version>
+        <!-- FlatGeobuf brings a later one. -->
+        <exclusions>
+          <exclusion>
+            <groupId>com.google.flatbuffers</groupId>
+            <artifactId>flatbuffers-java</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
         <groupId>org.wololo</groupId>
         <artifactId>flatgeobuf</artifactId>
         <version>3.29.0</version>

@@ -2,11 +2,14 @@ package org.geoquilt.crs;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -35,6 +38,31 @@ public final class CrsIdentifier {
   /** Writers print from 12 to 17 digits. This is a millimetre in ten thousand kilometres. */
   private static final double TOLERANCE = 1e-10;
 
+  /**
+   * Beside a code, a text may be rounded further. This still tells a US survey foot from a foot.
+   */
+  private static final double TOLERANCE_BESIDE_CODE = 1e-6;
+
+  private static final Pattern HORIZONTAL_CODE =
+      Pattern.compile("AUTHORITY\\[\"EPSG\",\"(\\d+)\"]],VERT_CS\\[");
+  private static final Pattern GEOGRAPHIC_NAMES =
+      Pattern.compile("GEOGCS\\[\"([^\"]*)\",DATUM\\[\"([^\"]*)\"");
+
+  /** The unit of the first axis, as the second version of well-known text gives it. */
+  private static final Pattern AXIS_UNIT =
+      Pattern.compile("(?s)\\bCS\\[Cartesian.*?LENGTHUNIT\\[\"[^\"]*\",\\s*([\\d.]+)");
+
+  private static final Supplier<Map<Integer, String>> LISTED =
+      Suppliers.memoize(
+          () -> {
+            Map<Integer, String> texts = new TreeMap<>();
+            TableFiles.read("wkt")
+                .forEach(row -> texts.put(Integer.valueOf(row.getFirst()), row.getLast()));
+            return texts;
+          });
+  private static final Supplier<Map<String, Integer>> DATUMS =
+      Suppliers.memoize(CrsIdentifier::datums);
+
   /** The numbers of a system by their meaning. Its datum and method are keys without numbers. */
   private record Definition(String name, Map<String, double[]> terms) {
     static Definition parse(String text) {
@@ -55,13 +83,25 @@ public final class CrsIdentifier {
                 .mapToDouble(Double::parseDouble)
                 .toArray());
       }
+      Matcher axis = AXIS_UNIT.matcher(text);
+      if (text.contains("PROJCRS[") && axis.find()) {
+        // Each parameter has a unit of its own there, so only that of the axes can be compared.
+        terms = Map.of("UNIT1", new double[] {Double.parseDouble(axis.group(1))});
+      }
       return new Definition(plain(text.substring(0, text.indexOf(',') + 1)), terms);
     }
 
     boolean isEquivalentTo(Definition other) {
       return terms.keySet().equals(other.terms.keySet())
           && terms.keySet().stream()
-              .allMatch(key -> areClose(terms.get(key), other.terms.get(key)));
+              .allMatch(key -> areClose(terms.get(key), other.terms.get(key), TOLERANCE));
+    }
+
+    /** Writers disagree on the unit of a prime meridian, so that is not compared. */
+    boolean contradicts(Definition other) {
+      return terms.keySet().stream()
+          .filter(key -> other.terms.containsKey(key) && !key.equals("PRIMEM"))
+          .anyMatch(key -> !areClose(terms.get(key), other.terms.get(key), TOLERANCE_BESIDE_CODE));
     }
   }
 
@@ -71,8 +111,8 @@ public final class CrsIdentifier {
   public static OptionalInt identify(String wellKnownText) {
     String text = wellKnownText.strip();
     Matcher code = OWN_CODE.matcher(text);
-    if (code.find()) {
-      return OptionalInt.of(Integer.parseInt(code.group(1)));
+    if (code.find() && !contradicts(text, Integer.parseInt(code.group(1)))) {
+      return OptionalInt.of(horizontalPartOf(Integer.parseInt(code.group(1))));
     }
     if (CRS84.matcher(text).matches()) {
       return OptionalInt.of(ReferenceSystem.WGS_84);
@@ -95,6 +135,62 @@ public final class CrsIdentifier {
     return found;
   }
 
+  /**
+   * Whether a text gives another unit, ellipsoid or parameter than the system of an SRID has. An
+   * editor may change those and keep the code. Only terms that both have are compared, since
+   * writers name methods and parameters differently.
+   */
+  public static boolean contradicts(String wellKnownText, int srid) {
+    Definition given = Definition.parse(wellKnownText);
+    return LISTED.get().containsKey(srid)
+        && given.contradicts(Definition.parse(LISTED.get().get(srid)))
+        && TableFiles.read("esri").stream()
+            .filter(row -> row.getFirst().equals(Integer.toString(srid)))
+            .allMatch(row -> given.contradicts(Definition.parse(row.getLast())));
+  }
+
+  /** Returns the SRID itself, unless it is that of a system together with a vertical datum. */
+  public static int horizontalPartOf(int srid) {
+    Matcher part =
+        HORIZONTAL_CODE.matcher(
+            srid == ReferenceSystem.WGS_84 ? "" : LISTED.get().getOrDefault(srid, ""));
+    return part.find() ? Integer.parseInt(part.group(1)) : srid;
+  }
+
+  /** Returns the system of longitudes and latitudes on a datum, such as "NAD27" or "WGS 84". */
+  public static OptionalInt ofDatum(String name) {
+    Integer srid = DATUMS.get().get(datumKey(name));
+    return srid == null ? OptionalInt.empty() : OptionalInt.of(srid);
+  }
+
+  /** A system's own name goes before that of its datum, which several systems may share. */
+  private static Map<String, Integer> datums() {
+    Map<String, Integer> bySystem =
+        new HashMap<>(
+            Map.of(
+                "worldgeodeticsystem1984",
+                ReferenceSystem.WGS_84,
+                "wgs1984",
+                ReferenceSystem.WGS_84));
+    Map<String, Integer> byDatum = new HashMap<>();
+    LISTED
+        .get()
+        .forEach(
+            (srid, text) -> {
+              Matcher names = GEOGRAPHIC_NAMES.matcher(text);
+              if (names.lookingAt() && text.contains("UNIT[\"degree\"")) {
+                bySystem.putIfAbsent(datumKey(names.group(1)), srid);
+                byDatum.putIfAbsent(datumKey(names.group(2)), srid);
+              }
+            });
+    byDatum.putAll(bySystem);
+    return byDatum;
+  }
+
+  private static String datumKey(String name) {
+    return plain(name.strip().replace("-", ""));
+  }
+
   private static String datumOf(String text) {
     int start = text.indexOf("DATUM[\"") + "DATUM[\"".length();
     int end = text.indexOf('"', start);
@@ -105,9 +201,9 @@ public final class CrsIdentifier {
     return CharMatcher.anyOf("_ ").removeFrom(name).toLowerCase(Locale.ROOT);
   }
 
-  private static boolean areClose(double[] some, double[] others) {
+  private static boolean areClose(double[] some, double[] others, double tolerance) {
     return some.length == others.length
         && IntStream.range(0, some.length)
-            .allMatch(at -> Math.abs(some[at] - others[at]) <= TOLERANCE * Math.abs(others[at]));
+            .allMatch(at -> Math.abs(some[at] - others[at]) <= tolerance * Math.abs(others[at]));
   }
 }

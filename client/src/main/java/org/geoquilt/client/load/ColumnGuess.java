@@ -3,6 +3,7 @@ package org.geoquilt.client.load;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
@@ -25,12 +26,16 @@ final class ColumnGuess {
 
   /**
    * Digits in groups that are as likely a telephone number, a list or an IP address as a quantity.
+   * So is 10E4, since programs write an exponent with a sign or after a fraction.
    */
   private static final Pattern CODE =
-      Pattern.compile("\\s*(\\d{3}(\\h\\d{3}|(\\D\\d{3}){2,}+)|\\d{1,3}(\\.[12]\\d\\d){3})\\s*");
+      Pattern.compile(
+          "\\s*(\\d{3}(\\h\\d{3}|(\\D\\d{3}){2,}+)|\\d{1,3}(\\.[12]\\d\\d){3}|\\d+[eE]\\d+)\\s*");
 
   /** A number that shows neither a code nor a quantity, such as 17 or 101,102. */
   private static final Pattern BARE_DIGITS = Pattern.compile("\\s*(\\d+|\\d{3}[,.]\\d{3})\\s*");
+
+  private static final Pattern FRACTION = Pattern.compile("[.,](\\d+)\\s*$");
 
   Type type = Type.UNKNOWN;
   boolean isNamed;
@@ -46,6 +51,12 @@ final class ColumnGuess {
 
   boolean hasQuantity;
 
+  /** The counts of decimals that its fractions have, each as a bit. */
+  long scales;
+
+  /** Whether a fraction ends in a needless zero, as 1.10 does. */
+  boolean isPadded;
+
   /** The first placeholder, with its file and place; or null. */
   String placeholder;
 
@@ -60,7 +71,11 @@ final class ColumnGuess {
       boolean fits = TypeInference.common(type, Type.DOUBLE) == Type.DOUBLE && !isWide;
       return fits && type != Type.UNKNOWN ? Type.DOUBLE : Type.TEXT;
     }
-    return type == Type.DOUBLE && isWide ? Type.NUMERIC : type == Type.UNKNOWN ? Type.TEXT : type;
+    // A double would make 1.10 and 1.1 the same. It loses nothing of numbers with one scale.
+    boolean scaleMatters = isPadded && Long.bitCount(scales) > 1;
+    return type == Type.DOUBLE && (isWide || scaleMatters)
+        ? Type.NUMERIC
+        : type == Type.UNKNOWN ? Type.TEXT : type;
   }
 
   /**
@@ -71,6 +86,8 @@ final class ColumnGuess {
     later.type = type;
     later.hasQuantity = hasQuantity;
     later.hasValue = hasValue;
+    later.scales = scales;
+    later.isPadded = isPadded;
     return later;
   }
 
@@ -79,6 +96,8 @@ final class ColumnGuess {
     type = TypeInference.common(type, later.type);
     hasValue |= later.hasValue;
     isWide |= later.isWide;
+    scales |= later.scales;
+    isPadded |= later.isPadded;
     hasNotFinite |= later.hasNotFinite;
     hasCode |= later.hasCode;
     hasQuantity |= later.hasQuantity;
@@ -94,7 +113,21 @@ final class ColumnGuess {
     boolean mayBeQuantity =
         TypeInference.isNumber(type)
             && (type != Type.BIGINT || line.bytes()[line.start(at)] == '-');
-    return (hasQuantity || !mayBeQuantity) && values.isPlain(type, line, at);
+    return (hasQuantity || !mayBeQuantity)
+        && values.isPlain(type, line, at)
+        && (type != Type.DOUBLE || knowsScale(line, at));
+  }
+
+  private boolean knowsScale(CsvBlock.Line line, int at) {
+    int scale = PlainValues.decimals(line.bytes(), line.start(at), line.end(at));
+    return scale == 0
+        || ((scales >> scale & 1) != 0
+            && (isPadded || !isPadding(scale, line.bytes()[line.end(at) - 1])));
+  }
+
+  /** Many programs write every whole float with one zero. */
+  private static boolean isPadding(int scale, int lastDigit) {
+    return scale > 1 && lastDigit == '0';
   }
 
   /** Adds the value at this position of a row. */
@@ -124,6 +157,12 @@ final class ColumnGuess {
         return;
       }
       type = TypeInference.common(type, ofValue);
+      Matcher fraction = FRACTION.matcher(value);
+      if (ofValue == Type.DOUBLE && heading.csv() != null && fraction.find()) {
+        int scale = fraction.group(1).length();
+        scales |= 1L << Math.min(scale, Long.SIZE - 1);
+        isPadded |= isPadding(scale, value.charAt(fraction.end(1) - 1));
+      }
       if (!hasQuantity && TypeInference.isNumber(ofValue)) {
         noteGroups(value);
       }

@@ -1,12 +1,16 @@
 package org.geoquilt.client.load;
 
+import com.google.common.base.Utf8;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Column;
@@ -14,43 +18,96 @@ import org.geoquilt.data.type.Column;
 /**
  * Gives the fields of one load's files names that SQL can use without quotes. Those of one file
  * differ, and a field that is spelt alike has the same name in every file. For any threads.
+ *
+ * <p>Such a name can lose what tells two fields apart, as in "age &lt;18" and "age &gt;18". The
+ * table therefore keeps the {@link #newFields fields' own spellings} for later loads.
  */
 final class ColumnNaming {
   static final String GEOMETRY = "geom";
+  private static final int MAX_NAME_BYTES = 63;
 
   /** The count tells apart the fields of one heading that have the very same name. */
   private record Field(String name, int count) {}
 
-  private final Map<Field, String> given = new ConcurrentHashMap<>();
+  private final Map<Field, String> given = new HashMap<>();
   private final Set<String> existing;
 
-  /** A field that is spelt exactly as an existing column keeps its name. */
-  ColumnNaming(Set<String> existing) {
-    this.existing = existing;
-  }
+  /** By a column's name, the field that it was made for, as far as that is known. */
+  private final Map<String, String> fields;
 
-  /** For a table with these columns, of which the geometry takes no field. */
-  static ColumnNaming of(List<Column> columns) {
-    int tiled = Column.tiledAmong(columns);
-    return new ColumnNaming(
-        IntStream.range(0, columns.size())
+  /** The new columns that share their usual name with another, so that order gave them theirs. */
+  private final Set<String> namesakes = new HashSet<>();
+
+  /** The table's geometry takes no field. */
+  ColumnNaming(TargetColumns columns) {
+    int tiled = Column.tiledAmong(columns.all());
+    existing =
+        IntStream.range(0, columns.all().size())
             .filter(at -> at != tiled)
-            .mapToObj(at -> columns.get(at).name())
-            .collect(Collectors.toSet()));
+            .mapToObj(at -> columns.all().get(at).name())
+            .collect(Collectors.toSet());
+    fields = new LinkedHashMap<>(columns.fields());
+    Iterator<Field> counted = counted(fields.values()).iterator();
+    fields.keySet().forEach(column -> given.put(counted.next(), column));
   }
 
   OfFile nextFile() {
     return new OfFile();
   }
 
-  /** The name that a field gets if no other has it. */
+  /**
+   * The name that a field gets if no other has it. One that is spelt as a column keeps its name.
+   */
   String usual(String field) {
-    if (existing.contains(field)) {
-      return field;
-    }
+    return existing.contains(field) ? field : cut(plain(field), "");
+  }
+
+  /** By name, the new columns that their names do not tie to one field, and those fields. */
+  synchronized Map<String, String> newFields() {
+    Map<String, String> added = new LinkedHashMap<>();
+    fields.forEach(
+        (column, field) -> {
+          boolean isLossy = namesakes.contains(column) || !lostMeaning(field).isEmpty();
+          if (isLossy && !existing.contains(column) && !field.isBlank()) {
+            added.put(column, field);
+          }
+        });
+    return added;
+  }
+
+  private static String plain(String field) {
     String plain =
         field.strip().toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{M}\\p{N}_]+", "_");
     return plain.isEmpty() ? "unnamed" : plain;
+  }
+
+  /** Returns as much of a name as leaves room for the suffix, and the suffix. */
+  private static String cut(String name, String suffix) {
+    StringBuilder start = new StringBuilder();
+    int bytes = suffix.length();
+    for (int letter : name.codePoints().toArray()) {
+      bytes += Utf8.encodedLength(Character.toString(letter));
+      if (bytes <= MAX_NAME_BYTES) {
+        start.appendCodePoint(letter);
+      }
+    }
+    return start + suffix;
+  }
+
+  /**
+   * Returns what a field says and its usual name does not: its symbols, and an end that was cut.
+   */
+  private static String lostMeaning(String field) {
+    String plain = plain(field);
+    return field.replaceAll("[^\\p{Sm}\\p{Sc}\\p{So}%\u2030]", "")
+        + plain.substring(cut(plain, "").length());
+  }
+
+  private static List<Field> counted(Collection<String> names) {
+    Map<String, Integer> counts = new HashMap<>();
+    List<Field> counted = new ArrayList<>();
+    names.forEach(name -> counted.add(new Field(name, counts.merge(name, 1, Integer::sum))));
+    return counted;
   }
 
   /** The names in one file, for one thread. */
@@ -58,17 +115,15 @@ final class ColumnNaming {
     private final Map<String, Field> owners = new HashMap<>();
 
     List<String> of(List<Column> heading) {
-      Map<String, Integer> counts = new HashMap<>();
-      List<Field> fields = new ArrayList<>();
-      for (Column each : heading) {
-        fields.add(new Field(each.name(), counts.merge(each.name(), 1, Integer::sum)));
+      List<Field> own = counted(heading.stream().map(Column::name).toList());
+      synchronized (ColumnNaming.this) {
+        own.stream().filter(given::containsKey).forEach(this::claim);
+        return own.stream().map(this::claim).toList();
       }
-      fields.stream().filter(given::containsKey).forEach(this::claim);
-      return fields.stream().map(this::claim).toList();
     }
 
     private String claim(Field field) {
-      String name = given.computeIfAbsent(field, _ -> unused(usual(field.name())));
+      String name = given.computeIfAbsent(field, _ -> choose(field.name()));
       Field owner = owners.computeIfAbsent(name, _ -> field);
       if (!owner.equals(field)) {
         throw new IllegalArgumentException(
@@ -78,12 +133,26 @@ final class ColumnNaming {
       return name;
     }
 
-    private String unused(String usual) {
+    private String choose(String field) {
+      String usual = usual(field);
       String name = usual;
-      for (int number = 2; name.equals(GEOMETRY) || owners.containsKey(name); number++) {
-        name = usual + "_" + number;
+      for (int number = 2; !isFree(name, field); number++) {
+        name = cut(usual, "_" + number);
+        namesakes.addAll(List.of(usual, name));
+      }
+      if (!existing.contains(name)) {
+        fields.putIfAbsent(name, field);
       }
       return name;
+    }
+
+    /** A field that leaves out the symbols altogether, such as "area ha", contradicts nothing. */
+    private boolean isFree(String name, String field) {
+      String meaning = lostMeaning(field);
+      String known = lostMeaning(fields.getOrDefault(name, ""));
+      return !name.equals(GEOMETRY)
+          && !owners.containsKey(name)
+          && (meaning.isEmpty() || known.isEmpty() || known.equals(meaning));
     }
   }
 }

@@ -55,6 +55,22 @@ final class ExactValues {
     }
   }
 
+  /**
+   * Spells out a binary float that is a whole number, if its column would keep more digits than the
+   * float's shortest text has. The real 134217744 is written 1.3421774e+08, for example.
+   */
+  static String widened(String text, Type field, Type column) {
+    if ((field != Type.REAL && field != Type.DOUBLE)
+        || column == field
+        || !TypeInference.isNumber(column)) {
+      return text;
+    }
+    double value = (Double) TextFormat.parse(field, text);
+    return value != 0 && value == Math.rint(value) && Math.abs(value) <= 0x1p64
+        ? new BigDecimal(value).toPlainString()
+        : text;
+  }
+
   /** A whole number that is written with a fraction, as pandas writes 3.0, as an integer. */
   static String asInteger(String text, boolean round) {
     if (text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0) {

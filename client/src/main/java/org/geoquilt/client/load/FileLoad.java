@@ -94,35 +94,35 @@ public record FileLoad(
       throws IOException, SQLException {
     List<InputFile> inputs = filesFor(connection);
     TargetTable target = new TargetTable(connection, table);
-    List<Column> columns = target.columns();
+    TargetColumns columns = target.describe();
     long total = RowCounter.UNKNOWN_TOTAL;
-    boolean creates = columns.isEmpty();
+    boolean creates = columns.all().isEmpty();
+    List<Column> created = List.of();
+    List<String> alterations = List.of();
     if (creates) {
-      progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-      SchemaInference inference = new SchemaInference(inputs, List.of(), progress);
-      columns = inference.columns(srid);
+      SchemaInference inference = infer(inputs, progress);
       total = inference.rows();
+      new Statements(connection).beginLoad(label, digest);
+      created = create(target, inference);
+    } else {
+      SchemaEvolution.Alteration alteration =
+          new SchemaEvolution(this, inputs, columns).plan(progress);
+      alterations = alteration.actions();
+      new Statements(connection).beginLoad(label, digest);
+      if (replace) {
+        target.truncate();
+      }
+      alteration.applyTo(target);
     }
-    List<String> alterations =
-        creates ? List.of() : new SchemaEvolution(this, inputs, columns).actions(progress);
-    new Statements(connection).beginLoad(label, digest);
-    if (creates) {
-      target.create(columns);
-    }
-    if (replace && !creates) {
-      target.truncate();
-    }
-    if (!alterations.isEmpty()) {
-      target.alter(alterations);
-      columns = target.columns();
+    if (creates || !alterations.isEmpty()) {
+      columns = target.describe();
     }
     progress.begin("Loading", total);
     try (BadRows bad = new BadRows(rejects)) {
       long rows =
           new RowSender(target, columns, bad, progress::row)
-              .send(this, inputs, ColumnNaming.of(columns));
-      Loaded loaded =
-          new Loaded(rows, bad.publish(), creates ? described(columns) : List.of(), alterations);
+              .send(this, inputs, new ColumnNaming(columns));
+      Loaded loaded = new Loaded(rows, bad.publish(), described(created), alterations);
       if (replace && !creates && rows == 0) {
         throw nothingLeft(loaded.rejected());
       }
@@ -142,27 +142,41 @@ public record FileLoad(
     }
     CommittedLoad.find(connection, label)
         .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
+    SchemaInference inference = infer(filesFor(connection), progress);
+    connection.setAutoCommit(false);
+    List<Column> created = create(target, inference);
+    connection.setAutoCommit(true);
+    return described(created);
+  }
+
+  private static SchemaInference infer(List<InputFile> inputs, RowCounter progress) {
     progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-    List<Column> columns =
-        new SchemaInference(filesFor(connection), List.of(), progress).columns(srid);
+    return new SchemaInference(inputs, TargetColumns.NONE, progress);
+  }
+
+  private List<Column> create(TargetTable target, SchemaInference inference) throws SQLException {
+    List<Column> columns = inference.columns(srid);
     target.create(columns);
-    return described(columns);
+    target.recordFields(inference.newFields());
+    return columns;
   }
 
   /** Changes the existing table to fit the files, and returns the actions as in {@link Loaded}. */
   public List<String> alterTable(Connection connection, RowCounter progress) throws SQLException {
     TargetTable target = new TargetTable(connection, table);
-    List<String> actions =
-        new SchemaEvolution(this, filesFor(connection), target.columns()).actions(progress);
-    target.alter(actions);
-    return actions;
+    SchemaEvolution.Alteration alteration =
+        new SchemaEvolution(this, filesFor(connection), target.describe()).plan(progress);
+    connection.setAutoCommit(false);
+    alteration.applyTo(target);
+    connection.setAutoCommit(true);
+    return alteration.actions();
   }
 
   /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */
   public FileRowSource source(Connection connection, int writers, int machines)
       throws SQLException {
-    List<Column> columns = new TargetTable(connection, table).columns();
-    if (columns.isEmpty()) {
+    TargetColumns columns = new TargetTable(connection, table).describe();
+    if (columns.all().isEmpty()) {
       throw new IllegalArgumentException(
           "create the table " + table + " first: one machine's files may not show all its types");
     }

@@ -11,7 +11,6 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.read.InputFile;
-import org.geoquilt.data.type.Column;
 
 /** One machine's files, dealt in turn to its writers. */
 public final class FileRowSource implements RowSource {
@@ -22,18 +21,18 @@ public final class FileRowSource implements RowSource {
   private static final long SAMPLED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private final FileLoad load;
-  private final List<Column> columns;
+  private final TargetColumns columns;
   private final ColumnNaming naming;
   private final int machines;
   private final List<Share> shares = new ArrayList<>();
   private final AtomicLongArray rejected;
 
   /** The load's table must have these columns. */
-  FileRowSource(FileLoad load, List<Column> columns, int writers, int machines) {
+  FileRowSource(FileLoad load, TargetColumns columns, int writers, int machines) {
     this.load = load;
     this.columns = columns;
     this.machines = machines;
-    naming = ColumnNaming.of(columns);
+    naming = new ColumnNaming(columns);
     load.files().forEach(this::nameFields);
     rejected = new AtomicLongArray(Math.min(writers, load.files().size()));
     List<String> contents =
@@ -97,7 +96,9 @@ public final class FileRowSource implements RowSource {
           int wanted = Math.ceilDiv(workers * SAMPLED_FOR_EACH_WORKER, machines * some.size());
           samples[number] = new RowSample(wanted, SAMPLED_BYTES / some.size(), read);
           for (InputFile file : files(shares.indexOf(some.get(number)))) {
-            samples[number].read(file, new RowFitter(load, file, columns, naming));
+            // A sample is sent in one COPY, so each of its rows fills every column.
+            samples[number].read(
+                file, new RowFitter(load, file, TargetColumns.plain(columns.all()), naming));
           }
         });
     return new Forecast(
@@ -108,7 +109,7 @@ public final class FileRowSource implements RowSource {
   private SampleRows sampleRows(RowSample sample) {
     Rows rows =
         (connection, table, _) ->
-            RowSender.send(new TargetTable(connection, table), columns, sample.rows());
+            RowSender.send(new TargetTable(connection, table), columns.all(), sample.rows());
     return new SampleRows(load.table(), sample.factor(), rows);
   }
 }

@@ -14,7 +14,6 @@ import org.geoquilt.client.read.ShapeColumns;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.format.copy.HexPoints;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
@@ -129,7 +128,8 @@ final class PlainBlockFitter {
         || ShapeColumns.parse(fitted, 0).getSRID() != given.getSRID()) {
       return _ -> false;
     }
-    boolean inDegrees = column.type() == Type.GEOGRAPHY || given.getSRID() == Geometries.WGS_84;
+    boolean inDegrees =
+        column.type() == Type.GEOGRAPHY || InputOptions.isInDegrees(given.getSRID());
     return line -> {
       if (points.isNull(line)) {
         return !column.notNull();

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.geoquilt.client.read.CsvBlock;
-import org.geoquilt.client.read.DecimalMark;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.InputRow;
@@ -29,10 +28,14 @@ final class PlainPointReader {
   /** The digits before the coordinates; null if X and Y are two numbers, from this value on. */
   private final byte[] header;
 
+  /** Whether a number with three decimals may be one with a thousands mark instead. */
+  private final boolean mayHaveThousands;
+
   private double x;
   private double y;
 
-  private PlainPointReader(int value, byte[] header) {
+  private PlainPointReader(int value, byte[] header, boolean mayHaveThousands) {
+    this.mayHaveThousands = mayHaveThousands;
     this.value = value;
     this.header = header;
   }
@@ -43,15 +46,14 @@ final class PlainPointReader {
     int value = heading.fields().size();
     return switch (heading.geometryFields().size()) {
       case 1 -> ofHexField(value, first);
-      case 2 ->
-          Optional.of(new PlainPointReader(value, null))
-              .filter(_ -> hints.values().decimalMark() != DecimalMark.COMMA);
+      case 2 -> Optional.of(new PlainPointReader(value, null, !hints.inDegrees()));
       default -> Optional.empty();
     };
   }
 
   static Optional<PlainPointReader> ofHexField(int value, InputRow first) {
-    return headerOf(first.values().get(value)).map(header -> new PlainPointReader(value, header));
+    return headerOf(first.values().get(value))
+        .map(header -> new PlainPointReader(value, header, false));
   }
 
   /** The text may be null. */
@@ -79,10 +81,11 @@ final class PlainPointReader {
     return HexPoints.isPlain(x) && HexPoints.isPlain(y);
   }
 
-  private static double number(CsvBlock.Line line, int at) {
+  private double number(CsvBlock.Line line, int at) {
     int from = line.start(at);
     int to = line.end(at);
-    return to - from <= MAX_COORDINATE_LENGTH && PlainValues.decimals(line.bytes(), from, to) >= 0
+    return to - from <= MAX_COORDINATE_LENGTH
+            && PlainValues.isUnambiguous(line.bytes(), from, to, !mayHaveThousands)
         ? TextFormat.parseDouble(Type.DOUBLE, line.bytes(), from, to)
         : Double.NaN;
   }

@@ -40,10 +40,8 @@ record PlainValues(boolean pointIsDecimal) {
           to - from <= TypeInference.EXACT_DIGITS
               && decimals(text, from, to) == 0
               && (type == Type.BIGINT || parses(type, text, from, to));
-      case DOUBLE, NUMERIC -> {
-        int decimals = to - from <= TypeInference.EXACT_DIGITS ? decimals(text, from, to) : -1;
-        yield decimals >= 0 && (pointIsDecimal || decimals != 3);
-      }
+      case DOUBLE, NUMERIC ->
+          to - from <= TypeInference.EXACT_DIGITS && isUnambiguous(text, from, to, pointIsDecimal);
       case DATE -> hasLayout(DATE, text, from, to) && parses(type, text, from, to);
       case TIMESTAMP -> isTimestamp(text, from, to) && parses(type, text, from, to);
       case TIMESTAMPTZ ->
@@ -53,6 +51,12 @@ record PlainValues(boolean pointIsDecimal) {
               && ByteSearch.indexOfAny(text, from, to, (byte) ',', (byte) '"', (byte) '"') == to;
       default -> false;
     };
+  }
+
+  /** Whether the text is a plain number that has just one reading. */
+  static boolean isUnambiguous(byte[] text, int from, int to, boolean pointIsDecimal) {
+    int decimals = decimals(text, from, to);
+    return decimals >= 0 && (pointIsDecimal || decimals != 3);
   }
 
   /** Whether a plain number is kept exactly by a numeric column's precision and scale. */

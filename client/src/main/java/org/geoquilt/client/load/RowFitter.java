@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -7,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.geoquilt.client.read.Heading;
@@ -31,6 +34,8 @@ final class RowFitter {
   private static final Pattern START_OF_A_NUMERAL = Pattern.compile("(?s)[-+.]+|.*[\\d\0].*");
 
   private final List<Column> columns;
+  private final Set<String> defaulted;
+  private final Supplier<List<String>> namesInFile;
   private final List<TypeModifiers> modifiers;
   private final Map<String, Integer> positions = new HashMap<>();
   private final ColumnNaming naming;
@@ -53,8 +58,10 @@ final class RowFitter {
   /** The spatial columns that take the geometry. */
   private int[] shaped;
 
-  RowFitter(FileLoad load, InputFile file, List<Column> columns, ColumnNaming naming) {
-    this.columns = columns;
+  RowFitter(FileLoad load, InputFile file, TargetColumns target, ColumnNaming naming) {
+    columns = target.all();
+    defaulted = target.defaulted();
+    namesInFile = Suppliers.memoize(() -> naming.nextFile().of(file.wholeHeading().fields()));
     modifiers = columns.stream().map(TypeModifierText::parse).toList();
     tiled = Column.tiledAmong(columns);
     for (int at = 0; at < columns.size(); at++) {
@@ -86,8 +93,8 @@ final class RowFitter {
             .mapToInt(field -> positions.getOrDefault(naming.usual(field.name()), -1))
             .map(at -> Ints.contains(own, at) ? -1 : at)
             .toArray();
-    if (tiled < 0 && heading.located() && (also.length == 0 || Ints.contains(also, -1))) {
-      throw new IllegalArgumentException("it has a geometry, and the table has no column for one");
+    if (tiled < 0 && Ints.contains(also, -1)) {
+      throw noSpatialColumn();
     }
     targets = Ints.concat(own, also);
     sources = IntStream.range(0, columns.size()).map(at -> Ints.indexOf(targets, at)).toArray();
@@ -97,9 +104,15 @@ final class RowFitter {
             .toArray();
     filled =
         IntStream.range(0, columns.size())
-            .filter(at -> !columns.get(at).serial() || sources[at] >= 0)
+            .filter(at -> sources[at] >= 0 || at == tiled || !isLeftToTable(columns.get(at)))
             .boxed()
             .toList();
+  }
+
+  /** Whether a column that the latest heading lacks gets a serial number or its default. */
+  private boolean isLeftToTable(Column column) {
+    return column.serial()
+        || (defaulted.contains(column.name()) && !namesInFile.get().contains(column.name()));
   }
 
   /**
@@ -125,7 +138,7 @@ final class RowFitter {
     return heading;
   }
 
-  /** The columns that {@link #fit} fills: all but a serial one that the latest heading lacks. */
+  /** The columns that {@link #fit} fills: all but those that are left to the table. */
   List<Column> filled() {
     return filled.stream().map(columns::get).toList();
   }
@@ -144,7 +157,11 @@ final class RowFitter {
   /** The text of each column's value. Throws SqlException if the row cannot be stored as it is. */
   String[] fit(InputRow row) {
     requireWhole(row);
-    Geometry shape = tiled < 0 && !row.values().isEmpty() ? null : row.shape().get();
+    boolean isFeature = heading.located() && heading.geometryFields().isEmpty();
+    Geometry shape = tiled < 0 && !isFeature && !row.values().isEmpty() ? null : row.shape().get();
+    if (tiled < 0 && shape != null) {
+      throw noSpatialColumn();
+    }
     for (int field = 0; field < heading.fields().size(); field++) {
       String value = row.values().get(field);
       if (targets[field] < 0 && value != null && !value.isBlank()) {
@@ -155,6 +172,10 @@ final class RowFitter {
     String[] texts = new String[filled.size()];
     Arrays.setAll(texts, at -> text(filled.get(at), row, shape));
     return texts;
+  }
+
+  private static IllegalArgumentException noSpatialColumn() {
+    return new IllegalArgumentException("it has a geometry, and the table has no column for one");
   }
 
   private String text(int at, InputRow row, Geometry geometry) {
@@ -188,6 +209,7 @@ final class RowFitter {
 
   private String standard(InputRow row, int field, Type type) {
     String text = spellings.standard(heading, field, row.values().get(field), type, row.place());
+    text = text == null ? null : ExactValues.widened(text, heading.field(field).type(), type);
     return text != null && type.isInteger() ? ExactValues.asInteger(text, round) : text;
   }
 

@@ -15,7 +15,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 
 /** Sends the good rows of some files. */
-record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable onRow) {
+record RowSender(TargetTable target, TargetColumns columns, BadRows bad, Runnable onRow) {
   private record BadRow(InputRow row, SqlException reason) {}
 
   /**
@@ -29,7 +29,7 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
   /** How many rows the gateway took. */
   long send(FileLoad load, List<InputFile> files, ColumnNaming naming)
       throws IOException, SQLException {
-    CsvCopy copy = new CsvCopy(target, columns);
+    CsvCopy copy = new CsvCopy(target, columns.all());
     for (InputFile file : files) {
       ParallelRowReader.read(file, stages(file, new RowFitter(load, file, columns, naming), copy));
     }

@@ -3,6 +3,7 @@ package org.geoquilt.client.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -40,41 +41,52 @@ final class SchemaEvolution {
   private static final Pattern YEAR_MONTH_OR_RANGE =
       Pattern.compile("[12]\\d{3}(-(0[1-9]|1[0-2]))?|[12]\\d{3}[-+\\d:.TZ]*/\\d\\d[-+\\d:.TZ]*");
 
+  /** The actions of an ALTER TABLE, and the fields to record for the columns that they add. */
+  record Alteration(List<String> actions, Map<String, String> fields) {
+    void applyTo(TargetTable table) throws SQLException {
+      table.alter(actions);
+      table.recordFields(fields);
+    }
+  }
+
   private final FileLoad load;
   private final List<InputFile> files;
-  private final List<Column> columns;
+  private final TargetColumns columns;
   private final Map<String, Column> byName;
   private final ColumnNaming naming;
   private final Set<String> mixedDates = new LinkedHashSet<>();
   private boolean addsColumns;
 
-  SchemaEvolution(FileLoad load, List<InputFile> files, List<Column> columns) {
+  SchemaEvolution(FileLoad load, List<InputFile> files, TargetColumns columns) {
     this.load = load;
     this.files = files;
     this.columns = columns;
-    byName = Maps.uniqueIndex(columns, Column::name);
-    naming = ColumnNaming.of(columns);
+    byName = Maps.uniqueIndex(columns.all(), Column::name);
+    naming = new ColumnNaming(columns);
   }
 
-  /** Returns the actions of an ALTER TABLE, or none if the table is to stay as it is. */
-  List<String> actions(RowCounter progress) {
+  /** The result has no actions if the table is to stay as it is. */
+  Alteration plan(RowCounter progress) {
     files.forEach(this::examine);
     List<String> actions = new ArrayList<>();
     mixedDates.forEach(name -> actions.add("ALTER COLUMN " + Quoting.name(name) + " TYPE text"));
+    Map<String, String> fields = Map.of();
     if (addsColumns) {
       progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-      for (Column column : new SchemaInference(files, columns, progress).fieldColumns()) {
+      SchemaInference inference = new SchemaInference(files, columns, progress);
+      fields = inference.newFields();
+      for (Column column : inference.fieldColumns()) {
         if (!byName.containsKey(column.name())) {
           actions.add(
               "ADD COLUMN " + Quoting.name(column.name()) + " " + TargetTable.written(column));
         }
       }
     }
-    return actions;
+    return new Alteration(actions, fields);
   }
 
   private void examine(InputFile file) {
-    Heading heading = file.firstHeading();
+    Heading heading = file.wholeHeading();
     List<String> names = new ArrayList<>();
     file.blame(() -> names.addAll(naming.nextFile().of(heading.fields())));
     Optional<String> added =
@@ -98,7 +110,7 @@ final class SchemaEvolution {
   private void requireAllColumns(Heading heading, List<String> names, String added) {
     Set<String> given = new HashSet<>(names);
     heading.geometryFields().forEach(field -> given.add(naming.usual(field.name())));
-    for (Column column : columns) {
+    for (Column column : columns.all()) {
       checkArgument(
           column.serial() || column.type().isSpatial() || given.contains(column.name()),
           "the table has no column \"%s\", and the file has no \"%s\"; rename one, or give --add-columns",

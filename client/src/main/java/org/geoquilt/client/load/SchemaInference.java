@@ -38,6 +38,7 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
 
   private final RowCounter progress;
   private final boolean createsTable;
+  private final ColumnNaming ofAll;
   private final Map<String, ColumnGuess> guesses = new LinkedHashMap<>();
   private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
   private final Set<String> unusedTextColumns = new HashSet<>();
@@ -58,14 +59,14 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   private List<ColumnGuess> ofFields;
 
   /** The values of a field are not looked at if one of the existing columns takes it. */
-  SchemaInference(List<InputFile> files, List<Column> existing, RowCounter progress) {
-    createsTable = existing.isEmpty();
-    for (Column column : existing) {
+  SchemaInference(List<InputFile> files, TargetColumns existing, RowCounter progress) {
+    createsTable = existing.all().isEmpty();
+    for (Column column : existing.all()) {
       guesses.computeIfAbsent(column.name(), _ -> new ColumnGuess()).type = Type.TEXT;
     }
     this.progress = progress;
     files.forEach(each -> unusedTextColumns.addAll(each.hints().values().textColumns()));
-    ColumnNaming ofAll = ColumnNaming.of(existing);
+    ofAll = new ColumnNaming(existing);
     for (InputFile next : files) {
       file = next;
       naming = ofAll.nextFile();
@@ -91,6 +92,11 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
 
   long rows() {
     return rows;
+  }
+
+  /** Returns what {@link ColumnNaming#newFields} does, for all the files. */
+  Map<String, String> newFields() {
+    return ofAll.newFields();
   }
 
   /** Returns a column for each field but those of the geometry. */

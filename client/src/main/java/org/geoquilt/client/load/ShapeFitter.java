@@ -1,6 +1,7 @@
 package org.geoquilt.client.load;
 
 import java.util.List;
+import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
@@ -38,16 +39,14 @@ final class ShapeFitter {
   Geometry fit(Geometry shape, Type declared, Type column, TypeModifiers modifiers) {
     TypeModifiers.Shape demanded = modifiers instanceof TypeModifiers.Shape given ? given : null;
     int target = demanded != null && demanded.srid() != 0 ? demanded.srid() : srid;
-    if (shape.getSRID() == Geometries.WGS_84
-        && target != 0
-        && !shape.isEmpty()
-        && !LON_LAT.covers(shape.getEnvelopeInternal())) {
-      throw bad("not longitude and latitude; if the file is in another system, give --from-srid");
+    if (target != 0) {
+      requireOnGlobe(shape);
     }
     if (declared == Type.GEOGRAPHY && column == Type.GEOMETRY) {
       requireStraightEnough(shape);
     }
     Geometry moved = FUNCTIONS.get().transform(shape, target);
+    requireOnGlobe(moved);
     if (declared == Type.GEOMETRY
         && column == Type.GEOGRAPHY
         && !round
@@ -77,6 +76,14 @@ final class ShapeFitter {
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
         ? FUNCTIONS.get().makeValid(moved)
         : moved;
+  }
+
+  private static void requireOnGlobe(Geometry shape) {
+    if (InputOptions.isInDegrees(shape.getSRID())
+        && !shape.isEmpty()
+        && !LON_LAT.covers(shape.getEnvelopeInternal())) {
+      throw bad("not longitude and latitude; if the file is in another system, give --from-srid");
+    }
   }
 
   private void requireStraightEnough(Geometry shape) {

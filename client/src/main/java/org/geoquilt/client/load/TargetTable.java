@@ -1,12 +1,17 @@
 package org.geoquilt.client.load;
 
+import com.google.common.base.Strings;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -23,7 +28,8 @@ record TargetTable(Connection connection, String name) {
   private static final String COLUMNS =
       """
       SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull,
-        pg_get_serial_sequence(quote_ident(n.nspname) || '.' || quote_ident(c.relname), a.attname) IS NOT NULL
+        pg_get_serial_sequence(quote_ident(n.nspname) || '.' || quote_ident(c.relname), a.attname) IS NOT NULL,
+        a.atthasdef, col_description(c.oid, a.attnum)
       FROM pg_attribute a
       JOIN pg_class c ON c.oid = a.attrelid
       JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -35,6 +41,7 @@ record TargetTable(Connection connection, String name) {
       SELECT DISTINCT grantee FROM information_schema.table_privileges
       WHERE table_schema = %s AND table_name = %s AND grantee <> grantor""";
   private static final Pattern MODIFIERS = Pattern.compile("\\((.*)\\)");
+  private static final String FIELD_COMMENT = "Loaded from the field: ";
   private static final int BUFFER_BYTES = 1 << 16;
 
   String sql() {
@@ -43,19 +50,45 @@ record TargetTable(Connection connection, String name) {
 
   /** Those that take values; none if there is no such table. */
   List<Column> columns() throws SQLException {
+    return describe().all();
+  }
+
+  TargetColumns describe() throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(COLUMNS)) {
       ListedName parts = ListedName.parse(name);
       query.setString(1, parts.schemaOrPublic());
       query.setString(2, parts.name());
       List<Column> columns = new ArrayList<>();
+      Set<String> defaulted = new HashSet<>();
+      Map<String, String> fields = new LinkedHashMap<>();
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
           columns.add(
               column(rows.getString(1), rows.getString(2), rows.getBoolean(3))
                   .numbered(rows.getBoolean(4)));
+          if (rows.getBoolean(5)) {
+            defaulted.add(rows.getString(1));
+          }
+          String comment = Strings.nullToEmpty(rows.getString(6));
+          if (comment.startsWith(FIELD_COMMENT)) {
+            fields.put(rows.getString(1), comment.substring(FIELD_COMMENT.length()));
+          }
         }
       }
-      return columns;
+      return new TargetColumns(columns, defaulted, fields);
+    }
+  }
+
+  /** Notes in the comment of each named column which field it was made for. */
+  void recordFields(Map<String, String> fields) throws SQLException {
+    for (var field : fields.entrySet()) {
+      new Statements(connection)
+          .execute(
+              "COMMENT ON COLUMN %s.%s IS %s"
+                  .formatted(
+                      sql(),
+                      Quoting.name(field.getKey()),
+                      Quoting.literal(FIELD_COMMENT + field.getValue())));
     }
   }
 

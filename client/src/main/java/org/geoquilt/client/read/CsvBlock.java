@@ -96,8 +96,9 @@ public final class CsvBlock {
   }
 
   /**
-   * Returns the first row, if {@link #allLinesMatch} may be used: no field is quoted, and no option
-   * or second column of shapes gives a field another meaning than its text.
+   * Returns the first row, if {@link #allLinesMatch} may be used: no field is quoted, and no
+   * option, column of systems or second column of shapes gives a field another meaning than its
+   * text.
    */
   public Optional<InputRow> firstRowIfPlain() {
     boolean plain =
@@ -105,6 +106,7 @@ public final class CsvBlock {
             && text.indexOf('\0') < 0
             && layout.separator() <= Byte.MAX_VALUE
             && shape.rivals().isEmpty()
+            && !shape.coordinates().systemVaries()
             && shape.hints().values().nulls().isEmpty();
     return plain
         ? parser.apply(text.substring(0, text.indexOf('\n') + 1)).stream().findFirst()

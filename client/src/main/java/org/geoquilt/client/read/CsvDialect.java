@@ -31,6 +31,7 @@ record CsvDialect(char separator, char quote) {
   /** A quoted field, which the text's end may cut. */
   static final Pattern QUOTED = Pattern.compile("(?<=^|[,;|\t\r\n])(?:\"[^\"]*+(?:\"|\\z))++");
 
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("-?\\d+(,\\d*)?\\s*");
   private static final Pattern DECLARATION = Pattern.compile("(?i)(\"?)sep=([^\"])\\1[\r\n]");
 
   /** What a first line such as Excel's {@code sep=;} says; or null. */
@@ -77,7 +78,26 @@ record CsvDialect(char separator, char quote) {
       throw new IllegalArgumentException(
           "its separator may be a comma or a semicolon; put a line sep=, or sep=; first");
     }
+    if (best == '\t' || count(best, header) == 0 || bare(best, marks) > 0) {
+      return best;
+    }
+    // The header has that mark only as punctuation, as in "Name|Area, ha".
+    if (count('|', header) > 0 && 2 * fitting('|', header, rows) > rows.size()) {
+      return '|';
+    }
+    if (best == ','
+        && count(',', header) == 1
+        && !rows.isEmpty()
+        && rows.stream().allMatch(DECIMAL_COMMA.asMatchPredicate())
+        && !GeometryNames.havePair(List.of(header.split(",", -1)), InputOptions.NONE)) {
+      throw new IllegalArgumentException(
+          "its commas may separate two columns, or start the decimals of one; put a line sep=, or sep=; first");
+    }
     return best;
+  }
+
+  private static int bare(char mark, String marks) {
+    return count(mark, marks.replace(mark + " ", ""));
   }
 
   private static boolean isRefuted(char mark, String header, List<String> rows) {
@@ -86,7 +106,7 @@ record CsvDialect(char separator, char quote) {
 
   /** Before a space a mark is mostly punctuation, as in "Area, ha;Height, m". A tab never is. */
   private static int weight(char mark, String marks) {
-    int bare = count(mark, marks.replace(mark + " ", ""));
+    int bare = bare(mark, marks);
     int spaced = count(mark, marks) - bare;
     return mark == '\t' ? 10 * (bare + spaced) : 5 * bare + 2 * spaced;
   }

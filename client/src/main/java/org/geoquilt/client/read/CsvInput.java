@@ -46,6 +46,7 @@ final class CsvInput {
   private static final String EMPTY_TEXT = String.valueOf(Character.MIN_LOW_SURROGATE);
 
   private final CsvLayout layout;
+  private final InputFile file;
   private final InputOptions hints;
 
   /** These two are set once the header has been read. */
@@ -53,19 +54,19 @@ final class CsvInput {
 
   private ShapeColumns shape;
 
-  private CsvInput(CsvLayout layout, InputOptions hints) {
+  private CsvInput(CsvLayout layout, InputFile file) {
     this.layout = layout;
-    this.hints = hints;
+    this.file = file;
+    hints = file.hints();
   }
 
-  /** The dialect is null unless something outside the file declares it. */
-  static void read(
-      InputStream in, Charset encoding, CsvDialect declared, InputOptions hints, RowVisitor visitor)
+  static void read(InputStream in, Charset encoding, InputFile file, RowVisitor visitor)
       throws IOException {
     LastCharacter source = new LastCharacter(decoded(in, encoding));
     BufferedReader text = withoutByteOrderMark(source);
-    CsvLayout layout = CsvLayout.of(start(text), declared, hints);
-    new CsvInput(layout, hints).readPieces(new CsvSplitter(text, layout), source, visitor);
+    CsvDialect declared = file.source().description().map(CsvDialect::of).orElse(null);
+    CsvLayout layout = CsvLayout.of(start(text), declared, file.hints());
+    new CsvInput(layout, file).readPieces(new CsvSplitter(text, layout), source, visitor);
   }
 
   /** The first piece and the last are parsed on this thread. A small file is all one piece. */
@@ -131,7 +132,7 @@ final class CsvInput {
       throw new IllegalArgumentException("it is empty");
     }
     names = List.copyOf(fields(all.next()));
-    shape = ShapeColumns.byName(names, hints);
+    shape = ShapeColumns.byName(names, file, layout);
     List<CsvRecord> first =
         ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
     shape = shape.orByContent(first.stream().map(CsvInput::fields).toList());

@@ -34,7 +34,11 @@ public record CsvLayout(
   private static final Pattern LINE_END =
       Pattern.compile(CsvDialect.QUOTED.pattern() + "|(?<end>\r\n?|\n)");
   private static final Pattern BLANK = Pattern.compile("[ \t,;]*(\r\n?|\n)");
-  private static final Pattern NEEDLESS_QUOTES = Pattern.compile("\"[^\",;\t\r\n]*\"(?!\")");
+
+  /** A first name that starts with # needs its quotes, or the line would be taken for a comment. */
+  private static final Pattern NEEDLESS_QUOTES =
+      Pattern.compile("(?:\"#[^\"]*\"[,;\t|])?\"(?!#)[^\",;\t\r\n]*\"(?!\")");
+
   private static final Pattern QUOTED_COMMA = Pattern.compile("\"-?[\\d.]++,\\d++\"");
 
   /** A line that could be the header, and the rows that would follow it. */

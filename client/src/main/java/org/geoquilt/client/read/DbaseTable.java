@@ -46,10 +46,18 @@ final class DbaseTable {
           Map.entry(0x59, "1252"),
           Map.entry(0x64, "852"),
           Map.entry(0x65, "866"),
+          Map.entry(0x78, "950"),
+          Map.entry(0x79, "949"),
+          Map.entry(0x7A, "936"),
+          Map.entry(0x7B, "932"),
+          Map.entry(0x7C, "874"),
+          Map.entry(0x7D, "1255"),
+          Map.entry(0x7E, "1256"),
           Map.entry(0xC8, "1250"),
           Map.entry(0xC9, "1251"),
           Map.entry(0xCA, "1254"),
-          Map.entry(0xCB, "1253"));
+          Map.entry(0xCB, "1253"),
+          Map.entry(0xCC, "1257"));
 
   private record Field(Column column, int offset, int width) {}
 

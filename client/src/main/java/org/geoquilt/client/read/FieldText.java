@@ -24,6 +24,7 @@ final class FieldText {
       return encoding
           .newDecoder()
           .onMalformedInput(CodingErrorAction.REPLACE)
+          .onUnmappableCharacter(CodingErrorAction.REPLACE)
           .replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE))
           .decode(ByteBuffer.wrap(bytes))
           .toString();

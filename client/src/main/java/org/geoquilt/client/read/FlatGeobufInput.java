@@ -94,7 +94,8 @@ final class FlatGeobufInput {
       return hints.sridOfDefinition(crs.wkt());
     }
     String code = crs.code() == 0 ? crs.codeString() : String.valueOf(crs.code());
-    return hints.sridOf(Objects.toString(crs.org(), "EPSG") + ":" + code);
+    return hints.sridOf(
+        Objects.toString(crs.org(), "EPSG") + ":" + code, Objects.toString(crs.wkt(), ""));
   }
 
   private static Type typeOf(int type) {

@@ -1,5 +1,8 @@
 package org.geoquilt.client.read;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.type.Dimensions;
@@ -45,8 +48,18 @@ final class GeoArrowShapes {
     return Double.isNaN(vertex.getX(0)) ? FACTORY.createPoint() : FACTORY.createPoint(vertex);
   }
 
+  /** GeoArrow may also list a vertex's ordinates. Parquet loses whether a third is Z or M. */
+  private static Object byAxis(Object vertex) {
+    if (!(vertex instanceof List<?> ordinates)) {
+      return vertex;
+    }
+    checkArgument(
+        ordinates.size() != 3, "its third ordinates may be Z or M; write its shapes as WKB");
+    return Maps.toMap(AXES.subList(0, ordinates.size()), axis -> ordinates.get(AXES.indexOf(axis)));
+  }
+
   private static CoordinateSequence vertices(Object list) {
-    List<?> points = (List<?>) list;
+    List<?> points = ((List<?>) list).stream().map(GeoArrowShapes::byAxis).toList();
     Map<?, ?> first = points.isEmpty() ? Map.of() : (Map<?, ?>) points.getFirst();
     List<String> axes = AXES.stream().filter(first::containsKey).toList();
     double[] ordinates =

@@ -97,7 +97,7 @@ final class GeoPackageInput {
       return hints.sridOrLonLat();
     }
     return layer.code.matches("(?i)(EPSG|ESRI):.*")
-        ? hints.sridOf(layer.code)
+        ? hints.sridOf(layer.code, layer.definition)
         : hints.sridOfDefinition(layer.definition);
   }
 

@@ -96,6 +96,15 @@ final class GeometryNames {
     return pair(cells, hints).isPresent();
   }
 
+  static boolean isLatitude(String name) {
+    return !mentioning(List.of(name), LATITUDES, List.of()).isEmpty()
+        || joined(List.of(name)).getFirst().matches(".*lat(itude)?");
+  }
+
+  static boolean haveNorthing(List<String> names) {
+    return !mentioning(names, List.of("y", "ycoord"), List.of("northing")).isEmpty();
+  }
+
   /** Every column that has a usual name of a shape. */
   static List<Integer> shapes(List<String> names) {
     return matching(names, SHAPES).toList();

@@ -3,6 +3,7 @@ package org.geoquilt.client.read;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import java.io.BufferedInputStream;
@@ -18,13 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.geoquilt.client.source.DarwinCoreTable;
 import org.geoquilt.client.source.SourceFile;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
 
 /** A file of any supported format, which its content tells; text may be compressed with gzip. */
 public final class InputFile {
   private static final String PARQUET = "PAR1";
   private static final String GZIP = "\u001f\u008b";
+  private static final Pattern GEOJSON = Pattern.compile("(\u00ef\u00bb\u00bf)?[\\s\\x1e]*\\{");
   private static final List<String> SHAPEFILE_SIDECARS = List.of("shx", "dbf", "prj", "cpg");
   private static final int SNIFFED_BYTES = 256;
   private static final int BUFFER_BYTES = 1 << 16;
@@ -32,6 +39,8 @@ public final class InputFile {
   private final SourceFile source;
   private final InputOptions hints;
   private final Spellings spellings;
+  private final Supplier<Heading> wholeHeading =
+      Suppliers.memoize(() -> isGeoJson() ? headingOfAllFeatures() : firstHeading());
 
   public InputFile(Path path, InputOptions hints) {
     this(SourceFile.of(path), hints);
@@ -39,8 +48,32 @@ public final class InputFile {
 
   public InputFile(SourceFile source, InputOptions hints) {
     this.source = source;
-    this.hints = hints;
+    this.hints = withDeclaredSystem(hints);
     spellings = new Spellings(this);
+  }
+
+  /**
+   * Adds the system that a .prj beside text, or a Darwin Core descriptor, gives to all the rows.
+   */
+  private InputOptions withDeclaredSystem(InputOptions given) {
+    if (given.srid() != null || given.noGeometry()) {
+      return given;
+    }
+    try {
+      if (source.isTextWithPrj()) {
+        return given.declaring(given.sridOfDefinition(source.sidecarText("prj")));
+      }
+      Map<String, String> constants =
+          source.description().map(DarwinCoreTable::constants).orElse(Map.of());
+      return SystemColumn.among(List.copyOf(constants.keySet()))
+          .map(
+              column ->
+                  given.declaring(
+                      column.sridOf(constants.get(column.name())).orElse(Geometries.WGS_84)))
+          .orElse(given);
+    } catch (IOException | IllegalArgumentException | SqlException e) {
+      throw new IllegalArgumentException(name() + ": " + e.getMessage(), e);
+    }
   }
 
   public SourceFile source() {
@@ -109,30 +142,66 @@ public final class InputFile {
   void visit(RowVisitor plain) {
     RowVisitor visitor = Partitions.adding(partitionKeys(), plain);
     try (InputStream in = open()) {
-      in.mark(SNIFFED_BYTES);
-      String start = new String(in.readNBytes(SNIFFED_BYTES), ISO_8859_1);
-      in.reset();
+      String start = startOf(in);
       if (start.startsWith(PARQUET)) {
-        ParquetInput.read(source.localPath(), hints, visitor);
+        ParquetInput.read(this, visitor);
       } else if (start.startsWith(ShapefileInput.MAGIC)) {
         ShapefileInput.read(source, hints, visitor);
       } else if (start.startsWith(GeoPackageInput.MAGIC)) {
         GeoPackageInput.read(source.localPath(), hints, visitor);
       } else if (start.startsWith("fgb\3")) {
         FlatGeobufInput.read(in, hints, visitor);
-      } else if (start.matches("(?s)(\u00ef\u00bb\u00bf)?[\\s\\x1e]*\\{.*")) {
+      } else if (GEOJSON.matcher(start).lookingAt()) {
         new GeoJsonInput(hints, visitor).read(in);
       } else if (start.contains("\0") && !hasWideCharacters()) {
         throw new IllegalArgumentException(
             "not a Shapefile (.shp), GeoPackage, GeoParquet, FlatGeobuf, CSV or GeoJSON; give --encoding"
                 + " for CSV in UTF-16, unpack a tar file or a nested archive, and load other formats with ogr2ogr");
       } else {
-        CsvDialect declared = source.description().map(CsvDialect::of).orElse(null);
-        CsvInput.read(in, encoding(), declared, hints, visitor);
+        CsvInput.read(in, encoding(), this, visitor);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Takes nothing from the stream. */
+  private static String startOf(InputStream in) throws IOException {
+    in.mark(SNIFFED_BYTES);
+    String start = new String(in.readNBytes(SNIFFED_BYTES), ISO_8859_1);
+    in.reset();
+    return start;
+  }
+
+  /**
+   * The heading with all the fields. In GeoJSON any feature may bring a new one, so all are read.
+   */
+  public Heading wholeHeading() {
+    return wholeHeading.get();
+  }
+
+  private boolean isGeoJson() {
+    try (InputStream in = open()) {
+      return GEOJSON.matcher(startOf(in)).lookingAt();
+    } catch (IOException _) {
+      // The reading of the file reports it.
+      return false;
+    }
+  }
+
+  private Heading headingOfAllFeatures() {
+    Map<String, Column> fields = new LinkedHashMap<>();
+    read(
+        new RowVisitor() {
+          @Override
+          public void heading(Heading heading) {
+            heading.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
+          }
+
+          @Override
+          public void row(InputRow row) {}
+        });
+    return Heading.ofFeatures(List.copyOf(fields.values()));
   }
 
   /** The heading of the first row. It reads no further. */

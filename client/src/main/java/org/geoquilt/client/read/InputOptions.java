@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.geoquilt.crs.CrsIdentifier;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Geometries;
 
 /**
@@ -32,6 +33,8 @@ public record InputOptions(
     Charset encoding,
     boolean addColumns,
     ValueOptions values) {
+  static final InputOptions NONE = new InputOptions(null, null, null, null);
+
   /**
    * The files of one load mostly share a definition, and finding its code takes a tenth of a
    * second.
@@ -65,6 +68,23 @@ public record InputOptions(
         others);
   }
 
+  /** Returns these options for a file that declares a system, which the user's own overrules. */
+  InputOptions declaring(int system) {
+    return srid != null || system == Geometries.WGS_84
+        ? this
+        : new InputOptions(
+            system,
+            wkt,
+            longitude,
+            latitude,
+            noGeometry,
+            noPartitionKeys,
+            layer,
+            encoding,
+            addColumns,
+            values);
+  }
+
   /** The columns that the user has named as the geometry. */
   List<String> geometryColumns() {
     return Stream.of(wkt, longitude, latitude).filter(Objects::nonNull).toList();
@@ -76,8 +96,13 @@ public record InputOptions(
   }
 
   /** Whether coordinates are known to be degrees, and so have no thousands. */
-  boolean inDegrees() {
-    return sridOrLonLat() != 0 && Geometries.canBeGeography(sridOrLonLat());
+  public boolean inDegrees() {
+    return isInDegrees(sridOrLonLat());
+  }
+
+  public static boolean isInDegrees(int system) {
+    return system == Geometries.WGS_84
+        || (CrsTables.isBuiltIn(system) && !Double.isNaN(CrsTables.meanRadius(system)));
   }
 
   /** The SRID of a file that names its system, as "EPSG:3857" or "urn:ogc:def:crs:OGC::CRS84". */
@@ -85,10 +110,23 @@ public record InputOptions(
     if (srid != null || system.endsWith(":CRS84")) {
       return sridOrLonLat();
     }
-    if (system.matches("(?i)(.*[:/])?(EPSG|ESRI)[:/](.*[:/])?\\d{1,6}")) {
-      return Integer.parseInt(system.replaceAll(".*[:/]", ""));
+    // Of a compound URN, the first part is the horizontal system.
+    String first = system.replaceFirst("(?i)^urn:ogc:def:crs,([^,]*),.*", "$1");
+    if (first.matches("(?i)(.*[:/])?(EPSG|ESRI)[:/](.*[:/])?\\d{1,6}")) {
+      return CrsIdentifier.horizontalPartOf(Integer.parseInt(first.replaceAll(".*[:/]", "")));
     }
     throw noCode();
+  }
+
+  /**
+   * Returns the SRID of a file that has both a code and a definition. The definition's numbers
+   * decide.
+   */
+  int sridOf(String system, String definition) {
+    int named = sridOf(system);
+    return srid == null && CrsIdentifier.contradicts(definition, named)
+        ? sridOfDefinition(definition)
+        : named;
   }
 
   /** Returns the SRID of a file that defines its system in well-known text, which may be empty. */
@@ -102,6 +140,6 @@ public record InputOptions(
 
   private static IllegalArgumentException noCode() {
     return new IllegalArgumentException(
-        "its coordinate system has no EPSG code; give one with --from-srid");
+        "its coordinate system has no EPSG code, or differs from the one that it names; give one with --from-srid");
   }
 }

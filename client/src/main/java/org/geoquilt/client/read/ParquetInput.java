@@ -2,12 +2,13 @@ package org.geoquilt.client.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
@@ -19,16 +20,18 @@ import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 
 /**
- * Parquet. A column is spatial if GeoParquet's metadata or its own type says so. Only in a file
- * without such a column is the geometry found as that of CSV is.
+ * Parquet. A column is spatial if GeoParquet's or GeoArrow's metadata or its own type says so. Only
+ * in a file without such a column is the geometry found as that of CSV is.
  */
 final class ParquetInput {
   private static final String LON_LAT = "OGC:CRS84";
   private static final String BY_KEY = "projjson:";
 
   private final ParquetRecords file;
+  private final InputFile input;
   private final InputOptions hints;
   private final JsonNode geo;
+  private final Map<String, JsonNode> geoArrow;
   private final List<org.apache.parquet.schema.Type> fields;
 
   /** Those of the fields, and then that of a named range index. */
@@ -44,9 +47,12 @@ final class ParquetInput {
 
   private long rowsRead;
 
-  private ParquetInput(ParquetRecords file, InputOptions hints) throws IOException {
+  private ParquetInput(ParquetRecords file, InputFile input) throws IOException {
     this.file = file;
-    this.hints = hints;
+    this.input = input;
+    hints = input.hints();
+    Optional<String> arrow = file.metadata("ARROW:schema");
+    geoArrow = arrow.isEmpty() ? Map.of() : GeoArrowMetadata.columnsOf(arrow.get());
     geo = ParquetValues.JSON.readTree(file.metadata("geo").orElse("{}"));
     String boxes = description(primaryName()).at("/covering/bbox/xmin/0").asText(null);
     fields =
@@ -74,9 +80,9 @@ final class ParquetInput {
             : stored;
   }
 
-  static void read(Path path, InputOptions hints, RowVisitor visitor) throws IOException {
-    try (ParquetRecords file = new ParquetRecords(path)) {
-      new ParquetInput(file, hints).read(visitor);
+  static void read(InputFile input, RowVisitor visitor) throws IOException {
+    try (ParquetRecords file = new ParquetRecords(input.source().localPath())) {
+      new ParquetInput(file, input).read(visitor);
     }
   }
 
@@ -91,8 +97,8 @@ final class ParquetInput {
     }
     ShapeColumns shape =
         primary < 0
-            ? ShapeColumns.byName(names, hints)
-            : ShapeColumns.declared(names, primary, srid(primary), hints);
+            ? ShapeColumns.byName(names, input, null)
+            : ShapeColumns.declared(names, primary, srid(primary), input);
     Deque<List<String>> first = new ArrayDeque<>();
     while (!shape.found() && first.size() < ShapeColumns.SAMPLED_ROWS && file.hasNext()) {
       first.add(file.next(this::values));
@@ -128,7 +134,9 @@ final class ParquetInput {
   }
 
   private JsonNode description(String column) {
-    return geo.path("columns").path(Objects.toString(column, ""));
+    String name = Objects.toString(column, "");
+    JsonNode described = geo.path("columns").path(name);
+    return described.isObject() ? described : geoArrow.getOrDefault(name, described);
   }
 
   /**
@@ -185,10 +193,14 @@ final class ParquetInput {
       throw new IllegalArgumentException(
           "its geometry is encoded as " + encoding + ", which is not known");
     }
-    return hints.sridOf(
-        description.has("crs")
-            ? code(description.get("crs"))
-            : code(Objects.toString(declaredSystem(at), LON_LAT)));
+    JsonNode system = description.path("crs");
+    if (!system.isMissingNode() && !system.isTextual()) {
+      return hints.sridOf(code(system));
+    }
+    String text = system.asText(Objects.toString(declaredSystem(at), LON_LAT));
+    return text.matches("(?s)\\s*[A-Z_]+\\[.*")
+        ? hints.sridOfDefinition(text)
+        : hints.sridOf(code(text));
   }
 
   /** The system of a column of Parquet's own spatial types, and null for any other. */

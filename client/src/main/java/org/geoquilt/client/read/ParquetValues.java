@@ -1,5 +1,7 @@
 package org.geoquilt.client.read;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -14,6 +16,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.JulianFields;
 import java.util.LinkedHashMap;
@@ -35,11 +38,13 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntervalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type.Repetition;
 import org.geoquilt.data.format.TextFormat;
@@ -63,6 +68,7 @@ final class ParquetValues {
 
   static Type typeOf(org.apache.parquet.schema.Type field) {
     if (!field.isPrimitive() || field.isRepetition(Repetition.REPEATED)) {
+      requireKnownGroups(field);
       return Type.JSON;
     }
     Type physical = typeOf(field.asPrimitiveType().getPrimitiveTypeName());
@@ -82,8 +88,28 @@ final class ParquetValues {
           time.isAdjustedToUTC() ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
       case JsonLogicalTypeAnnotation _ -> Type.JSON;
       case IntervalLogicalTypeAnnotation _ -> Type.INTERVAL;
+      // That is the type of a column whose writer saw only NULLs.
+      case UnknownLogicalTypeAnnotation _ -> Type.UNKNOWN;
       default -> Type.TEXT;
     };
+  }
+
+  /**
+   * The members of any other annotated group, such as a VARIANT, are an encoding and no structure.
+   */
+  private static void requireKnownGroups(org.apache.parquet.schema.Type field) {
+    if (!field.isPrimitive()) {
+      LogicalTypeAnnotation meaning = field.getLogicalTypeAnnotation();
+      checkArgument(
+          meaning == null
+              || meaning instanceof ListLogicalTypeAnnotation
+              || meaning instanceof MapLogicalTypeAnnotation
+              || meaning instanceof MapKeyValueTypeAnnotation,
+          "its field %s has the type %s, which cannot be read; write it as JSON or text",
+          field.getName(),
+          meaning);
+      field.asGroupType().getFields().forEach(ParquetValues::requireKnownGroups);
+    }
   }
 
   private static Type typeOf(PrimitiveTypeName type) {
@@ -145,13 +171,14 @@ final class ParquetValues {
             ? value(group, 0)
             : entries(group).stream().map(entry -> value(entry, 0)).toList();
       }
-      case MapLogicalTypeAnnotation _ ->
-          entries(group)
-              .forEach(
-                  entry ->
-                      members.put(
-                          text(value(entry, 0)),
-                          entry.getType().getFieldCount() > 1 ? value(entry, 1) : null));
+      case MapLogicalTypeAnnotation _ -> {
+        for (Group entry : entries(group)) {
+          String key = text(value(entry, 0));
+          checkArgument(
+              !members.containsKey(key), "a map of %s has the key %s twice", type.getName(), key);
+          members.put(key, entry.getType().getFieldCount() > 1 ? value(entry, 1) : null);
+        }
+      }
       case null, default ->
           IntStream.range(0, type.getFieldCount())
               .forEach(field -> members.put(type.getFieldName(field), value(group, field)));
@@ -178,13 +205,23 @@ final class ParquetValues {
             ? "24:00:00"
             : LocalTime.ofNanoOfDay(elapsed.toNanos()).toString();
       }
-      case TimestampLogicalTypeAnnotation time -> {
-        Instant instant = Instant.EPOCH.plus(duration(number, time.getUnit()));
-        yield (time.isAdjustedToUTC() ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC))
-            .toString();
-      }
+      case TimestampLogicalTypeAnnotation time ->
+          ofInstant(Instant.EPOCH.plus(duration(number, time.getUnit())), time.isAdjustedToUTC());
       case null, default -> number;
     };
+  }
+
+  /** Java gives a sign to a year before 1 or after 9999, which SQL does not read. */
+  private static String ofInstant(Instant instant, boolean hasZone) {
+    LocalDateTime time = LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+    String text = (hasZone ? instant : time).toString();
+    return time.getYear() >= 1 && time.getYear() <= 9999
+        ? text
+        : "%04d%s%s"
+            .formatted(
+                time.get(ChronoField.YEAR_OF_ERA),
+                text.substring(text.indexOf('-', 1)),
+                time.getYear() < 1 ? " BC" : "");
   }
 
   private static Duration duration(long count, LogicalTypeAnnotation.TimeUnit unit) {
@@ -198,11 +235,11 @@ final class ParquetValues {
       // Spark's count of microseconds overflows for distant years, and overflows back here.
       long days = bytes.getInt() - LocalDate.EPOCH.getLong(JulianFields.JULIAN_DAY);
       long microseconds = days * (Duration.ofDays(1).toNanos() / 1000) + nanoseconds / 1000;
-      return Instant.EPOCH.plus(microseconds, ChronoUnit.MICROS).toString();
+      return ofInstant(Instant.EPOCH.plus(microseconds, ChronoUnit.MICROS), true);
     }
     LocalTime time = LocalTime.ofNanoOfDay(nanoseconds);
     LocalDate day = LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, bytes.getInt());
-    return day.atTime(time).toInstant(ZoneOffset.UTC).toString();
+    return ofInstant(day.atTime(time).toInstant(ZoneOffset.UTC), true);
   }
 
   private static Object ofBytes(LogicalTypeAnnotation meaning, Binary bytes) {

@@ -2,10 +2,12 @@ package org.geoquilt.client.read;
 
 import java.util.AbstractList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.geoquilt.client.source.DarwinCoreTable;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -19,14 +21,14 @@ import org.locationtech.jts.geom.Geometry;
  * @param positions none; or one of WKT or hexadecimal WKB; or a longitude and a latitude
  * @param rivals other columns that could as well be the geometry, and so must have the same shapes
  * @param suspects the names of columns that may be the geometry, if none was found
- * @param srid of the shapes that do not carry their own
+ * @param coordinates tells the system of the shapes that do not carry their own
  */
 public record ShapeColumns(
     List<String> names,
     List<Integer> positions,
     List<Integer> rivals,
     List<String> suspects,
-    int srid,
+    RowCoordinates coordinates,
     InputOptions hints) {
   /** So many rows are looked at for a column of shapes whose name does not tell. */
   static final int SAMPLED_ROWS = 100;
@@ -35,19 +37,40 @@ public record ShapeColumns(
       Pattern.compile(
           "(?i)\\s*(SRID=|(MULTI)?(POINT|LINESTRING|POLYGON)\\W*[ZM]*\\s*\\(|GEOMETRYCOLLECTION|(\\\\x)?0[01]\\p{XDigit}{40})");
 
-  static ShapeColumns byName(List<String> names, InputOptions hints) {
-    List<Integer> positions = GeometryNames.find(names, hints);
+  /** The layout is null unless the file is CSV. */
+  static ShapeColumns byName(List<String> names, InputFile file, CsvLayout csv) {
+    InputOptions hints = file.hints();
     boolean guessed = hints.geometryColumns().isEmpty() && !hints.noGeometry();
+    Map<Integer, String> terms =
+        file.source().description().map(DarwinCoreTable::terms).orElse(Map.of());
+    List<String> meanings =
+        IntStream.range(0, names.size())
+            .mapToObj(at -> terms.getOrDefault(at, names.get(at)))
+            .toList();
+    List<Integer> described = guessed ? GeometryNames.find(meanings, hints) : List.of();
+    List<Integer> positions = described.isEmpty() ? GeometryNames.find(names, hints) : described;
     List<Integer> rivals =
         guessed ? GeometryNames.shapes(names).stream().skip(1).toList() : List.of();
     List<String> suspects =
         guessed && positions.isEmpty() ? GeometryNames.suspects(names) : List.of();
-    return new ShapeColumns(names, positions, rivals, suspects, hints.sridOrLonLat(), hints);
+    return new ShapeColumns(
+        names,
+        positions,
+        rivals,
+        suspects,
+        new RowCoordinates(file, csv, names, meanings, positions),
+        hints);
   }
 
   /** The column that the file itself declares to be its geometry. */
-  static ShapeColumns declared(List<String> names, int position, int srid, InputOptions hints) {
-    return new ShapeColumns(names, List.of(position), List.of(), List.of(), srid, hints);
+  static ShapeColumns declared(List<String> names, int position, int srid, InputFile file) {
+    return new ShapeColumns(
+        names,
+        List.of(position),
+        List.of(),
+        List.of(),
+        new RowCoordinates(file, names, srid),
+        file.hints());
   }
 
   boolean found() {
@@ -62,11 +85,11 @@ public record ShapeColumns(
     List<Integer> shapes =
         IntStream.range(0, names.size()).filter(at -> holdsShapes(rows, at)).boxed().toList();
     if (shapes.size() == 1) {
-      return declared(names, shapes.getFirst(), srid, hints);
+      return new ShapeColumns(names, shapes, List.of(), List.of(), coordinates, hints);
     }
     List<String> candidates =
         shapes.isEmpty() ? suspects : shapes.stream().map(names::get).toList();
-    return new ShapeColumns(names, positions, rivals, candidates, srid, hints);
+    return new ShapeColumns(names, positions, rivals, candidates, coordinates, hints);
   }
 
   private boolean holdsShapes(List<List<String>> rows, int at) {
@@ -151,7 +174,7 @@ public record ShapeColumns(
     if ((x == null) != (y == null)) {
       throw InputRow.bad("only one of longitude and latitude is given");
     }
-    return x == null ? null : Geometries.point(coordinate(x), coordinate(y), srid);
+    return x == null ? null : coordinates.point(values, place);
   }
 
   /** Of columns with the same shape, one may name the system that the others leave out. */
@@ -171,7 +194,9 @@ public record ShapeColumns(
         shape = Geometries.withSrid(shape, other.getSRID());
       }
     }
-    return shape != null && shape.getSRID() == 0 ? Geometries.withSrid(shape, srid) : shape;
+    return shape != null && shape.getSRID() == 0
+        ? Geometries.withSrid(shape, coordinates.sridOf(values))
+        : shape;
   }
 
   /** Reads WKT or hexadecimal WKB. The SRID is for a shape that names none. */
@@ -183,25 +208,5 @@ public record ShapeColumns(
 
   private static String given(String text) {
     return text == null || Spellings.meansNull(text) ? null : text;
-  }
-
-  /** In degrees, which have no thousands, either mark starts the fraction. */
-  private double coordinate(String text) {
-    DecimalMark given = hints.values().decimalMark();
-    String number = text.strip().replace(DecimalMark.MINUS_SIGN, '-');
-    if (hints.inDegrees()) {
-      number = number.indexOf('.') < 0 ? number.replace(',', '.') : number;
-    } else if (given == DecimalMark.COMMA || !Spellings.isPlain(number)) {
-      String withPoint = DecimalMark.POINT.read(number);
-      String withComma = DecimalMark.COMMA.read(number);
-      if (given == null && withPoint != null && withComma != null && !withPoint.equals(withComma)) {
-        throw new IllegalArgumentException(
-            "the coordinate \"%s\" may be %s or %s; give --decimal-mark point or comma"
-                .formatted(text, withPoint, withComma));
-      }
-      boolean hasComma = withComma != null && (withPoint == null || given == DecimalMark.COMMA);
-      number = hasComma ? withComma : Objects.toString(withPoint, number);
-    }
-    return (Double) TextFormat.parse(Type.DOUBLE, number);
   }
 }

@@ -5,8 +5,11 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.DateOrder;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -31,6 +34,10 @@ final class SpellingSurvey implements RowVisitor {
   private final InputOptions hints;
   private final Map<String, Evidence> fields = new HashMap<>();
   private Heading heading;
+  private Optional<SystemColumn> systems;
+
+  /** Whether the coordinates of the present row are degrees. */
+  private boolean inDegrees;
 
   SpellingSurvey(InputFile file) {
     hints = file.hints();
@@ -40,10 +47,22 @@ final class SpellingSurvey implements RowVisitor {
   @Override
   public void heading(Heading heading) {
     this.heading = heading;
+    systems =
+        hints.srid() == null
+            ? SystemColumn.among(heading.fields().stream().map(Column::name).toList())
+            : Optional.empty();
   }
 
   @Override
   public void row(InputRow row) {
+    inDegrees =
+        systems
+            .filter(column -> column.position() < row.values().size())
+            .map(
+                column ->
+                    column.named(row.values().get(column.position())).orElse(Geometries.WGS_84))
+            .map(InputOptions::isInDegrees)
+            .orElse(hints.inDegrees());
     for (int at = 0; at < row.values().size(); at++) {
       String value = row.values().get(at);
       if (value != null && !Spellings.meansNull(value)) {
@@ -70,11 +89,11 @@ final class SpellingSurvey implements RowVisitor {
     } else if (withComma == null) {
       evidence.marks.add(DecimalMark.POINT);
     } else if (withPoint == null) {
-      // Points alone prove nothing, since 192.168.100.200 is an address.
-      if (value.contains(",")) {
+      // Points alone prove nothing outside a coordinate, since 192.168.100.200 is an address.
+      if (value.contains(",") || (evidence.isCoordinate && !inDegrees)) {
         evidence.marks.add(DecimalMark.COMMA);
       }
-    } else if (!withPoint.equals(withComma) && evidence.isCoordinate && hints.inDegrees()) {
+    } else if (!withPoint.equals(withComma) && evidence.isCoordinate && inDegrees) {
       evidence.marks.add(value.contains(",") ? DecimalMark.COMMA : DecimalMark.POINT);
     }
   }

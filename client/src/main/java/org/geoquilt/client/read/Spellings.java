@@ -161,10 +161,29 @@ public final class Spellings {
         && (takesDecimalCommas(csv) || survey.get().marks(field).contains(DecimalMark.COMMA));
   }
 
-  private String number(String field, String text, CsvLayout csv, String place) {
-    if (PlainText.isSmallInteger(text) || (isPlain(text) && !mayGroupByPoint(field, text, csv))) {
-      return text;
+  /**
+   * A coordinate as SQL writes it. In degrees, which have no thousands, either mark starts the
+   * fraction. Others are read like any number of the file.
+   *
+   * @param csv null unless the file is CSV
+   */
+  String coordinate(String field, String text, boolean inDegrees, CsvLayout csv, String place) {
+    String number = text.strip().replace(DecimalMark.MINUS_SIGN, '-');
+    if (inDegrees) {
+      return number.indexOf('.') < 0 ? number.replace(',', '.') : number;
     }
+    return isPlain(number) && (csv == null || !hasThreeDecimals(number))
+        ? number
+        : byProvenMark(field, number, csv, place);
+  }
+
+  private String number(String field, String text, CsvLayout csv, String place) {
+    return PlainText.isSmallInteger(text) || (isPlain(text) && !mayGroupByPoint(field, text, csv))
+        ? text
+        : byProvenMark(field, text, csv, place);
+  }
+
+  private String byProvenMark(String field, String text, CsvLayout csv, String place) {
     String withPoint = DecimalMark.POINT.read(text);
     String withComma = DecimalMark.COMMA.read(text);
     if (withPoint == null || withComma == null || withPoint.equals(withComma)) {

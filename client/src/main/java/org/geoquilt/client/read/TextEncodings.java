@@ -13,7 +13,7 @@ public final class TextEncodings {
             .replaceFirst("^(WIN|ANSI |OEM )(?=\\d)", "")
             .replaceFirst("^(ISO[ _]?)?8859[-_]?", "ISO-8859-")
             .replaceFirst("^(65001|UNICODE)$", "UTF-8")
-            .replaceFirst("^(125\\d|874|932|936|949|950)$", "windows-$1");
+            .replaceFirst("^(?:CP[-_ ]?)?(125\\d|874|932|936|949|950)$", "windows-$1");
     try {
       return Charset.forName(known);
     } catch (IllegalArgumentException e) {

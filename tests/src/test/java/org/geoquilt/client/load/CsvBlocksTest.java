@@ -121,13 +121,14 @@ class CsvBlocksTest {
           @Override
           public void row() {}
         };
-    return new SchemaInference(List.of(file), List.of(), silent).columns(4326);
+    return new SchemaInference(List.of(file), TargetColumns.NONE, silent).columns(4326);
   }
 
   /** Checks each block that the fast path takes against the general one. */
   private static int countPlainBlocks(InputFile file, List<Column> columns) {
     FileLoad load = new FileLoad("t", List.of(file), 4326, false, false, null, "label");
-    RowFitter fitter = new RowFitter(load, file, columns, ColumnNaming.of(columns));
+    TargetColumns target = TargetColumns.plain(columns);
+    RowFitter fitter = new RowFitter(load, file, target, new ColumnNaming(target));
     AtomicInteger count = new AtomicInteger();
     file.read(
         new RowVisitor() {

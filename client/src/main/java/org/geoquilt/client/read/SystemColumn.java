@@ -1,0 +1,64 @@
+package org.geoquilt.client.read;
+
+import com.google.common.base.Strings;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.crs.CrsIdentifier;
+
+/**
+ * A column that names each row's coordinate system, by a code or by its datum.
+ *
+ * @param isCertain whether its name can mean nothing else. A column "crs" may also hold the codes
+ *     of railway stations, so there only a code, or a datum with its year, counts
+ */
+record SystemColumn(String name, int position, boolean isCertain) {
+  private static final Pattern CERTAIN =
+      Pattern.compile("(?i)\\s*(geodetic[ _]?datum|epsg([ _]?code)?|srid)\\s*");
+  private static final Pattern POSSIBLE = Pattern.compile("(?i)\\s*[cs]rs\\s*");
+  private static final Pattern CODE =
+      Pattern.compile(
+          "(?i)(?:(?:.*\\W)?(?:EPSG|ESRI)(?:[:/][\\d.]*[:/]|\\W*))?(\\d{4,6})(?:\\.0|\\))?");
+
+  /** Darwin Core asks for one of these where the datum is not known. */
+  private static final Pattern UNKNOWN = Pattern.compile("(?i)unknown|not recorded.*|0");
+
+  static Optional<SystemColumn> among(List<String> names) {
+    return Stream.of(CERTAIN, POSSIBLE)
+        .flatMap(
+            kind ->
+                IntStream.range(0, names.size())
+                    .filter(at -> kind.matcher(names.get(at)).matches())
+                    .mapToObj(at -> new SystemColumn(names.get(at), at, kind.equals(CERTAIN))))
+        .findFirst();
+  }
+
+  /** Returns the SRID that a value names, if it names one. It throws SqlException for a bad row. */
+  OptionalInt sridOf(String value) {
+    OptionalInt srid = named(value);
+    boolean isMissing =
+        value == null || Spellings.meansNull(value) || UNKNOWN.matcher(value.strip()).matches();
+    if (srid.isEmpty() && isCertain && !isMissing) {
+      throw InputRow.bad(
+          "its %s \"%s\" is not a known system; write an EPSG code, or give --from-srid"
+              .formatted(name, value));
+    }
+    return srid;
+  }
+
+  /** Returns the SRID of a code or a datum's name, and nothing for any other text or for null. */
+  OptionalInt named(String value) {
+    String text = Strings.nullToEmpty(value).strip();
+    Matcher code = CODE.matcher(text);
+    if (code.matches()) {
+      return OptionalInt.of(Integer.parseInt(code.group(1)));
+    }
+    return isCertain || PlainText.endsInDigit(text)
+        ? CrsIdentifier.ofDatum(text)
+        : OptionalInt.empty();
+  }
+}

@@ -1,0 +1,151 @@
+package org.geoquilt.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.geoquilt.client.read.InputOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A place is stored where its file says that it is, or the load is refused. */
+class DeclaredPlacesTest extends FileCases {
+  private static final String PLACE = "ST_AsText(geom, 3)";
+
+  /** The point 139.7 35.6 of the Tokyo datum lies here on WGS 84. */
+  private static final String SHIFTED = "POINT(139.697 35.603)";
+
+  private static final String UNSHIFTED = "POINT(139.7 35.6)";
+  private static final String TOKYO =
+      """
+      GEOGCS["GCS_Tokyo",DATUM["D_Tokyo",SPHEROID["Bessel_1841",6377397.155,299.1528128]],\
+      PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]""";
+
+  /** So many rows put a later one into a block that the fast reader takes. */
+  private static final int MANY = 60_000;
+
+  private static InputOptions from(int srid) {
+    return new InputOptions(srid, null, null, null);
+  }
+
+  @Test
+  void testPrjBesideCsvIsObeyed() throws Exception {
+    Path csv = file("in/wells.csv", "x,y\n139.7,35.6\n");
+    file("in/wells.prj", TOKYO);
+    assertThat(loaded(null, NO_HINTS, PLACE, csv)).containsExactly(SHIFTED);
+    assertThat(loaded(null, NO_HINTS, PLACE, csv.getParent())).containsExactly(SHIFTED);
+    assertThat(loaded(null, from(4326), PLACE, csv)).containsExactly(UNSHIFTED);
+
+    file("in/wells.shp", "The .prj is now this file's.");
+    assertThat(loaded(null, NO_HINTS, PLACE, csv)).containsExactly(UNSHIFTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"geoarrow-wkb.parquet", "geoarrow-point.parquet"})
+  void testGeoArrowSystemIsObeyed(String name) throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), name).toURI());
+    assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly(SHIFTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"epsg", "SRID", "geodeticDatum", "crs", "EPSG code"})
+  void testColumnOfCodesIsObeyedInEveryRow(String name) throws Exception {
+    String usual = "139.7,35.6,4326\n".repeat(MANY);
+    String rows = usual + "139.7,35.6,4301\n139.7,35.6,EPSG:4301\n139.7,35.6,\n" + usual;
+    assertThat(loaded(null, "lon,lat," + name + "\n" + rows, countOf(SHIFTED)))
+        .containsExactly("2");
+  }
+
+  @Test
+  void testDatumMayBeNamed() throws Exception {
+    String header = "decimalLongitude,decimalLatitude,geodeticDatum\n139.7,35.6,";
+    assertThat(loaded(null, header + "Tokyo\n", PLACE)).containsExactly(SHIFTED);
+    for (String datum : List.of("WGS84", "wgs 84", "World Geodetic System 1984", "unknown")) {
+      assertThat(loaded(null, header + datum + "\n", PLACE)).containsExactly(UNSHIFTED);
+    }
+    assertRefused(null, header + "Atlantis 1900\n", "line 2", "Atlantis", "--from-srid");
+  }
+
+  @Test
+  void testProjectedCodeDoesNotGovernDegrees() throws Exception {
+    assertThat(loaded(null, "x,y,epsg\n111319.49,0,3857\n", PLACE)).containsExactly("POINT(1 0)");
+    assertThat(loaded(null, "lon,lat,x,y,epsg\n1,0,111319.49,0,3857\n", PLACE))
+        .containsExactly("POINT(1 0)");
+    assertRefused(null, "lon,lat,epsg\n1,0,3857\n", "line 2", "--from-srid");
+  }
+
+  @Test
+  void testRailwayCodesAreNoSystems() throws Exception {
+    assertThat(loaded(null, "crs,lon,lat\nKGX,0,51\nNTF,1,52\n", PLACE))
+        .containsExactly("POINT(0 51)", "POINT(1 52)");
+  }
+
+  @Test
+  void testDarwinCoreDescriptorDecidesAxesAndDatum() throws Exception {
+    String axes =
+        "<field index='1' term='dwc/decimalLatitude'/><field index='2' term='dwc/decimalLongitude'/>";
+    assertThat(darwinCore(axes, "id,X,Y\n1,35.6,139.7\n")).containsExactly(UNSHIFTED);
+    assertThat(
+            darwinCore(
+                axes + "<field default='EPSG:4301' term='dwc/geodeticDatum'/>",
+                "id,X,Y\n1,35.6,139.7\n"))
+        .containsExactly(SHIFTED);
+    assertThat(
+            darwinCore(
+                axes + "<field index='3' term='dwc/geodeticDatum'/>",
+                "id,X,Y,d\n1,35.6,139.7,EPSG:4301\n"))
+        .containsExactly(SHIFTED);
+  }
+
+  private List<String> darwinCore(String fields, String rows) throws Exception {
+    Path archive = workspace.directory().resolve("a.zip");
+    try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(archive))) {
+      add(
+          out,
+          "meta.xml",
+          "<archive><core ignoreHeaderLines='1'><files><location>o.txt</location></files>"
+              + fields
+              + "</core></archive>");
+      add(out, "o.txt", rows);
+    }
+    return loaded(null, NO_HINTS, PLACE, archive);
+  }
+
+  private static void add(ZipOutputStream out, String name, String text) throws IOException {
+    out.putNextEntry(new ZipEntry(name));
+    out.write(text.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t", ","})
+  void testCoordinateKeepsItsThousands(String separator) throws Exception {
+    String usual = "1;2\n".repeat(4 * MANY);
+    String text = "x;y\n412.345;5.654.321\n" + usual + "412.345;654.321\n" + usual;
+    Path file = file(text.replace(";", separator));
+    String kept = "count(*) FILTER (WHERE ST_X(geom) = 412345)";
+    assertThat(loaded("geom geometry(Point, 25832)", from(25832), kept, file)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4326, 4269})
+  void testImpossibleLatitudeIsRefusedInAnyDegrees(int stored) throws Exception {
+    String usual = "-122.3,38.1\n".repeat(MANY);
+    Path file = file("lon,lat\n" + usual + "38.1,-122.3\n" + usual);
+    assertRefused(
+        "geom geometry(Point, " + stored + ")",
+        workspace.request("t", file).reading(from(4269)),
+        "line " + (MANY + 2),
+        "not longitude and latitude");
+  }
+
+  private static String countOf(String place) {
+    return "count(*) FILTER (WHERE " + PLACE + " = '" + place + "')";
+  }
+}

@@ -1,0 +1,151 @@
+package org.geoquilt.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Resources;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.geoquilt.client.read.TextEncodings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values keep their digits, their letters and their column. */
+class FaithfulValuesTest extends FileCases {
+  @ParameterizedTest
+  @CsvSource({"CP932, windows-31j, 檜原村", "cp949, x-windows-949, 똠방", "CP874, x-windows-874, ก–ธ"})
+  void testCodePagesAreThoseOfWindows(String name, Charset page, String text) throws Exception {
+    Path file = Files.writeString(file(""), "name\n" + text + "\n", page);
+    var options = ArchivesAndLaterFilesTest.options(null, TextEncodings.named(name), false);
+    assertThat(loaded(null, options, "name", file)).containsExactly(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "617700169958293504, float8, bigint",
+    "617700169958293504, float8, numeric",
+    "134217744, float4, bigint",
+    "134217744, float4, float8"
+  })
+  void testWholeFloatKeepsItsDigits(String number, String from, String to) throws Exception {
+    Path file = workspace.export("SELECT %s::%s AS n".formatted(number, from), "a.parquet");
+    assertThat(loaded("n " + to, NO_HINTS, "n", file)).containsExactly(number);
+  }
+
+  @Test
+  void testOwnCsvKeepsEmptyTextsUnderAQuotedName() throws Exception {
+    Path file = workspace.export("SELECT 1 AS \"#\", '' AS remark", "a.csv");
+    assertThat(loaded(null, NO_HINTS, "count(remark)", file)).containsExactly("1");
+  }
+
+  @Test
+  void testFieldsOfOneUsualNameKeepTheirColumns() throws Exception {
+    workspace.load("t", file("id,age <18,age >18\n1,10,90\n"));
+    workspace.load("t", file("id,age >18,age <18\n2,90,10\n"));
+    workspace.load("t", file("id,age >18\n3,90\n"));
+    workspace.load("t", file("id,Age>18\n4,90\n"));
+    workspace.load("t", file("id,age_18,age_18_2\n5,10,90\n"));
+    assertThat(select("*")).containsExactly("1|10|90", "2|10|90", "3||90", "4||90", "5|10|90");
+  }
+
+  @Test
+  void testFieldsThatDifferInCaseKeepTheirColumns() throws Exception {
+    workspace.load("t", file("id,N,n\n1,10,90\n"));
+    workspace.load("t", file("id,n,N\n2,90,10\n"));
+    assertThat(select("*")).containsExactly("1|10|90", "2|10|90");
+  }
+
+  @Test
+  void testFieldWithAnotherSymbolIsAnotherField() throws Exception {
+    workspace.load("t", file("id,age <18\n1,10\n"));
+    assertThatThrownBy(() -> workspace.load("t", file("id,age >18\n2,90\n")))
+        .hasMessageContaining("--add-columns");
+    workspace.load("t", file("id,age >18,age <18\n2,90,10\n"));
+    workspace.load("t", file("id,age >18\n3,90\n"));
+    assertThat(select("*")).containsExactly("1|10|", "2|10|90", "3||90");
+  }
+
+  @Test
+  void testLongNamesLoadAgain() throws Exception {
+    String name = "Численность постоянного населения на начало года ";
+    workspace.load("t", file("id,%s2020,%<s2021\n1,20,21\n".formatted(name)));
+    workspace.load("t", file("id,%s2021\n2,21\n".formatted(name)));
+    assertThat(select("*")).containsExactly("1|20|21", "2||21");
+  }
+
+  @Test
+  void testCodesThatLookLikeNumbersStayApart() throws Exception {
+    assertThat(
+            loaded(
+                null,
+                "id,plot,release,cost\n1,1E5,1.10,2.50\n2,10E4,1.1,2.25\n",
+                "id, plot, release::text, pg_typeof(cost)"))
+        .containsExactly("1|1E5|1.10|double precision", "2|10E4|1.1|double precision");
+  }
+
+  @Test
+  void testMissingColumnGetsItsDefault() throws Exception {
+    String columns = "id int, secret boolean NOT NULL DEFAULT true, remark text DEFAULT 'none'";
+    assertThat(loaded(columns, "id,remark\n1,\n", "*")).containsExactly("1|t|");
+  }
+
+  @Test
+  void testPropertyOfALaterFeatureIsAFieldOfAll() throws Exception {
+    String features =
+        """
+        {"type": "FeatureCollection", "features": [
+          {"type": "Feature", "properties": {"a": 1}, "geometry": null},
+          {"type": "Feature", "properties": {"a": 2, "b": 3}, "geometry": null},
+          {"type": "Feature", "properties": {"a": 4}, "geometry": null}]}""";
+    assertThat(loaded("a int, geom geometry", features, "a, b")).containsExactly("1|", "2|3", "4|");
+    assertThat(loaded("a int, b int DEFAULT 7, geom geometry", features, "a, b"))
+        .containsExactly("1|", "2|3", "4|");
+  }
+
+  @Test
+  void testBarsSeparateBesideACommaInAName() throws Exception {
+    assertThat(loaded(null, "Name|Area, ha\nOak|12,5\nFen|3,25\n", "name, area_ha * 4"))
+        .containsExactly("Fen|13", "Oak|50");
+    assertThat(loaded(null, "id,tags|more\n1,a|b\n", "tags_more")).containsExactly("a|b");
+  }
+
+  @Test
+  void testLoneColumnIsNotCutAtItsDecimalCommas() throws Exception {
+    assertRefused(null, "Area, ha\n12,5\n3,25\n", "sep=");
+    assertRefused(null, "Area, ha\t\n12,5\t\n3,25\t\n", "sep=");
+  }
+
+  @Test
+  void testColumnOfTheNullTypeTakesTheOtherFilesType() throws Exception {
+    Path numbers = workspace.export("SELECT 9 AS n UNION ALL SELECT 10", "a.parquet");
+    assertThat(loaded(null, NO_HINTS, "max(n)", numbers, resource("null-type.parquet")))
+        .containsExactly("10");
+  }
+
+  @Test
+  void testParquetThatJsonCannotHoldIsRefused() throws Exception {
+    assertRefused(null, workspace.request("t", resource("variant.parquet")), "v ", "VARIANT");
+    assertRefused(null, workspace.request("t", resource("repeated-key.parquet")), "key", "twice");
+  }
+
+  @Test
+  void testOwnExportsLoad() throws Exception {
+    String times =
+        "timestamp '0044-03-15 10:00 BC' AS a, timestamptz '12345-01-01 00:00:00.5Z' AS b";
+    assertThat(
+            loaded(
+                null,
+                NO_HINTS,
+                "a::text, b::text",
+                workspace.export("SELECT " + times, "a.parquet")))
+        .containsExactly("0044-03-15 10:00:00 BC|12345-01-01 00:00:00.5+00");
+    assertThat(loaded("a int", NO_HINTS, "a", workspace.export("SELECT 1 AS a", "a.geojson")))
+        .containsExactly("1");
+  }
+
+  private Path resource(String name) throws Exception {
+    return Path.of(Resources.getResource(getClass(), name).toURI());
+  }
+}
