@@ -25,6 +25,8 @@ public final class Worker {
   private static final Duration GROWTH_PAUSE = Duration.ofSeconds(2);
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(15);
 
+  private static final Duration MAINTENANCE_PAUSE = Duration.ofSeconds(1);
+
   private Worker() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
@@ -58,6 +60,7 @@ public final class Worker {
       node.repeat("copy rims", RimCache.REFRESH_PAUSE, copyRims);
     }
     node.repeatRarely("watch for new rows", GROWTH_PAUSE, tasks::noteStoredBytes);
+    node.repeatRarely("maintain the store", MAINTENANCE_PAUSE, store::maintain);
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
     WorkerWarmUp warmUp =
         node.own(

@@ -10,7 +10,7 @@ public interface LayerFiles {
    * What the segments of a piece hold.
    *
    * @param surplusRows about how many of the rows lie outside the keys or versions that are taken
-   * @param inMemory whether any of the segments has no file of its own
+   * @param inMemory whether any of the segments, even one without rows, has no file of its own
    */
   record Size(
       int segments,

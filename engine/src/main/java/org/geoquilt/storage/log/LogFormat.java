@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,12 +30,14 @@ final class LogFormat {
   static final int HEADER_BYTES = CHECKED_BYTES + Integer.BYTES;
 
   /**
-   * What a file holds.
+   * What a file holds. A last record that the file's end cuts short was never synced, and is left
+   * out.
    *
-   * @param unreadableBytes those of no whole record: a torn tail, or damage
+   * @param damaged the payloads of the records that fail a checksum, by their records' positions.
+   *     Where a header is damaged, the payload is taken to reach to the next sound header
    * @param hasLaterVersion whether a later release wrote any of its records
    */
-  record Contents(List<byte[]> payloads, long unreadableBytes, boolean hasLaterVersion) {}
+  record Contents(List<byte[]> payloads, Map<Integer, byte[]> damaged, boolean hasLaterVersion) {}
 
   private LogFormat() {}
 
@@ -53,29 +58,46 @@ final class LogFormat {
   static Contents decode(byte[] file, long salt) {
     ByteBuffer in = ByteBuffer.wrap(file);
     List<byte[]> payloads = new ArrayList<>();
-    long unreadable = file.length;
+    Map<Integer, byte[]> damaged = new TreeMap<>();
     boolean later = false;
-    int start = 0;
-    while (start + HEADER_BYTES <= file.length) {
-      int next = start + 1;
-      if (in.getInt(start) == MAGIC
-          && in.getInt(start + CHECKED_BYTES) == checksum(salt, file, start, CHECKED_BYTES)) {
-        int version = in.getInt(start + Integer.BYTES);
-        int length = in.getInt(start + 2 * Integer.BYTES);
-        int from = start + HEADER_BYTES;
-        later |= version != VERSION;
-        if (version == VERSION
-            && length >= 0
-            && length <= file.length - from
-            && in.getInt(start + 3 * Integer.BYTES) == checksum(salt, file, from, length)) {
-          next = from + length;
-          payloads.add(Arrays.copyOfRange(file, from, next));
-          unreadable -= next - start;
+    for (int start = 0, end; start + HEADER_BYTES <= file.length; start = end) {
+      int from = start + HEADER_BYTES;
+      int length = in.getInt(start + 2 * Integer.BYTES);
+      if (!isHeader(file, start, salt)) {
+        end = nextHeader(file, start + 1, salt);
+        damaged.put(start, Arrays.copyOfRange(file, Math.min(from, end), end));
+      } else if (in.getInt(start + Integer.BYTES) != VERSION) {
+        later = true;
+        end = nextHeader(file, from, salt);
+      } else if (length < 0 || length > file.length - from) {
+        end = file.length;
+      } else {
+        end = from + length;
+        byte[] payload = Arrays.copyOfRange(file, from, end);
+        if (in.getInt(start + 3 * Integer.BYTES) == checksum(salt, file, from, length)) {
+          payloads.add(payload);
+        } else {
+          damaged.put(start, payload);
         }
       }
-      start = next;
     }
-    return new Contents(payloads, unreadable, later);
+    // A loss of power can leave zeros where a write had not arrived yet.
+    damaged.values().removeIf(bytes -> Arrays.equals(bytes, new byte[bytes.length]));
+    return new Contents(payloads, damaged, later);
+  }
+
+  private static boolean isHeader(byte[] file, int start, long salt) {
+    ByteBuffer in = ByteBuffer.wrap(file);
+    return in.getInt(start) == MAGIC
+        && in.getInt(start + CHECKED_BYTES) == checksum(salt, file, start, CHECKED_BYTES);
+  }
+
+  /** Returns the position of the next sound header, or the file's end. */
+  private static int nextHeader(byte[] file, int from, long salt) {
+    return IntStream.rangeClosed(from, file.length - HEADER_BYTES)
+        .filter(start -> isHeader(file, start, salt))
+        .findFirst()
+        .orElse(file.length);
   }
 
   private static int checksum(long salt, byte[] bytes, int from, int length) {

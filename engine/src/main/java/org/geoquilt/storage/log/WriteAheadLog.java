@@ -1,5 +1,7 @@
 package org.geoquilt.storage.log;
 
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -7,15 +9,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Matcher;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.storage.disk.DiskErrors;
@@ -28,15 +35,24 @@ import org.slf4j.LoggerFactory;
  * A write-ahead log whose records are released one by one, in any order. A file is deleted when all
  * its records are released. After a restart it replays every whole record of the files that are
  * left, released ones included, and appends only to new files. Thread-safe.
+ *
+ * <p>{@link #compact} keeps a few lasting records from holding many files. A file that cannot be
+ * read, or for whose records the owner has no room, waits for {@link #resumeReplay}.
  */
 public final class WriteAheadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
 
   /** A file is named for its salt. */
-  private static final Pattern NAME = Pattern.compile("([0-9a-f]{16})\\.wal");
+  private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}\\.wal");
 
   /** A file of this size takes no more records. */
   static final long FILE_BYTES = 4 << 20;
+
+  /**
+   * A checkpoint releases a feed's records table by table, which leaves a few such files for a
+   * moment.
+   */
+  private static final int MOST_SPARSE_FILES = 2;
 
   /** Takes over a record that is durable. */
   public interface Owner {
@@ -46,12 +62,34 @@ public final class WriteAheadLog implements AutoCloseable {
      * @param release to be run once the record is no longer needed. It may delete a file
      */
     void accept(byte[] payload, Runnable release);
+
+    /** Whether it has room for the records of another file. */
+    default boolean hasRoom() {
+      return true;
+    }
+
+    /**
+     * Stores what is left of a damaged record durably. If this throws, the record's file is kept
+     * instead.
+     *
+     * @param name the same at each replay, and that of no other record
+     */
+    default void keepDamaged(String name, byte[] payload) throws IOException {
+      throw new IOException("record " + name + " is damaged");
+    }
   }
 
   private final Volume directory;
   private final Owner owner;
   private final AtomicLong liveBytes = new AtomicLong();
   private final Set<CountedFile> open = ConcurrentHashMap.newKeySet();
+  private final Set<LiveRecord> records = ConcurrentHashMap.newKeySet();
+
+  /** The files of earlier processes that have yet to be replayed, the oldest first. */
+  private final Queue<Path> unreplayed = new ConcurrentLinkedQueue<>();
+
+  /** The files whose failure has been logged. */
+  private final Set<Path> reported = ConcurrentHashMap.newKeySet();
 
   /** Held while a file is created. Releasing a record never waits for it. */
   private final Object rotating = new Object();
@@ -68,12 +106,11 @@ public final class WriteAheadLog implements AutoCloseable {
   public static WriteAheadLog recover(Volume directory, Owner owner) {
     WriteAheadLog log = new WriteAheadLog(directory, owner);
     try (Stream<Path> files = Files.list(directory.path())) {
-      for (Path file : files.sorted().toList()) {
-        Matcher name = NAME.matcher(file.getFileName().toString());
-        if (name.matches()) {
-          log.replay(file, HexFormat.fromHexDigitsToLong(name.group(1)));
-        }
-      }
+      files
+          .filter(file -> NAME.matcher(file.getFileName().toString()).matches())
+          .sorted(Comparator.comparingLong(file -> file.toFile().lastModified()))
+          .forEach(log.unreplayed::add);
+      log.resumeReplay(false);
       directory.disk().syncDirectory(directory.path());
     } catch (IOException e) {
       throw DiskErrors.of("read the log", directory.path(), e);
@@ -82,33 +119,56 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * A file stays for good if it cannot be read, or has a record that is not this release's or the
-   * owner's.
+   * Replays the files that wait, for as long as the owner has room. It is for one thread at a time.
+   *
+   * @param atLeastOne whether to replay one file even if the owner has no room
    */
-  private void replay(Path path, long salt) {
-    byte[] bytes;
-    try (DiskFile stored = directory.disk().open(path, StandardOpenOption.READ)) {
-      // The process may have died between a write and its sync.
-      stored.sync();
-      bytes = new byte[Math.toIntExact(Files.size(path))];
-      stored.read(0, ByteBuffer.wrap(bytes));
-    } catch (IOException e) {
-      LOG.error("{} cannot be read, so its rows are missing here: {}", path, e.toString());
-      return;
+  public void resumeReplay(boolean atLeastOne) {
+    boolean isDue = atLeastOne;
+    for (Path path : unreplayed) {
+      if (closed || !(isDue || owner.hasRoom())) {
+        return;
+      }
+      try {
+        replay(path);
+        unreplayed.remove(path);
+        isDue = false;
+      } catch (IOException e) {
+        if (reported.add(path)) {
+          LOG.error(
+              "{} is tried again later, and its rows may be missing here until then: {}",
+              path,
+              e.toString());
+        }
+      }
     }
-    LogFormat.Contents contents = LogFormat.decode(bytes, salt);
-    if (contents.unreadableBytes() > 0) {
-      LOG.warn(
-          "{} bytes of {} are torn, damaged or of a later release; any rows in them are missing here until they are copied",
-          contents.unreadableBytes(),
-          path);
-    }
+  }
+
+  /** A file stays for good if it has a record that is not this release's or the owner's. */
+  private void replay(Path path) throws IOException {
+    String salt = MoreFiles.getNameWithoutExtension(path);
+    LogFormat.Contents contents = LogFormat.decode(read(path), HexFormat.fromHexDigitsToLong(salt));
     CountedFile file = new CountedFile(path, null);
     boolean keep = contents.hasLaterVersion();
+    for (Map.Entry<Integer, byte[]> damaged : contents.damaged().entrySet()) {
+      LOG.warn(
+          "the record at byte {} of {} is torn or damaged, and is set aside",
+          damaged.getKey(),
+          path);
+      try {
+        owner.keepDamaged(salt + "-" + damaged.getKey(), damaged.getValue());
+      } catch (IOException e) {
+        LOG.error("{} is left as it is: {}", path, e.toString());
+        keep = true;
+      }
+    }
     for (byte[] payload : contents.payloads()) {
       try {
         handOver(file, payload);
       } catch (SqlException refusal) {
+        if (refusal.getCause() instanceof IOException passing) {
+          throw passing;
+        }
         LOG.error("{} is left as it is: {}", path, refusal.getMessage());
         keep = true;
       }
@@ -118,13 +178,27 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  private byte[] read(Path path) throws IOException {
+    try (DiskFile stored = directory.disk().open(path, StandardOpenOption.READ)) {
+      // The process may have died between a write and its sync.
+      stored.sync();
+      byte[] bytes = new byte[Math.toIntExact(Files.size(path))];
+      stored.read(0, ByteBuffer.wrap(bytes));
+      return bytes;
+    }
+  }
+
   /** Makes the records durable with one sync, and then gives them to the owner. */
   public void append(List<byte[]> payloads) {
+    append(payloads, file -> payloads.forEach(payload -> handOver(file, payload)));
+  }
+
+  private void append(List<byte[]> payloads, Consumer<CountedFile> onceSynced) {
     try {
       CountedFile file = retainActive();
       try {
         file.writer.append(payloads);
-        payloads.forEach(payload -> handOver(file, payload));
+        onceSynced.accept(file);
       } finally {
         file.release();
       }
@@ -138,21 +212,34 @@ public final class WriteAheadLog implements AutoCloseable {
     return liveBytes.get();
   }
 
+  /**
+   * Log compaction: if more than a few files consist mostly of released records, appends their
+   * other records again, so that those files go.
+   */
+  public void compact() {
+    Map<CountedFile, List<LiveRecord>> sparse =
+        records.stream()
+            .collect(Collectors.groupingBy(LiveRecord::file, HashMap::new, Collectors.toList()));
+    sparse.entrySet().removeIf(entry -> !entry.getKey().isSparse(entry.getValue()));
+    if (sparse.size() <= MOST_SPARSE_FILES) {
+      return;
+    }
+    for (List<LiveRecord> moved : sparse.values()) {
+      append(
+          Lists.transform(moved, record -> record.payload),
+          file -> moved.forEach(record -> record.moveTo(file)));
+    }
+  }
+
   private void handOver(CountedFile file, byte[] payload) {
-    int length = payload.length;
-    AtomicBoolean live = new AtomicBoolean(file.tryRetain());
-    liveBytes.addAndGet(length);
-    Runnable release =
-        () -> {
-          if (live.getAndSet(false)) {
-            liveBytes.addAndGet(-length);
-            file.release();
-          }
-        };
+    LiveRecord record = new LiveRecord(payload, file);
+    file.tryRetain();
+    liveBytes.addAndGet(payload.length);
+    records.add(record);
     try {
-      owner.accept(payload, release);
+      owner.accept(payload, record::release);
     } catch (SqlException refusal) {
-      release.run();
+      record.release();
       throw refusal;
     }
   }
@@ -193,6 +280,36 @@ public final class WriteAheadLog implements AutoCloseable {
     open.forEach(CountedFile::closeWriter);
   }
 
+  /** A record that is not released. It has a reference to the file with its newest copy. */
+  private final class LiveRecord {
+    private final byte[] payload;
+    private CountedFile file;
+
+    LiveRecord(byte[] payload, CountedFile file) {
+      this.payload = payload;
+      this.file = file;
+    }
+
+    synchronized CountedFile file() {
+      return file;
+    }
+
+    /** The caller has a reference to the other file, in which the record is synced. */
+    synchronized void moveTo(CountedFile other) {
+      if (records.contains(this) && other.tryRetain()) {
+        file.release();
+        file = other;
+      }
+    }
+
+    synchronized void release() {
+      if (records.remove(this)) {
+        liveBytes.addAndGet(-payload.length);
+        file.release();
+      }
+    }
+  }
+
   /**
    * A file with a reference for each live record and each append in progress. It starts with one.
    */
@@ -207,6 +324,15 @@ public final class WriteAheadLog implements AutoCloseable {
     CountedFile(Path path, LogWriter writer) {
       this.path = path;
       this.writer = writer;
+    }
+
+    /** Whether these records take less than half of the file. */
+    boolean isSparse(List<LiveRecord> live) {
+      long bytes =
+          live.stream()
+              .mapToLong(record -> LogFormat.HEADER_BYTES + (long) record.payload.length)
+              .sum();
+      return 2 * bytes < path.toFile().length();
     }
 
     boolean tryRetain() {

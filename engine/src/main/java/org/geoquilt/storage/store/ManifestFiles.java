@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,23 +119,9 @@ final class ManifestFiles {
       return;
     }
     byte[] copy = framed(manifest.encode());
-    Path partial = volume.path().resolve(manifest.storage() + suffix + Volume.PARTIAL);
     try {
-      try (DiskFile file =
-          volume
-              .disk()
-              .open(
-                  partial,
-                  StandardOpenOption.CREATE,
-                  StandardOpenOption.TRUNCATE_EXISTING,
-                  StandardOpenOption.WRITE)) {
-        file.write(0, ByteBuffer.wrap(Bytes.concat(copy, copy)));
-        file.sync();
-      }
-      Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);
-      SegmentDirectory.sync(volume.path());
+      volume.replaceFile(manifest.storage() + suffix, Bytes.concat(copy, copy));
     } catch (IOException e) {
-      volume.disk().delete(partial);
       throw DiskErrors.of("write a list of layers", volume.path(), e);
     }
   }

@@ -283,6 +283,15 @@ final class SegmentDirectory {
     }
   }
 
+  /**
+   * Stores the bytes of a damaged segment as a corrupt file. The name begins with its part's id.
+   */
+  void addCorrupt(String name, byte[] bytes) throws IOException {
+    scratch().replaceFile(name + CORRUPT, bytes);
+    unreadable.incrementAndGet();
+    quarantined.put(directory.resolve(name + CORRUPT), KeyRanges.ALL);
+  }
+
   private static String partOf(Path file) {
     return file.getFileName().toString().split("[-.]", 2)[0];
   }

@@ -100,20 +100,19 @@ final class SegmentLayerFiles implements LayerFiles {
 
   @Override
   public Size size(Piece piece) {
-    List<StoredSegment> segments =
+    List<StoredSegment> all =
         store.segmentsOf(piece.part()).stream()
-            .filter(
-                stored ->
-                    stored.segment().rows() > 0
-                        && stored.segment().coverage().intersects(piece.keys()))
+            .filter(stored -> stored.segment().coverage().intersects(piece.keys()))
             .toList();
+    List<StoredSegment> segments =
+        all.stream().filter(stored -> stored.segment().rows() > 0).toList();
     return new Size(
         segments.size(),
         segments.stream().mapToLong(stored -> stored.segment().rows()).sum(),
         segments.stream().mapToLong(stored -> surplusRows(stored, piece)).sum(),
         segments.stream().mapToLong(StoredSegment::bytes).sum(),
         segments.stream().allMatch(stored -> stored.segment().onlyPoints()),
-        segments.stream().anyMatch(StoredSegment::isInMemory));
+        all.stream().anyMatch(StoredSegment::isInMemory));
   }
 
   /** An estimate, by where the rows have their homes. */

@@ -64,11 +64,15 @@ public final class SegmentStore implements AutoCloseable {
   private Runnable awaiting;
 
   private SegmentStore(SegmentDirectory directory) {
+    this(directory, Runtime.getRuntime().maxMemory());
+  }
+
+  SegmentStore(SegmentDirectory directory, long heapSize) {
     this.directory = directory;
     spools = new Spools(directory.scratch());
     salvage = new Salvage(directory, this);
     directory.recover().forEach(segmentSet::add);
-    logged = new LoggedSegments(directory, segmentSet::add, this::publish);
+    logged = new LoggedSegments(directory, heapSize, segmentSet::add, this::publish);
     manifests = new ManifestFiles(directory.scratch(), directory.cluster());
     layerFiles = new SegmentLayerFiles(this, directory, manifests);
     layers = new LayerStore(layerFiles, manifests.readAll(), System::nanoTime);
@@ -268,6 +272,14 @@ public final class SegmentStore implements AutoCloseable {
     if (!logged.tryAppend(List.copyOf(byPart.values()))) {
       byPart.forEach((part, bytes) -> add(part, out -> out.write(bytes)));
     }
+  }
+
+  /**
+   * Reads what the start could not, and compacts the log. One thread calls this about once a
+   * second.
+   */
+  public void maintain() {
+    logged.maintain();
   }
 
   /** Whether a segment is being received or merged. */

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Real files, behind a disk that hangs, fails or damages them when it is told to. */
 public final class FaultyDisk implements DiskFile.Opener {
@@ -28,12 +29,18 @@ public final class FaultyDisk implements DiskFile.Opener {
   private final AtomicInteger faults = new AtomicInteger();
   private volatile boolean readsHang;
   private volatile boolean writesHang;
+  private volatile Predicate<Path> unreadable = _ -> false;
   private volatile String writeError;
   private volatile Damage damage;
   private volatile DiskFile lastScratchFile;
 
   public void hangReads() {
     readsHang = true;
+  }
+
+  /** Fails every read of the chosen files, though no byte is damaged. */
+  public void failReads(Predicate<Path> chosen) {
+    unreadable = chosen;
   }
 
   public void hangWrites() {
@@ -62,6 +69,7 @@ public final class FaultyDisk implements DiskFile.Opener {
   public void heal() {
     readsHang = false;
     writesHang = false;
+    unreadable = _ -> false;
     writeError = null;
     damage = null;
   }
@@ -80,6 +88,10 @@ public final class FaultyDisk implements DiskFile.Opener {
       @Override
       public void read(long position, ByteBuffer into) throws IOException {
         hangWhile(() -> readsHang);
+        if (unreadable.test(path)) {
+          faults.incrementAndGet();
+          throw new IOException("Input/output error");
+        }
         file.read(position, into);
       }
 
