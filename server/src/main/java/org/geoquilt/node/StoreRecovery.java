@@ -18,6 +18,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.store.SegmentDigests;
@@ -112,15 +113,24 @@ final class StoreRecovery {
               .listedParts()
               .flatMap(listed -> Stream.ofNullable(byId.get(listed.id())))
               .toList()) {
-        SegmentSchema schema =
-            part.tombstones() ? SegmentSchema.TOMBSTONES : SegmentSchema.of(table.columns());
+        List<SegmentSchema> schemas =
+            part.tombstones() ? List.of(SegmentSchema.TOMBSTONES) : schemasOf(table);
         Box extent = part.tombstones() ? Box.EVERYWHERE : part.geometry().extent();
         parts.put(
             part.id(),
-            new SegmentMigration.Expectation(schema, part.footprint(), part.rows(), extent));
+            new SegmentMigration.Expectation(schemas, part.footprint(), part.rows(), extent));
       }
     }
     return parts;
+  }
+
+  /** Returns the table's schema before each column was added, and its present one. */
+  private static List<SegmentSchema> schemasOf(Table table) {
+    return Stream.concat(
+            table.log().addedColumns().stream().map(AddedColumn::position),
+            Stream.of(table.columns().size()))
+        .map(width -> SegmentSchema.of(table.columns().subList(0, width)))
+        .toList();
   }
 
   /**

@@ -154,6 +154,19 @@ class UpgradeTest {
     }
   }
 
+  @Test
+  @Tag("slow")
+  void testColumnMayBeAddedBeforeTheWorkersHaveMigrated() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    cluster = new TestCluster(directory, 1, 0);
+    try (SqlClient analyst = administrator()) {
+      analyst.run("ALTER TABLE notes ADD COLUMN animals int DEFAULT 7");
+      cluster.start("worker-1", "worker-2", "worker-3", "worker-4");
+      assertThat(analyst.run("SELECT count(note), sum(animals) FROM notes"))
+          .containsExactly("3|21");
+    }
+  }
+
   private List<Integer> segmentVersions(String worker) throws IOException {
     List<Integer> versions = new ArrayList<>();
     cluster.kill(worker);

@@ -36,8 +36,17 @@ import org.slf4j.LoggerFactory;
 public final class SegmentMigration {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentMigration.class);
 
-  /** What the catalog knows of a part. */
-  public record Expectation(SegmentSchema schema, KeyRanges footprint, long rows, Box extent) {
+  /**
+   * What the catalog knows of a part.
+   *
+   * @param schemas those that its table has had. A column may be added before a worker has migrated
+   */
+  public record Expectation(
+      List<SegmentSchema> schemas, KeyRanges footprint, long rows, Box extent) {
+    public Expectation(SegmentSchema schema, KeyRanges footprint, long rows, Box extent) {
+      this(List.of(schema), footprint, rows, extent);
+    }
+
     boolean admits(SegmentFile segment) {
       return admitsFooter(segment) && isInExtent(segment.runBounds());
     }
@@ -66,7 +75,7 @@ public final class SegmentMigration {
     private boolean admitsFooter(SegmentFile segment) {
       boolean whole = segment.coverage().contains(footprint);
       return (whole ? segment.rows() == rows : segment.rows() <= rows)
-          && (segment.rows() == 0 || segment.schema().equals(schema));
+          && (segment.rows() == 0 || schemas.contains(segment.schema()));
     }
 
     private boolean isInExtent(SegmentFile segment, int run) {
