@@ -162,6 +162,16 @@ public final class LayerStore {
         .collect(Collectors.toSet());
   }
 
+  /** Whether the storage of a merged part has synced layers here. */
+  public boolean hasManifestFor(long merged) {
+    return set.tables().stream()
+        .filter(table -> !table.synced.isEmpty())
+        .anyMatch(
+            table ->
+                MergedParts.isOf(merged, table.storage, false)
+                    || MergedParts.isOf(merged, table.storage, true));
+  }
+
   /** Notes a log's changes, unless it is of another history than the layers. */
   boolean learn(ChangeLog log) {
     if (!isOfThisHistory(log)) {
@@ -259,6 +269,31 @@ public final class LayerStore {
         added.forEach(this::deleteUnused);
       }
     }
+  }
+
+  /**
+   * Adds the layers of a manifest that a start could not read. It returns false, and adds nothing,
+   * if the catalog has since given up any of their changes.
+   */
+  public boolean adopt(LayerManifest manifest) {
+    saving.lock();
+    try {
+      if (!endBy(manifest.layers(), history.lastSharedVersion(manifest.history()))) {
+        return false;
+      }
+      List<Layer> added = new ArrayList<>(manifest.layers());
+      added.removeAll(set.table(manifest.storage()).synced);
+      install(ChangeLog.empty(manifest.storage()), added);
+      return true;
+    } finally {
+      saving.unlock();
+    }
+  }
+
+  /** Whether no later change has added rows to the layers, or dropped any. */
+  private static boolean endBy(List<Layer> layers, long version) {
+    return layers.stream()
+        .allMatch(layer -> Math.max(layer.through(), layer.header().oldest()) <= version);
   }
 
   private void saveOrRestore(TableLayers table, List<Layer> next, List<Layer> added) {
@@ -443,8 +478,7 @@ public final class LayerStore {
 
   private void rewind(TableLayers table, Timelines now) {
     long shared = table.synced.isEmpty() ? 0 : now.lastSharedVersion(table.history);
-    if (table.synced.stream()
-        .allMatch(layer -> Math.max(layer.through(), layer.header().oldest()) <= shared)) {
+    if (endBy(table.synced, shared)) {
       return;
     }
     checkState(

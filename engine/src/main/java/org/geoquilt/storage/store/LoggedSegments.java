@@ -81,7 +81,9 @@ final class LoggedSegments implements WriteAheadLog.Owner, AutoCloseable {
       throw stored.segment().blocks().corruption("it belongs to another cluster");
     }
     if (heapBytes.get() + size > mostHeapBytes) {
-      directory.create(stored.segment().part(), out -> out.write(bytes)).ifPresent(receiver);
+      directory
+          .create(stored.segment().part(), out -> out.write(bytes), _ -> true)
+          .ifPresent(receiver);
       release.run();
     } else {
       stored.verifyAll(() -> {});

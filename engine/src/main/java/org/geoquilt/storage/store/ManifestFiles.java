@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.geoquilt.storage.disk.DiskErrors;
@@ -51,14 +52,12 @@ final class ManifestFiles {
     suffix = "-" + cluster + ".layers";
   }
 
-  /** Leaves out those that are damaged, whose rows are then missing here. */
+  /** Leaves out those that are damaged or cannot be read, whose rows are then missing here. */
   List<LayerManifest> readAll() {
     List<LayerManifest> manifests = new ArrayList<>();
-    try (Stream<Path> files = Files.list(volume.path())) {
-      for (Path file : files.filter(each -> each.toString().endsWith(suffix)).toList()) {
-        soundCopies(file).stream()
-            .findFirst()
-            .ifPresentOrElse(manifests::add, () -> noteDamaged(file));
+    try {
+      for (Path file : list()) {
+        read(file).ifPresentOrElse(manifests::add, () -> noteDamaged(file));
       }
     } catch (IOException e) {
       throw DiskErrors.of("list the layers", volume.path(), e);
@@ -66,8 +65,21 @@ final class ManifestFiles {
     return manifests;
   }
 
+  List<Path> list() throws IOException {
+    try (Stream<Path> files = Files.list(volume.path())) {
+      return files.filter(each -> each.toString().endsWith(suffix)).toList();
+    }
+  }
+
+  /** Returns nothing if neither copy can be read now. */
+  Optional<LayerManifest> read(Path file) throws IOException {
+    return soundCopies(file).stream().findFirst();
+  }
+
   private void noteDamaged(Path file) {
-    LOG.error("{} is damaged; its rows are missing here until they are copied", file);
+    LOG.error(
+        "{} is damaged or cannot be read; its rows are missing here until they are read or copied",
+        file);
     damaged.add(file);
   }
 
@@ -93,7 +105,7 @@ final class ManifestFiles {
       try (DiskFile file = volume.disk().open(path, StandardOpenOption.READ)) {
         file.read((long) copy * size, ByteBuffer.wrap(bytes));
       } catch (IOException e) {
-        LOG.warn("could not read {}: {}", path, e.toString());
+        LOG.debug("could not read {}: {}", path, e.toString());
         continue;
       }
       ByteBuffer frame = ByteBuffer.wrap(bytes);

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
@@ -146,10 +147,11 @@ final class SegmentDirectory {
   }
 
   /** Writes a segment durably, and checks all of it. Empty if the content wrote nothing. */
-  Optional<StoredSegment> create(long part, SegmentStore.Content content) {
+  Optional<StoredSegment> create(
+      long part, SegmentStore.Content content, LongPredicate isItsNonce) {
     Path finished = directory.resolve(newName(part));
     try {
-      return write(finished, content, segment -> requireOwn(segment, part))
+      return write(finished, content, segment -> requireOwn(segment, part, isItsNonce))
           ? Optional.of(new StoredSegment(disk, finished, pool))
           : Optional.empty();
     } catch (IOException e) {
@@ -158,8 +160,10 @@ final class SegmentDirectory {
     }
   }
 
-  private void requireOwn(SegmentFile segment, long part) {
-    if (segment.part() != part || !segment.identity().cluster().equals(cluster)) {
+  private void requireOwn(SegmentFile segment, long part, LongPredicate isItsNonce) {
+    if (segment.part() != part
+        || !isItsNonce.test(segment.identity().nonce())
+        || !segment.identity().cluster().equals(cluster)) {
       throw segment.blocks().corruption("it is not of part " + part + " of this cluster");
     }
   }
@@ -242,6 +246,11 @@ final class SegmentDirectory {
   }
 
   List<Path> filesOf(long part, boolean withStrays) throws IOException {
+    return filesOf(part, withStrays, directory);
+  }
+
+  private static List<Path> filesOf(long part, boolean withStrays, Path directory)
+      throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .filter(file -> partOf(file).equals(Long.toString(part)))
@@ -365,6 +374,23 @@ final class SegmentDirectory {
               ? Files.createLink(name, stored.path())
               : Files.createSymbolicLink(name, stored.path());
     }
+  }
+
+  /** Gives a part's corrupt files the names of segments in another directory. */
+  void linkQuarantined(long part, Path into) throws IOException {
+    for (Path file : quarantined(part)) {
+      Files.createLink(into.resolve(newName(part)), file);
+    }
+  }
+
+  /** Links a part's segments here from another directory, and opens those that can be read. */
+  List<StoredSegment> linkBack(long part, Path from) throws IOException {
+    List<StoredSegment> opened = new ArrayList<>();
+    for (Path file : filesOf(part, false, from)) {
+      reopen(Files.createLink(directory.resolve(newName(part)), file)).ifPresent(opened::add);
+    }
+    sync(directory);
+    return opened;
   }
 
   private static String newName(long part) {

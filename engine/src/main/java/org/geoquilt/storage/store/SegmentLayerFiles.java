@@ -2,15 +2,11 @@ package org.geoquilt.storage.store;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -49,42 +45,6 @@ final class SegmentLayerFiles implements LayerFiles {
     this.store = store;
     this.directory = directory;
     this.manifests = manifests;
-  }
-
-  /** Deals with the segments that a start has found and that no manifest lists. */
-  void tidy(List<StoredSegment> found) {
-    if (!manifests.damaged().isEmpty()) {
-      keepUnlisted(found);
-    }
-    deleteUnlistedMerges(found);
-  }
-
-  /** The segments that a damaged manifest listed may be the last copy of their rows. */
-  private void keepUnlisted(List<StoredSegment> found) {
-    Path aside = directory.abandoned("unlisted").path();
-    try {
-      Files.createDirectories(aside);
-      for (StoredSegment stored : found) {
-        if (!store.layers().uses(stored.segment().part())) {
-          SegmentDirectory.link(stored, aside, true);
-        }
-      }
-      for (Path manifest : manifests.damaged()) {
-        Files.move(
-            manifest, aside.resolve(manifest.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-      }
-    } catch (IOException e) {
-      throw DiskErrors.of("keep unlisted segments", aside, e);
-    }
-  }
-
-  /** A crash between a merge and its manifest leaves these behind. */
-  private void deleteUnlistedMerges(List<StoredSegment> found) {
-    Stream.concat(
-            found.stream().map(stored -> stored.segment().part()),
-            directory.quarantined().values().stream())
-        .filter(part -> MergedParts.isMerged(part) && !store.layers().uses(part))
-        .forEach(this::delete);
   }
 
   /** An id for a merged part that no other has here. */

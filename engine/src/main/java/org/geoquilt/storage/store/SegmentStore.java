@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
@@ -53,6 +54,7 @@ public final class SegmentStore implements AutoCloseable {
   final TableViews views = new TableViews(this);
   private final SegmentLayerFiles layerFiles;
   private final ManifestFiles manifests;
+  private final UnlistedSegments unlisted;
   private final LayerStore layers;
   private final LayerCompactor compactor;
   private final AtomicInteger writing = new AtomicInteger();
@@ -77,7 +79,8 @@ public final class SegmentStore implements AutoCloseable {
     layerFiles = new SegmentLayerFiles(this, directory, manifests);
     layers = new LayerStore(layerFiles, manifests.readAll(), System::nanoTime);
     compactor = new LayerCompactor(layers);
-    layerFiles.tidy(segmentSet.all());
+    unlisted = new UnlistedSegments(this, directory);
+    unlisted.setAside(segmentSet.all(), manifests.damaged()).forEach(layerFiles::delete);
   }
 
   public LayerStore layers() {
@@ -247,9 +250,18 @@ public final class SegmentStore implements AutoCloseable {
 
   /** Stores a segment durably. It replaces those of its part that cover nothing else. */
   public void add(long part, Content content) {
+    add(part, content, _ -> true);
+  }
+
+  /** The same, but it fails with XX001 if the segment only has the part's id. */
+  public void add(PartRef part, Content content) {
+    add(part.id(), content, nonce -> nonce == part.nonce());
+  }
+
+  private void add(long part, Content content, LongPredicate isItsNonce) {
     writing.incrementAndGet();
     try {
-      directory.create(part, content).ifPresent(this::publish);
+      directory.create(part, content, isItsNonce).ifPresent(this::publish);
     } finally {
       writing.decrementAndGet();
     }
@@ -279,7 +291,11 @@ public final class SegmentStore implements AutoCloseable {
    * second.
    */
   public void maintain() {
-    logged.maintain();
+    try {
+      unlisted.retry();
+    } finally {
+      logged.maintain();
+    }
   }
 
   /** Whether a segment is being received or merged. */
