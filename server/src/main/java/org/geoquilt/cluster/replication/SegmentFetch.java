@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
@@ -16,6 +18,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.Change;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.Rewrite;
@@ -57,25 +60,33 @@ final class SegmentFetch {
   }
 
   private void copy(Replicas.Copy copy) {
-    fetchFromEach(copy, false);
+    ChangeLog log = copy.log();
+    fetchFromEach(
+        copy,
+        (peer, keys) -> {
+          fetchPending(peer, log, keys);
+          fillGaps(peer, log, keys, false);
+        });
     if (!isAbandoned() && !lacking(copy).isEmpty()) {
       List<PeerShelf> shelves =
           copy.peers().stream()
               .map(peer -> new PeerShelf(peers, peer, () -> isReachable(peer)))
               .toList();
       store.salvage().recover(copy.log(), copy.ranges(), shelves);
-      fetchFromEach(copy, true);
+      // Prefixes and single parts are the last resort, since any peer that is behind has some.
+      fetchFromEach(copy, (peer, keys) -> fillGaps(peer, log, keys, true));
+      fetchFromEach(copy, (peer, keys) -> fetchListed(peer, log, keys));
     }
   }
 
-  /** Prefixes are the last resort, since any peer that is behind has one to give. */
-  private void fetchFromEach(Replicas.Copy copy, boolean takesPrefix) {
+  /** Fetches from one peer after another, at the keys that are still lacking. */
+  private void fetchFromEach(Replicas.Copy copy, BiConsumer<String, KeyRanges> fetch) {
     for (String peer : copy.peers()) {
       KeyRanges lacking = lacking(copy);
       if (isAbandoned()) {
         return;
       } else if (!lacking.isEmpty() && isReachable(peer)) {
-        fetch(peer, copy.log(), lacking, takesPrefix);
+        attempt(peer, copy.log(), () -> fetch.accept(peer, lacking));
       }
     }
   }
@@ -124,14 +135,9 @@ final class SegmentFetch {
     }
   }
 
-  private void fetch(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix) {
+  private void attempt(String peer, ChangeLog log, Runnable fetch) {
     try {
-      if (!takesPrefix) {
-        log.pending()
-            .forEach(
-                part -> fetchPart(peer, new SegmentProtocol.Share(part.id(), lacking(part, keys))));
-      }
-      store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix));
+      fetch.run();
     } catch (RpcException | SqlException e) {
       if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
         throw e;
@@ -141,12 +147,47 @@ final class SegmentFetch {
     }
   }
 
-  private void fetchPart(String peer, SegmentProtocol.Share share) {
-    try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
-      store.add(
-          share.part(),
+  private void fetchPending(String peer, ChangeLog log, KeyRanges keys) {
+    log.pending()
+        .forEach(part -> fetchPart(peer, part, keys, content -> store.add(part.id(), content)));
+  }
+
+  /** Unites a change whose parts lie on different workers, as the one that an upgrade makes may. */
+  private void fetchListed(String peer, ChangeLog log, KeyRanges keys) {
+    for (LayerMap.Gap gap : store.layers().gaps(log, keys)) {
+      for (Change change : log.changes()) {
+        if (gap.from() < change.version() && change.version() <= gap.through()) {
+          change
+              .parts()
+              .forEach(
+                  part -> fetchPart(peer, part, gap.keys(), content -> store.add(part, content)));
+          change
+              .attached()
+              .forEach(
+                  source -> {
+                    fillGaps(peer, source, gap.keys(), false);
+                    fetchListed(peer, source, gap.keys());
+                  });
+        }
+      }
+    }
+  }
+
+  private void fetchPart(
+      String peer, PartRef part, KeyRanges keys, Consumer<SegmentStore.Content> receiver) {
+    KeyRanges wanted = lacking(part, keys);
+    if (wanted.isEmpty()) {
+      return;
+    }
+    try (var call =
+        peers.open(peer, SegmentProtocol.EXPORT, new SegmentProtocol.Share(part.id(), wanted))) {
+      receiver.accept(
           SegmentProtocol.receiving(() -> paced(call.next(), SegmentProtocol.Chunk::bytes)));
     }
+  }
+
+  private void fillGaps(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix) {
+    store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix));
   }
 
   /** A peer may need several layers to give all that it has of one gap. */

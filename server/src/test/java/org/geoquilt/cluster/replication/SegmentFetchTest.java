@@ -2,6 +2,7 @@ package org.geoquilt.cluster.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -98,6 +99,34 @@ class SegmentFetchTest {
       long[] all = ids.build().toArray();
       assertThat(even.rowIds(log)).containsExactlyInAnyOrder(all);
       assertThat(odd.rowIds(log)).containsExactlyInAnyOrder(all);
+    }
+  }
+
+  /** An upgrade makes one change of all the parts that a table had. */
+  @Test
+  void testReplicasWithDifferentPartsOfOneChangeCompleteEachOther() {
+    try (client;
+        Worker one = new Worker("one");
+        Worker other = new Worker("other")) {
+      RandomRows first = RandomRows.of(new Random(1), ROWS, 0, true);
+      RandomRows second = RandomRows.of(new Random(2), ROWS, 1000, true);
+      one.store.add(1, out -> first.part(1).writeTo(KeyRanges.ALL, out));
+      other.store.add(2, out -> second.part(2).writeTo(KeyRanges.ALL, out));
+      ChangeLog log =
+          ChangeLog.empty(99)
+              .with(
+                  5,
+                  List.of(
+                      new PartRef(1, false, KeyRanges.ALL), new PartRef(2, false, KeyRanges.ALL)),
+                  List.of());
+
+      Replicas replicas = new RemoteReplicas(new PeerRoutes(client, List::of));
+      replicas.copy("one", from("other", log), Long.MAX_VALUE);
+      replicas.copy("other", from("one", log), Long.MAX_VALUE);
+
+      long[] all = Longs.concat(first.ids(), second.ids());
+      assertThat(one.rowIds(log)).containsExactlyInAnyOrder(all);
+      assertThat(other.rowIds(log)).containsExactlyInAnyOrder(all);
     }
   }
 
