@@ -37,13 +37,4 @@ public record RelationIdentity(
   public RelationIdentity withProtection(Protection other) {
     return new RelationIdentity(oid, schema, name, owner, other);
   }
-
-  /** Whether both have the same owner and the same protection. */
-  public boolean hasRightsOf(RelationIdentity other) {
-    return owner.equals(other.owner) && protection.equals(other.protection);
-  }
-
-  public RelationIdentity withRightsOf(RelationIdentity other) {
-    return new RelationIdentity(oid, schema, name, other.owner, other.protection);
-  }
 }

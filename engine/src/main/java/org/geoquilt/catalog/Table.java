@@ -195,7 +195,33 @@ public record Table(
         .toList();
   }
 
-  /** Whether both have the same name, schema, columns and {@link #bindingRules}. */
+  /**
+   * Whether both are one table with one definition. This compares exactly what {@link #definedAs}
+   * writes, so no part of a definition can be overwritten without being compared.
+   */
+  public boolean hasDefinitionOf(Table other) {
+    return id == other.id && definedAs(other).equals(this);
+  }
+
+  /**
+   * Whether both have one definition, apart from what no other object can depend on: grants,
+   * comments, plain indexes and the stored values of added columns.
+   */
+  public boolean hasStructureOf(Table other) {
+    return hasDefinitionOf(other) || structure().hasDefinitionOf(other.structure());
+  }
+
+  private Table structure() {
+    Protection withoutGrants = protection().withGrants(List.of()).withWaived(Set.of());
+    return withIdentity(identity.withProtection(withoutGrants))
+        .withRules(bindingRules())
+        .withAddedColumns(List.of());
+  }
+
+  /**
+   * Whether both have the same name, schema, columns and {@link #bindingRules}, which is all that a
+   * write of rows relies on.
+   */
   public boolean isDefinedAs(Table other) {
     return name().equals(other.name())
         && schema() == other.schema()
@@ -203,12 +229,16 @@ public record Table(
         && bindingRules().equals(other.bindingRules());
   }
 
-  /** All but the comments, the plain indexes, and the mark of an identity that takes values. */
+  /**
+   * Returns the rules that decide which rows can be stored. That leaves out comments, plain
+   * indexes, the names of keys, and the mark of an identity that takes values.
+   */
   public List<TableRule> bindingRules() {
     return rules.stream()
         .filter(
             rule -> !(rule instanceof TableRule.Comment || rule instanceof TableRule.PlainIndex))
         .filter(rule -> !(rule instanceof TableRule.Identity how) || how.always())
+        .map(rule -> rule instanceof TableRule.Key key ? key.as(key.oid(), "") : rule)
         .toList();
   }
 

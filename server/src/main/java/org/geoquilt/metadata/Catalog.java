@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.ReferentialIntegrity;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -355,7 +356,7 @@ public final class Catalog implements AutoCloseable {
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           Optional<LoadRecord> earlier = loads.labelled(request.label());
           if (earlier.isPresent() && earlier.get().id() != load.id()) {
-            throw earlier.get().alreadyCommitted();
+            throw earlier.get().refusalFor(request.user());
           }
           return earlier.or(
               () -> {
@@ -403,11 +404,13 @@ public final class Catalog implements AutoCloseable {
       Lease lease,
       LoadRequest request,
       CatalogChange change) {
-    definitions.charge(versions.load(head.value()).snapshot(), change.next(), System.nanoTime());
+    Snapshot base = versions.load(head.value()).snapshot();
+    ReferentialIntegrity.check(base.namespace(), change.next().namespace());
+    definitions.charge(base, change.next(), System.nanoTime());
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     if (load.label() != null) {
-      loads.lookUp(List.of(load.label())).checkCanRecord(load.label());
+      loads.lookUp(List.of(load.label())).checkCanRecord(load.label(), load.user());
     }
     List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
     alongside.addAll(AuditLog.store(request.audit()));
@@ -444,10 +447,10 @@ public final class Catalog implements AutoCloseable {
     return loads.labelled(label);
   }
 
-  /** Fails with 23G01 if the label, which may be null, has committed; as fresh as {@link #load}. */
-  public void checkNotCommitted(String label) {
-    if (label != null) {
-      loads.lookUp(List.of(label)).checkNotCommitted(label);
+  /** Fails if the request has a label that is taken. The answer is as fresh as {@link #load}. */
+  public void checkNotCommitted(LoadRequest request) {
+    if (request.label() != null) {
+      loads.lookUp(List.of(request.label())).checkNotCommitted(request.label(), request.user());
     }
   }
 

@@ -53,9 +53,9 @@ public final class LabelLookup {
         .map(LoadRecords::committed);
   }
 
-  /** Fails unless a load may record this label. */
-  public void checkCanRecord(String label) {
-    checkNotCommitted(label);
+  /** Fails unless a load of this user may record the label. */
+  public void checkCanRecord(String label, String user) {
+    checkNotCommitted(label, user);
     checkRoom(label);
     Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
     if (numbered.isEmpty()) {
@@ -66,7 +66,7 @@ public final class LabelLookup {
       CatalogEntries.retryUntil(entries::catchUp);
       String path = ProducerRecords.path(numbered.get().producer());
       stored.put(path, entries.store().read(path));
-      checkNotCommitted(label);
+      checkNotCommitted(label, user);
     }
     numbered.get().checkFollows(lastNumber(numbered.get()));
   }
@@ -81,12 +81,22 @@ public final class LabelLookup {
     }
   }
 
-  /** Fails with 23G01 if the label has committed. */
-  public void checkNotCommitted(String label) {
-    Optional<LoadRecord> earlier = committed(label);
+  /**
+   * Fails with 23G01 if this user has committed the label, and with 42710 if the label or its
+   * producer is another user's.
+   */
+  public void checkNotCommitted(String label, String user) {
+    Optional<LoadRecord> earlier = committed(label).or(() -> lastLoadOfAnother(label, user));
     if (earlier.isPresent()) {
-      throw earlier.get().alreadyCommitted();
+      throw earlier.get().refusalFor(user);
     }
+  }
+
+  private Optional<LoadRecord> lastLoadOfAnother(String label, String user) {
+    return ProducerLabel.parse(label)
+        .flatMap(this::lastLoad)
+        .map(LoadRecords::committed)
+        .filter(last -> !last.belongsTo(user));
   }
 
   private long lastNumber(ProducerLabel label) {

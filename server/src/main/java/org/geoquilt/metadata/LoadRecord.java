@@ -1,6 +1,7 @@
 package org.geoquilt.metadata;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -52,8 +53,38 @@ public record LoadRecord(
             request.tables());
   }
 
-  /** Returns the error for any other write under this load's label. */
-  public SqlException alreadyCommitted() {
+  /**
+   * Whether this may be the writer's load. Null, as in a record of release 0.1, matches anybody.
+   */
+  public boolean belongsTo(String writer) {
+    return user == null || writer == null || user.equals(writer);
+  }
+
+  /**
+   * Returns the error for any other write under this load's label. A client takes 23G01 to mean
+   * that its rows are stored, so only this load's own user gets that.
+   */
+  public SqlException refusalFor(String writer) {
+    return belongsTo(writer) ? alreadyCommitted() : takenByAnother();
+  }
+
+  private SqlException takenByAnother() {
+    Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT,
+        "%s \"%s\" belongs to another user, \"%s\""
+            .formatted(
+                numbered.isPresent() ? "producer" : "load label",
+                numbered.map(ProducerLabel::producer).orElse(label),
+                user),
+        "Nothing was stored. Use another name"
+            + (numbered.isPresent()
+                ? ", or have an administrator CALL system.forget_producer."
+                : "."),
+        null);
+  }
+
+  private SqlException alreadyCommitted() {
     return new SqlException(
         SqlState.LOAD_ALREADY_COMMITTED,
         "load \"%s\" is already committed%s: version %d%s%s"

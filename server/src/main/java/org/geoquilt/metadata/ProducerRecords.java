@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -109,6 +110,16 @@ public final class ProducerRecords {
     }
     numbers.values().removeIf(number -> number == 0);
     return numbers;
+  }
+
+  /** Returns the user to whom each producer belongs now, where that was recorded. */
+  public Map<String, String> owners() {
+    Map<String, String> owners = new HashMap<>();
+    entries.values(paths(), CatalogProto.Load.parser()).stream()
+        .flatMap(load -> archive.committed(load).stream())
+        .filter(CatalogProto.Load::hasAuthor)
+        .forEach(load -> owners.put(labelOf(load).producer(), load.getAuthor().getUser()));
+    return owners;
   }
 
   private List<ProducerLabel> loadsSince(long version) {

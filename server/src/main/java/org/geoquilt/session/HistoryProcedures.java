@@ -2,7 +2,6 @@ package org.geoquilt.session;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.NamedSnapshot;
@@ -56,7 +55,6 @@ record HistoryProcedures(Catalog catalog, Transaction transaction, boolean inBlo
     transaction.audit().add(AuditEvent.Kind.SCHEMA, procedure, snapshot, "");
     transaction.commitBy(
         procedure,
-        List.of(),
         request -> {
           try (Lease lease = catalog.openLoad(request.label())) {
             catalog.commit(

@@ -59,18 +59,18 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
       }
       case "system.append/pairs" -> {
         transaction.requireUnused("system.append", inBlock);
+        Load load = transaction.load("system.append");
         List<Table> tables =
             arguments.stream().map(name -> context.table(TableName.ofListed(name))).toList();
         for (List<Table> pair : Lists.partition(tables, 2)) {
           context.rights().requireOnAllRows(Privilege.SELECT, pair.getFirst());
           context.rights().requireOnAllRows(Privilege.INSERT, pair.getLast());
+          pair.forEach(context::noteRowsOf);
+          load.ddl().append(pair.getFirst(), pair.getLast());
         }
         control.awaitMerged(
             Lists.partition(tables, 2).stream().map(List::getFirst).toList(), checkpoint);
-        transaction.commitBy(
-            "system.append",
-            tables.stream().map(context.names()::fullName).toList(),
-            request -> services.loader().append(tables, request, checkpoint));
+        transaction.reserveFor("system.append");
       }
       case "system.advance/2" -> {
         transaction.load("CALL");

@@ -299,6 +299,9 @@ public final class Session implements Backend.Target, AutoCloseable {
     try (StatementContext context = context(command, parameters)) {
       control.restart().beginStatement();
       context.transaction().run(statement, control.inBlock());
+      // The commit checks the statement's rights again, and the role must be one of them.
+      RequiredRoles.indispensableFor(statement, access.role())
+          .ifPresent(role -> context.rights().require(access.holding(role)));
       if (command.keptCharacters() > 0) {
         context.transaction().keep(command.keptCharacters());
       }
@@ -310,6 +313,8 @@ public final class Session implements Backend.Target, AutoCloseable {
             case Statement.Commit _ -> run(statement, context);
             case Statement step when StatementKinds.tidiesUp(step) -> run(statement, context);
             case Statement.Change _ -> change(command, parameters, context);
+            case Statement.Definition _, Statement.Truncate _, Statement.Call _ ->
+                define(command, parameters, context);
             default -> interruptibly(() -> run(statement, context));
           };
       if (context.rights().omitsPastRows()) {
@@ -404,6 +409,18 @@ public final class Session implements Backend.Target, AutoCloseable {
                         new ChangeExecution(each, change, control.inBlock(), this::checkpoint)
                             .run()))
         .forClient(memory);
+  }
+
+  private StatementResult define(
+      Command command, List<Expr.Constant> parameters, StatementContext context) {
+    Transaction transaction = context.transaction();
+    return control
+        .restart()
+        .runDefinition(
+            control.inBlock(),
+            context,
+            () -> context(command, parameters, transaction),
+            each -> interruptibly(() -> run(command.statement(), each)));
   }
 
   private static StatementResult done(String tag, Runnable effect) {

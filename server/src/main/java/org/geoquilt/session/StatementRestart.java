@@ -1,16 +1,21 @@
 package org.geoquilt.session;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.dml.ChangeResult;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -20,7 +25,7 @@ import org.geoquilt.sql.statement.Statement;
  *
  * <p>A large statement takes no locks, and locks can be lost, so the commit may still find a
  * conflict. A statement that is its transaction's only write then restarts too, as long as its
- * result has not been sent.
+ * result has not been sent. So does a definition or truncation whose commit has met another's.
  */
 final class StatementRestart {
   private static final int MAX_RESTARTS = 100;
@@ -29,11 +34,21 @@ final class StatementRestart {
   /** The pause after a failed commit is at most so many times as long as the last attempt. */
   private static final int MAX_PAUSE_FACTOR = 32;
 
+  /** A definition may copy a whole table each time, so none begins to run again later than this. */
+  private static final Duration DEFINITION_RETRY_TIME = Duration.ofSeconds(30);
+
+  /** A name may have been taken meanwhile, which IF NOT EXISTS or a generated name gets round. */
+  private static final Set<SqlState> DEFINITION_CONFLICTS =
+      Set.of(SqlState.SERIALIZATION_FAILURE, SqlState.DUPLICATE_TABLE, SqlState.DUPLICATE_SCHEMA);
+
   private final Transaction transaction;
   private final SessionListener client;
 
-  /** Undoes the transaction's only write and runs it again. It is null if that is not possible. */
-  private Supplier<ChangeResult> restartOfSoleWrite;
+  /**
+   * Undoes the transaction's only write after this failure of its commit, runs it again, and tells
+   * whether the commit may be tried again. It is null if no restart is possible.
+   */
+  private Predicate<SqlException> restartOfSoleWrite;
 
   private boolean hasUpsert;
 
@@ -53,23 +68,63 @@ final class StatementRestart {
       StatementContext context,
       Supplier<StatementContext> newContext,
       Function<StatementContext, ChangeResult> execution) {
-    if (statement.withoutReturning() instanceof Statement.Insert) {
+    boolean isSoleWrite = isSoleWrite(inBlock);
+    if (!isSoleWrite && statement.withoutReturning() instanceof Statement.Insert) {
       return execution.apply(context);
     }
     hasUpsert |= statement.withoutReturning() instanceof Statement.Upsert;
-    boolean isSoleWrite = !inBlock && !transaction.hasChanges();
-    List<Runnable> undo =
-        List.of(transaction.savepointKeepingLocks(), context.sequences().savepoint());
     Supplier<ChangeResult> again =
-        () -> {
-          undo.forEach(Runnable::run);
-          try (StatementContext next = newContext.get()) {
-            return execution.apply(next);
-          }
-        };
+        restartOf(execution, context.sequences().savepoint(), newContext);
     ChangeResult result = untilCurrent(execution.apply(context), again);
-    restartOfSoleWrite = isSoleWrite ? () -> untilCurrent(again.get(), again) : null;
+    restartOfSoleWrite = isSoleWrite ? failure -> restartChange(failure, again) : null;
     return result;
+  }
+
+  /** Runs a definition, a truncation or a procedure whose whole effect is part of the load. */
+  StatementResult runDefinition(
+      boolean inBlock,
+      StatementContext context,
+      Supplier<StatementContext> newContext,
+      Function<StatementContext, StatementResult> execution) {
+    if (!isSoleWrite(inBlock)) {
+      return execution.apply(context);
+    }
+    Supplier<StatementResult> again = restartOf(execution, () -> {}, newContext);
+    StatementResult result = execution.apply(context);
+    Supplier<Stopwatch> sinceFirstFailure = Suppliers.memoize(Stopwatch::createStarted);
+    restartOfSoleWrite =
+        failure ->
+            DEFINITION_CONFLICTS.contains(failure.state())
+                && transaction.hasWritten()
+                && sinceFirstFailure.get().elapsed().compareTo(DEFINITION_RETRY_TIME) < 0
+                && tellsTheSame(again.get(), result);
+    return result;
+  }
+
+  private boolean isSoleWrite(boolean inBlock) {
+    return !inBlock && !transaction.hasChanges();
+  }
+
+  /** Returns what undoes the statement that is about to run, and runs it in a new context. */
+  private <R> Supplier<R> restartOf(
+      Function<StatementContext, R> execution,
+      Runnable undoInSession,
+      Supplier<StatementContext> newContext) {
+    List<Runnable> undo = List.of(transaction.savepointKeepingLocks(), undoInSession);
+    return () -> {
+      undo.forEach(Runnable::run);
+      try (StatementContext next = newContext.get()) {
+        return execution.apply(next);
+      }
+    };
+  }
+
+  /**
+   * The client may have the first result already. A tag can count rows, whereas the rows of a
+   * function like {@code AddGeometryColumn} only repeat its arguments.
+   */
+  private static boolean tellsTheSame(StatementResult next, StatementResult first) {
+    return next instanceof StatementResult.Rows || next.equals(first);
   }
 
   private static ChangeResult untilCurrent(ChangeResult first, Supplier<ChangeResult> again) {
@@ -96,24 +151,22 @@ final class StatementRestart {
         return;
       } catch (SqlException failure) {
         SqlException conflict = asConflictIfUpserted(failure);
-        if (conflict.state() != SqlState.SERIALIZATION_FAILURE
-            || restartOfSoleWrite == null
-            || !transaction.mayRunAgain()
-            || restarts == MAX_RESTARTS) {
+        if (restartOfSoleWrite == null || !transaction.mayRunAgain() || restarts == MAX_RESTARTS) {
           throw conflict;
         }
         pause(restarts, System.nanoTime() - began);
         began = System.nanoTime();
-        if (!client.replaceLastResult(restart(conflict))) {
+        if (!restartOfSoleWrite.test(conflict)) {
           throw conflict;
         }
       }
     }
   }
 
-  private ChangeResult restart(SqlException conflict) {
+  private boolean restartChange(SqlException conflict, Supplier<ChangeResult> again) {
     try {
-      return restartOfSoleWrite.get();
+      return conflict.state() == SqlState.SERIALIZATION_FAILURE
+          && client.replaceLastResult(untilCurrent(again.get(), again));
     } catch (SqlException failure) {
       // A violated constraint is what the statement would have met after waiting for a lock.
       throw failure.state().code().startsWith("42") ? conflict : failure;

@@ -69,10 +69,10 @@ class IsolationLevelsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM nests", "TRUNCATE nests"})
-  void emptyingLeavesNoEarlierLoadBehind(String emptying) throws SQLException {
+  @CsvSource({"DELETE FROM nests, 2", "TRUNCATE nests, 1"})
+  void emptyingLeavesNoEarlierLoadBehind(String emptying, int rounds) throws SQLException {
     ann.run("BEGIN; INSERT INTO nests VALUES (2, NULL)");
-    for (int round = 0; round < 2; round++) {
+    for (int round = 0; round < rounds; round++) {
       bob.run("INSERT INTO nests VALUES (3, 'POINT(3 3)')");
       ann.run(emptying);
       assertThat(ann.run(IDS)).isEmpty();

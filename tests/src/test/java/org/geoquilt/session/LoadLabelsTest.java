@@ -123,9 +123,10 @@ class LoadLabelsTest {
   void testErrorNamesVersionRowsAndUser() throws SQLException {
     try (SqlClient bob = bob("")) {
       bob.run(set + "; INSERT INTO t VALUES (2), (3)");
+
+      assertThatThrownBy(() -> bob.run(set + "; " + INSERT))
+          .hasMessageContaining("version " + record("version").getFirst() + ", 2 rows, by bob");
     }
-    assertThatThrownBy(() -> first.run(set + "; " + INSERT))
-        .hasMessageContaining("version " + record("version").getFirst() + ", 2 rows, by bob");
   }
 
   /** The retry has passed the check at its first write when the first attempt commits. */

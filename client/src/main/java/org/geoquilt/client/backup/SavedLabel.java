@@ -29,7 +29,8 @@ public record SavedLabel(String label, String rows, String user, String digest, 
   static List<SavedLabel> readAll(Connection connection, long snapshot) throws SQLException {
     // The producers come first, since their numbers at the snapshot are known only for a while.
     String producers =
-        "SELECT 'producer:' || name || ':' || number::text, '', '', '', '{}' FROM system.producers";
+        "SELECT 'producer:' || name || ':' || number::text, '', coalesce(user_name, ''), '', '{}'"
+            + " FROM system.producers";
     String loads =
         "SELECT label, coalesce(rows::text, ''), coalesce(user_name, ''), coalesce(digest, ''), tables"
             + " FROM system.loads WHERE label <> '' AND version <= "
@@ -66,11 +67,11 @@ public record SavedLabel(String label, String rows, String user, String digest, 
   }
 
   /**
-   * Whether this is one of a producer's loads, and not its position, which has no user. The loads
+   * Whether this is one of a producer's loads, and not its position, which has no rows. The loads
    * stay on record after their producer is forgotten, so they must not decide where it stands.
    */
   private boolean isLoadOfProducer() {
-    return !user.isEmpty() && PRODUCER.matcher(label).matches();
+    return !rows.isEmpty() && !user.isEmpty() && PRODUCER.matcher(label).matches();
   }
 
   /** Formats 1 and 2 have only the label's text. */

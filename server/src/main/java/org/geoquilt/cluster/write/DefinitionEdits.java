@@ -2,6 +2,7 @@ package org.geoquilt.cluster.write;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
@@ -82,6 +83,21 @@ public final class DefinitionEdits {
     }
   }
 
+  /**
+   * Stores a table that differs only in its plain indexes. As in PostgreSQL, several transactions
+   * may each add or drop such indexes of one table.
+   */
+  public void changePlainIndexes(Table table) {
+    Table seen = writes.applyToBase().table(table.id()).orElseThrow();
+    TableEdit edit = writes.edit(table.id());
+    // The edit would take what others have changed since its first write for changes of its own.
+    if (!Set.copyOf(seen.rules()).equals(Set.copyOf(edit.defined().rules()))) {
+      throw TableEdit.conflict("altered", seen);
+    }
+    writes.put(edit.reindexed(table));
+    writes.applyToBase();
+  }
+
   private List<Sequence> sequencesOwnedBy(long table) {
     return writes.applyToBase().namespace().sequencesOwnedBy(writes.edit(table).table().oid());
   }
@@ -129,6 +145,14 @@ public final class DefinitionEdits {
     remove(table, TableEdit.Kind.REPLACE);
   }
 
+  /**
+   * Gives all the rows of one table to another, and drops the first. That is how many writers make
+   * one atomic load. The load may have no other edits than such appends.
+   */
+  public void append(Table source, Table target) {
+    writes.add(new TableAppend(source, target));
+  }
+
   /** Sets a sequence's position in a way that a rollback undoes, and stores its definition. */
   public void restart(Sequence sequence, SequencePosition position) {
     givenValues.keepFromMoving(sequence);
@@ -169,11 +193,10 @@ public final class DefinitionEdits {
 
   private void remove(long table, TableEdit.Kind how) {
     abandonRows(table);
-    TableEdit edit = writes.seen(table);
-    if (edit.kind() == TableEdit.Kind.CREATE) {
+    if (writes.edit(table).kind() == TableEdit.Kind.CREATE) {
       writes.remove(table);
     } else {
-      writes.put(new TableEdit(edit.table(), how, List.of()));
+      writes.put(new TableEdit(writes.base().table(table).orElseThrow(), how, List.of()));
     }
   }
 }

@@ -108,9 +108,9 @@ final class EpochValidator {
   private static Optional<CommitVerdict> checkLabel(LoadRequest request, LabelLookup labels) {
     try {
       if (request.label() != null && request.recordsLabel()) {
-        labels.checkCanRecord(request.label());
+        labels.checkCanRecord(request.label(), request.user());
       } else if (request.label() != null) {
-        labels.checkNotCommitted(request.label());
+        labels.checkNotCommitted(request.label(), request.user());
       }
       return Optional.empty();
     } catch (SqlException refusal) {

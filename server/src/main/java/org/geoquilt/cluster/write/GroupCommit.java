@@ -161,7 +161,7 @@ final class GroupCommit {
 
   /** Repeats the load's checks by queries. Returns false if only its own commit can tell. */
   private boolean checkAgain(SmallLoad load, Snapshot seen, Snapshot head, LoadQueries queries) {
-    catalog.checkNotCommitted(load.request().label());
+    catalog.checkNotCommitted(load.request());
     for (SmallLoad.Edit edit : load.edits()) {
       Optional<Table> now =
           head.table(edit.table().id())

@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -128,10 +130,13 @@ final class LoadCommitter {
 
   /** See {@link Load#commit(LoadRequest, LoadQueries)}. */
   LoadRecord commit(LoadRequest asked, LoadQueries queries) {
-    catalog.checkNotCommitted(asked.label());
+    catalog.checkNotCommitted(asked);
     sorters.sealAll();
-    LoadRequest request =
-        asked.withRows(writes.edits().stream().mapToLong(TableEdit::addedRows).sum());
+    LoadRequest request = asked.withRows(writes.addedRows());
+    if (!writes.appends().isEmpty()) {
+      writer.requireStored(
+          Set.copyOf(Lists.transform(writes.appends(), append -> append.source().id())), () -> {});
+    }
 
     List<StagedPart> staged = seal();
     LoadRecord committed;
@@ -169,7 +174,7 @@ final class LoadCommitter {
         preparation.claimPriority();
       }
       if (round > 0 || needsQueries(catalog.latest())) {
-        runQueries(staged, request.label(), queries);
+        runQueries(staged, request, queries);
       }
       try {
         replicate(staged);
@@ -212,10 +217,10 @@ final class LoadCommitter {
         || keys.needsSearch(head);
   }
 
-  private void runQueries(List<StagedPart> staged, String label, LoadQueries queries) {
+  private void runQueries(List<StagedPart> staged, LoadRequest request, LoadQueries queries) {
     try (SnapshotPin pin = replicateAndPin(staged)) {
       // If an earlier attempt has committed meanwhile, its rows are no duplicates.
-      catalog.checkNotCommitted(label);
+      catalog.checkNotCommitted(request);
       RowConflicts.requireNone(writes, pin.snapshot(), queries);
       writes.reads().validate(pin.snapshot(), queries);
       keys.checkCommit(pin.snapshot(), queries);

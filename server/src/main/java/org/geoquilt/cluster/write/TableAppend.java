@@ -1,10 +1,11 @@
 package org.geoquilt.cluster.write;
 
-import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -18,39 +19,11 @@ import org.geoquilt.storage.AddedColumn;
  * are unique across tables.
  */
 record TableAppend(Table source, Table target) {
-  /** From tables that are a source and its target by turns. */
-  static List<TableAppend> pairs(List<Table> tables) {
-    return Lists.partition(tables, 2).stream()
-        .map(pair -> new TableAppend(pair.get(0), pair.get(1)))
-        .toList();
-  }
-
-  static Snapshot applyAll(List<TableAppend> appends, Snapshot latest) {
-    Snapshot next = latest;
-    for (TableAppend append : appends) {
-      next = append.applyTo(next);
-    }
-    return next;
-  }
-
-  /** What was checked and is recorded with the label holds only for the tables that were seen. */
-  private static Table current(Table seen, Snapshot snapshot) {
-    return snapshot
-        .namesakeOf(seen)
-        .filter(now -> now.id() == seen.id())
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: another transaction replaced \""
-                        + seen.name()
-                        + "\"",
-                    "Nothing was changed. Append it again.",
-                    null));
-  }
-
-  /** Fails with 40001 unless the source still has as many rows as were seen. */
-  private Snapshot applyTo(Snapshot snapshot) {
+  /**
+   * Fails with 40001 if another commit has altered either table, or written to the source. Appends
+   * to one target do not conflict.
+   */
+  Snapshot applyTo(Snapshot snapshot) {
     Table from = current(source, snapshot);
     Table to = current(target, snapshot);
     Namespace namespace = snapshot.namespace();
@@ -62,6 +35,16 @@ record TableAppend(Table source, Table target) {
     }
     if (!namespace.sequencesOwnedBy(from.oid()).isEmpty()) {
       throw SqlException.unsupported("appending a table that owns a sequence");
+    }
+    List<Relation> users =
+        namespace.dependents(from.oid()).stream().filter(user -> !(user instanceof Index)).toList();
+    if (!users.isEmpty()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS,
+          "cannot append and drop \"%s\" because \"%s\" depends on it"
+              .formatted(from.name(), users.getFirst().name()),
+          "Drop the policy or function that reads it, or use INSERT ... SELECT.",
+          null);
     }
     if (!to.bindingRules().isEmpty()) {
       throw SqlException.unsupported(
@@ -86,6 +69,15 @@ record TableAppend(Table source, Table target) {
             to.withCommitted(to.committed().attaching(snapshot.version() + 1, from.committed()))
                 .withAddedColumns(addedColumns(from, to))
                 .withStatistics(to.statistics().merge(from.statistics())));
+  }
+
+  /** Rights were checked for the table that was seen, and so hold only for that one. */
+  private static Table current(Table seen, Snapshot snapshot) {
+    Table now = snapshot.table(seen.id()).orElseThrow(() -> TableEdit.conflict("replaced", seen));
+    if (!now.hasStructureOf(seen)) {
+      throw TableEdit.conflict("altered", seen);
+    }
+    return now;
   }
 
   /** The target must know the values of the columns that the source's segments lack, too. */

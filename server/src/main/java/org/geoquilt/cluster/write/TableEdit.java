@@ -22,8 +22,11 @@ import org.geoquilt.error.SqlState;
  *     its snapshot has it; or as the load created it
  * @param defined that table, with the name, columns and rules that the load gives it
  * @param added its new parts, tombstones included, since it was last truncated
+ * @param redefines whether the load replaces the definition, even if by an equal one. It then
+ *     conflicts with every other change of that definition. Otherwise {@code defined} differs only
+ *     in plain indexes, which are objects of their own
  */
-record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
+record TableEdit(Table table, Table defined, Kind kind, List<Part> added, boolean redefines) {
   enum Kind {
     CREATE,
     KEEP,
@@ -38,7 +41,7 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
   }
 
   TableEdit(Table table, Kind kind, List<Part> added) {
-    this(table, table, kind, added);
+    this(table, table, kind, added, false);
   }
 
   boolean removes() {
@@ -55,30 +58,34 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
         table.withIdentity(table.identity().withOid(oid)),
         defined.withIdentity(defined.identity().withOid(oid)),
         kind,
-        added);
+        added,
+        redefines);
   }
 
   TableEdit redefined(Table other) {
-    return new TableEdit(table, table.definedAs(other), kind, added);
+    return new TableEdit(table, table.definedAs(other), kind, added, true);
+  }
+
+  /** This edit with the rules of a table that differs only in its plain indexes. */
+  TableEdit reindexed(Table other) {
+    return new TableEdit(table, defined.withRules(other.rules()), kind, added, redefines);
   }
 
   TableEdit adding(Part part) {
     return new TableEdit(
-        table, defined, kind, Stream.concat(added.stream(), Stream.of(part)).toList());
+        table, defined, kind, Stream.concat(added.stream(), Stream.of(part)).toList(), redefines);
   }
 
-  /**
-   * This edit, by a load that has seen a later state of the table and found no conflict with it.
-   */
+  /** This edit, by a load that has seen the table's later rows and found no conflict with them. */
   TableEdit havingSeen(Table later) {
     int deletions = Math.toIntExact(later.deletions() - table.deletions());
-    return new TableEdit(
-        table.withCommitted(later.committed()).counting(deletions, 0), defined, kind, added);
+    Table seen = table.withCommitted(later.committed()).counting(deletions, 0).definedAs(table);
+    return new TableEdit(seen, defined, kind, added, redefines);
   }
 
   TableEdit truncated() {
     return new TableEdit(
-        table, defined, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of());
+        table, defined, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of(), redefines);
   }
 
   /**
@@ -89,18 +96,7 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
       return Optional.of(defined.withPending(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
-    // A comment or a plain index is in the way only of what would write over it.
-    boolean redefines =
-        kind == Kind.REPLACE
-            || !defined.isDefinedAs(table)
-            || !defined.comments().equals(table.comments());
-    if (!current.isDefinedAs(table)
-        || (redefines && !current.annotations().equals(table.annotations()))) {
-      throw conflict("altered");
-    }
-    // A GRANT is in the way only of another one, and of a replacement that would not have it.
-    boolean changesRights = !defined.identity().hasRightsOf(table.identity());
-    if ((changesRights || removes()) && !current.identity().hasRightsOf(table.identity())) {
+    if (!(redefines || removes() ? current.hasDefinitionOf(table) : current.isDefinedAs(table))) {
       throw conflict("altered");
     }
     if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
@@ -118,11 +114,9 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     }
     // A truncation spares the rows that others have appended since the load's snapshot.
     Table kept = kind == Kind.KEEP ? current : current.since(table);
-    Table next = kept.definedAs(redefines ? defined : withOwnIndexes(current));
+    Table next = redefines ? kept.definedAs(defined) : withOwnIndexes(kept);
     return Optional.of(
-        next.withIdentity(
-                next.identity().withRightsOf((changesRights ? defined : current).identity()))
-            .withPending(Stream.concat(current.pending().stream(), added.stream()).toList())
+        next.withPending(Stream.concat(current.pending().stream(), added.stream()).toList())
             .counting(deletes ? 1 : 0, 0));
   }
 

@@ -16,7 +16,7 @@ import org.geoquilt.data.vector.Batch;
  */
 record UniqueKey(String name, List<String> columns, List<Integer> positions, List<Type> types) {
   static List<UniqueKey> of(Table table) {
-    return table.rules(TableRule.Key.class).stream().map(key -> of(table, key)).toList();
+    return table.rules(TableRule.Key.class).stream().map(key -> of(table, key)).distinct().toList();
   }
 
   private static UniqueKey of(Table table, TableRule.Key key) {
@@ -33,6 +33,19 @@ record UniqueKey(String name, List<String> columns, List<Integer> positions, Lis
     return IntStream.range(0, values.size())
         .filter(row -> !KeyFilter.hasNull(values, row))
         .mapToLong(row -> KeyFilter.hash(this, values, row));
+  }
+
+  /** Keys are equal whatever their names, since one may be renamed while a load is open. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof UniqueKey that
+        && positions.equals(that.positions)
+        && types.equals(that.types);
+  }
+
+  @Override
+  public int hashCode() {
+    return positions.hashCode();
   }
 
   /** Whether one definition of a table has a key that another lacks, whatever their names. */

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,6 +19,7 @@ final class WriteSet {
   private final Map<Long, TableEdit> edits = new TreeMap<>();
 
   private final Map<Long, ObjectEdit> objectEdits = new TreeMap<>();
+  private final List<TableAppend> appends = new ArrayList<>();
 
   /** The base with the edits, but for the outdated ones. It is null if all of them are. */
   private Snapshot own;
@@ -54,6 +54,7 @@ final class WriteSet {
     Snapshot earlier = base;
     Map<Long, TableEdit> kept = Map.copyOf(edits);
     Map<Long, ObjectEdit> keptObjects = Map.copyOf(objectEdits);
+    int keptAppends = appends.size();
     Runnable ofReads = reads.savepoint();
     return () -> {
       ofReads.run();
@@ -62,6 +63,7 @@ final class WriteSet {
       edits.putAll(kept);
       objectEdits.clear();
       objectEdits.putAll(keptObjects);
+      appends.subList(keptAppends, appends.size()).clear();
       own = null;
     };
   }
@@ -110,7 +112,8 @@ final class WriteSet {
 
   private void editObject(long oid, CatalogObject after) {
     CatalogObject before = ObjectEdit.find(oid, base.namespace());
-    if (Objects.equals(before, after)) {
+    // An edit that changes nothing in this snapshot stays, since it may undo a later commit.
+    if (before == null && after == null) {
       objectEdits.remove(oid);
     } else {
       objectEdits.put(oid, new ObjectEdit(oid, before, after));
@@ -118,20 +121,23 @@ final class WriteSet {
   }
 
   void redefine(Table table) {
-    TableEdit edit = edit(table.id());
-    // The commit would take the removal of a comment, index or grant that the edit has not seen for
-    // no
-    // change.
-    if (base.table(table.id())
-        .filter(
-            now ->
-                !now.annotations().equals(edit.table().annotations())
-                    || !now.identity().hasRightsOf(edit.table().identity()))
-        .isPresent()) {
-      throw TableEdit.conflict("altered", edit.table());
-    }
-    put(edit.redefined(table));
+    put(edit(table.id()).redefined(table));
     applyToBase();
+  }
+
+  /** Adds an append, or fails if its tables do not fit. No other kind of edit may follow it. */
+  void add(TableAppend append) {
+    own = append.applyTo(applyToBase());
+    appends.add(append);
+  }
+
+  List<TableAppend> appends() {
+    return appends;
+  }
+
+  long addedRows() {
+    return edits.values().stream().mapToLong(TableEdit::addedRows).sum()
+        + appends.stream().mapToLong(append -> append.source().rows()).sum();
   }
 
   void remove(long table) {
@@ -160,6 +166,7 @@ final class WriteSet {
   /** Whether it has no part, changes no definition, and asks nothing of other loads' rows. */
   boolean isBlank() {
     return objectEdits.isEmpty()
+        && appends.isEmpty()
         && guarded.isEmpty()
         && edits.values().stream().allMatch(WriteSet::isBlank);
   }
@@ -167,7 +174,8 @@ final class WriteSet {
   private static boolean isBlank(TableEdit edit) {
     return edit.kind() == TableEdit.Kind.KEEP
         && edit.added().isEmpty()
-        && edit.table().definedAs(edit.defined()).equals(edit.table());
+        && !edit.redefines()
+        && edit.table().hasDefinitionOf(edit.defined());
   }
 
   /** For the snapshot that the commit follows. */
@@ -203,6 +211,14 @@ final class WriteSet {
     List<CatalogObject> removed = new ArrayList<>();
     List<CatalogObject> added = new ArrayList<>();
     for (TableEdit edit : edits.values()) {
+      // A table that is created under an old oid must replace only what this load removes.
+      if (snapshot
+          .namespace()
+          .table(edit.table().oid())
+          .filter(holder -> !edits.containsKey(holder.id()))
+          .isPresent()) {
+        throw TableEdit.conflict("replaced", edit.table());
+      }
       edit.applyTo(snapshot).ifPresentOrElse(added::add, () -> removed.add(edit.table()));
     }
     for (ObjectEdit edit : objectEdits.values()) {
@@ -213,7 +229,11 @@ final class WriteSet {
         added.add(edit.after());
       }
     }
-    return snapshot.withNamespace(snapshot.namespace().replace(removed, added));
+    Snapshot next = snapshot.withNamespace(snapshot.namespace().replace(removed, added));
+    for (TableAppend append : appends) {
+      next = append.applyTo(next);
+    }
+    return next;
   }
 
   /** Like {@link #applyTo}, and it also fails for {@link DependencyConflicts}. */

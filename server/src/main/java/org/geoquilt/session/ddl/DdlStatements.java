@@ -267,7 +267,6 @@ public final class DdlStatements {
   private StatementResult createAs(Statement.CreateTableAs create, String tag, boolean isView) {
     Load load = context.transaction().load(tag);
     Schema schema = context.creationSchema(create.table(), temporary);
-    context.transaction().noteRowsOf(schema, create.table().name());
     if (!names.isFree(schema, create.table().name(), create.ifNotExists())) {
       return new StatementResult.Done(tag);
     }
@@ -283,7 +282,12 @@ public final class DdlStatements {
     }
     PlannedQuery query = context.plan(create).lasting();
     Table table = create(load, schema, create.table(), query.columns(), rules);
-    return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query));
+    long rows = writes.appendAll(load, table, query);
+    // Without rows it is a mere definition, which leaves the label to the load that follows it.
+    if (rows > 0) {
+      context.noteRowsOf(table);
+    }
+    return new StatementResult.Done("SELECT " + rows);
   }
 
   private List<TableRule> viewOf(

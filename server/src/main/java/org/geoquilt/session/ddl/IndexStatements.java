@@ -33,7 +33,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
 
         context.transaction().noteAlterationOf(table.id());
       }
-      load.ddl().redefine(names.withIndexesNamed(load, indexed, false));
+      store(load, index, names.withIndexesNamed(load, indexed, false));
     }
     return new StatementResult.Done("CREATE INDEX");
   }
@@ -70,7 +70,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
     }
     List<TableRule> rules = new ArrayList<>(table.rules());
     rules.set(rules.indexOf(index.rule()), index.rule().as(index.oid(), name));
-    load.ddl().redefine(table.withRules(rules));
+    store(load, index.rule(), table.withRules(rules));
   }
 
   void drop(Load load, Index index) {
@@ -85,7 +85,15 @@ record IndexStatements(StatementContext context, RelationNames names) {
     }
     List<TableRule> rules = new ArrayList<>(table.rules());
     rules.remove(index.rule());
-    load.ddl().redefine(table.withRules(rules));
+    store(load, index.rule(), table.withRules(rules));
+  }
+
+  private static void store(Load load, TableRule.Indexed changed, Table table) {
+    if (changed instanceof TableRule.Key) {
+      load.ddl().redefine(table);
+    } else {
+      load.ddl().changePlainIndexes(table);
+    }
   }
 
   private Table tableOf(Index index) {

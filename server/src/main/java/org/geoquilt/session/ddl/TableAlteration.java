@@ -37,6 +37,7 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
       DependentViews dependents = new DependentViews(context);
       dependents.requireUnaffected(table, builder.table());
       if (builder.retypes()) {
+        context.transaction().checkCanUpdate(table);
         context.noteRowsOf(table);
       }
       dependents.keepRestorable(

@@ -96,6 +96,9 @@ public final class ChangeExecution {
    * the number of rows.
    */
   private Supplier<Long> prepare(Statement.Change change, Optional<Consumer<Batch>> changedRows) {
+    if (!(change instanceof Statement.Insert || change instanceof Statement.Delete)) {
+      context.transaction().checkCanUpdate(table);
+    }
     return switch (change) {
       case Statement.Insert insert -> prepareWrite(insert, RowChanges.Kind.INSERT, changedRows);
       case Statement.Delete delete -> {

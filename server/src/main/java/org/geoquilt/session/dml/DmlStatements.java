@@ -119,7 +119,9 @@ public final class DmlStatements {
             view.rules().stream()
                 .map(rule -> rule instanceof TableRule.View query ? query.filled() : rule)
                 .toList());
-    load.ddl().redefine(filled);
+    if (view.awaitsRows()) {
+      load.ddl().redefine(filled);
+    }
     return filled;
   }
 

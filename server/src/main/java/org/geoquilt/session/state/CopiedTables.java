@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,11 +30,19 @@ final class CopiedTables {
 
   private final Set<Long> truncated = new HashSet<>();
 
-  /** Of those, the sources that it has deleted from, as it had copied them by then. */
+  /**
+   * The tables that it has altered or truncated, as others had left them when it first did.
+   * PostgreSQL would make all later writers wait, so their rows are not this transaction's to
+   * change.
+   */
+  private final Map<Long, Table> exclusive = new HashMap<>();
+
+  /** The tables that it has deleted from, with the rows that they must still have at the commit. */
   private final Map<Long, Table> deletedFrom = new HashMap<>();
 
-  void noteAltered(long table) {
-    altered.add(table);
+  void noteAltered(Table committed) {
+    altered.add(committed.id());
+    exclusive.putIfAbsent(committed.id(), committed);
   }
 
   void noteRead(Table table) {
@@ -42,8 +51,41 @@ final class CopiedTables {
     }
   }
 
-  void noteTruncated(long table) {
-    truncated.add(table);
+  void noteTruncated(Table committed) {
+    truncated.add(committed.id());
+    exclusive.putIfAbsent(committed.id(), committed);
+  }
+
+  /**
+   * Fails with 40001 if others have written to the table since the transaction altered or truncated
+   * it. A statement that may update any of its rows asks this first.
+   */
+  void checkCanUpdate(long table, Load load) {
+    if (exclusive.containsKey(table)) {
+      load.ddl().requireUnchangedSince(exclusive.get(table));
+    }
+  }
+
+  /** Makes the same check for a removal of rows, which loses nothing if a copy has all of them. */
+  void checkCanRemove(Table committed, Load load) {
+    if (hasUncopiedWrites(committed)) {
+      checkCanUpdate(committed.id(), load);
+    }
+  }
+
+  /** Leaves that check to the commit, before which the deletion may be rolled back. */
+  void checkCanRemoveAtCommit(Table committed) {
+    if (hasUncopiedWrites(committed)) {
+      deletedFrom.putIfAbsent(committed.id(), exclusive.get(committed.id()));
+    }
+  }
+
+  private boolean hasUncopiedWrites(Table committed) {
+    Table taken = exclusive.get(committed.id());
+    Table copy = sources.get(committed.id());
+    return taken != null
+        && !committed.hasRowsOf(taken)
+        && (copy == null || !committed.hasRowsOf(copy));
   }
 
   /** A truncation would have locked it too, so the deletion must take no row that a copy lacks. */
@@ -103,6 +145,7 @@ final class CopiedTables {
     return () -> {
       truncated.retainAll(keptTruncated);
       altered.retainAll(keptAltered);
+      exclusive.keySet().retainAll(Sets.union(altered, truncated));
       takenForLocked.keySet().retainAll(altered);
       deletedFrom.keySet().retainAll(keptDeletedFrom);
       emptied.clear();

@@ -89,7 +89,7 @@ public final class Transaction implements AutoCloseable {
     this.settings = settings;
     audit = new TransactionAudit(access);
     locks = services.loader().newLocks();
-    label = new TransactionLabel(services.catalog(), settings);
+    label = new TransactionLabel(services.catalog(), settings, access.name());
     snapshots =
         new TransactionSnapshots(
             access::pin,
@@ -266,7 +266,7 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** For a command that makes a commit of its own, which it gives to {@link #commitBy}. */
+  /** Fails unless the command can be the only write of its transaction. */
   public void requireUnused(String command, boolean inBlock) {
     requireWritable(command);
     requireAlone(command, inBlock);
@@ -278,15 +278,14 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /**
-   * Makes the command this transaction's load, which changes the rows of these tables. Its commit
-   * is made when the transaction ends well. No other statement may come before that.
-   */
-  public void commitBy(String command, List<TableName> tables, Consumer<LoadRequest> commit) {
-    label.noteRowsOf(tables);
-    audit.begin(command);
-    tables.forEach(audit::noteRowsOf);
+  /** Lets no other statement follow this command before the transaction ends. */
+  public void reserveFor(String command) {
     soleCommand = command;
+  }
+
+  /** Gives the commit of a command that has no load. It is made when the transaction ends well. */
+  public void commitBy(String command, Consumer<LoadRequest> commit) {
+    reserveFor(command);
     soleCommit = commit;
   }
 
@@ -391,16 +390,22 @@ public final class Transaction implements AutoCloseable {
   }
 
   public void noteAlterationOf(long table) {
-    copied.noteAltered(table);
+    snapshots.current().table(table).ifPresent(copied::noteAltered);
   }
 
   public void noteDeletionFrom(Table table) {
+    snapshots.current().table(table.id()).ifPresent(copied::checkCanRemoveAtCommit);
     copied.noteDeletion(table);
+  }
+
+  /** Fails with 40001 if the table has rows that PostgreSQL's lock would have kept out of it. */
+  public void checkCanUpdate(Table table) {
+    copied.checkCanUpdate(table.id(), load);
   }
 
   public void drop(String command, long table) {
     Load begun = load(command);
-    requireCopyIsComplete(table);
+    checkCanEmpty(table);
     begun.ddl().drop(table);
   }
 
@@ -421,13 +426,15 @@ public final class Transaction implements AutoCloseable {
       if (conflict.isPresent()) {
         throw conflict.get();
       }
-      requireCopyIsComplete(table);
+      checkCanEmpty(table);
       begun.truncate(table);
-      copied.noteTruncated(table);
+      snapshots.current().table(table).ifPresent(copied::noteTruncated);
     }
   }
 
-  private void requireCopyIsComplete(long table) {
+  /** Fails with 40001 if removing all rows of the table would lose some that others have added. */
+  public void checkCanEmpty(long table) {
+    snapshots.current().table(table).ifPresent(stored -> copied.checkCanRemove(stored, load));
     if (!copied.isEmpty()) {
       copied.requireComplete(definitions().table(table), snapshots.current().table(table), load);
     }
@@ -448,6 +455,7 @@ public final class Transaction implements AutoCloseable {
   public Runnable savepointKeepingLocks() {
     Load loadThen = load;
     UserChanges usersThen = userChanges;
+    String soleCommandThen = soleCommand;
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = label.savepoint();
@@ -461,6 +469,7 @@ public final class Transaction implements AutoCloseable {
         discardLoad();
       }
       userChanges = usersThen;
+      soleCommand = soleCommandThen;
       ofUsers.run();
       ofLabel.run();
       ofAudit.run();
@@ -483,14 +492,8 @@ public final class Transaction implements AutoCloseable {
   /** Commits its changes, if it has any. A load that succeeds clears the session's label. */
   public void commit() {
     try {
-      if (userChanges != null) {
-        services.catalog().checkNotCommitted(label.name());
-        userChanges.commit();
-      } else if (soleCommit != null) {
-        soleCommit.accept(
-            label.request(access.name(), _ -> Optional.empty()).withAudit(audit.events()));
-      } else if (load != null) {
-        commitLoad();
+      if (hasChanges()) {
+        commitChanges();
       }
     } catch (SqlException failure) {
       throw explain(failure);
@@ -501,16 +504,29 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private void commitLoad() {
+  /** Every kind of commit passes this one last check of the login and its rights. */
+  private void commitChanges() {
     access.confirm();
     rights.checkAgain();
+    LoadRequest request = label.request(this::oidOf).withAudit(audit.events());
+    if (userChanges != null) {
+      services.catalog().checkNotCommitted(request);
+      userChanges.commit();
+    } else if (soleCommit != null) {
+      soleCommit.accept(request);
+    } else {
+      commitLoad(request);
+    }
+  }
+
+  private void commitLoad(LoadRequest request) {
     // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
     // one.
     if (statements > 1) {
       load.ddl().guardDrops();
       copied.guard(load);
     }
-    LoadRequest request = label.request(access.name(), this::oidOf).withAudit(audit.events());
+
     String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
       LoadRecord stored = load.commit(request, queries);

@@ -12,14 +12,14 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LabelLookup;
-import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.sql.tree.TableName;
 
 /**
  * An idempotency key: the load label of one transaction. Under a label that has committed, every
- * write fails with 23G01. A transaction that changes rows commits the label; one that only changes
- * definitions leaves it to the next. Nothing here looks at what a retry sends.
+ * write fails with 23G01, or with 42710 if another user has committed it. A transaction that
+ * changes rows commits the label; one that only changes definitions leaves it to the next. Nothing
+ * here looks at what a retry sends.
  */
 final class TransactionLabel {
   /** Failures of the connection, the login or the cluster, which no earlier attempt has caused. */
@@ -27,6 +27,9 @@ final class TransactionLabel {
 
   private final Catalog catalog;
   private final Settings settings;
+
+  /** The user who has logged in owns the label, whatever role the session has set. */
+  private final String user;
 
   /** The names of the tables whose rows the transaction changes, in the order of first use. */
   private final Set<TableName> targets = new LinkedHashSet<>();
@@ -40,9 +43,10 @@ final class TransactionLabel {
   /** The lookup that found it so. */
   private LabelLookup lookup;
 
-  TransactionLabel(Catalog catalog, Settings settings) {
+  TransactionLabel(Catalog catalog, Settings settings, String user) {
     this.catalog = catalog;
     this.settings = settings;
+    this.user = user;
   }
 
   /** Returns the label, or null. It fails if the transaction has been given a second one. */
@@ -64,7 +68,7 @@ final class TransactionLabel {
     Optional<String> failed = settings.failedLoadLabel();
     if (label != null && !label.equals(checked) && failed.orElse(label).equals(label)) {
       LabelLookup found = catalog.loadRecords().lookUp(List.of(label));
-      found.checkNotCommitted(label);
+      found.checkNotCommitted(label, user);
       lookup = found;
       checked = label;
     }
@@ -106,7 +110,7 @@ final class TransactionLabel {
   /**
    * Returns what the commit asks of the catalog, given the oid of the table that a name now means.
    */
-  LoadRequest request(String user, Function<TableName, Optional<Long>> oids) {
+  LoadRequest request(Function<TableName, Optional<Long>> oids) {
     List<Long> changed =
         name() == null
             ? List.of()
@@ -130,7 +134,11 @@ final class TransactionLabel {
       return failure;
     }
     try {
-      return catalog.load(label).map(LoadRecord::alreadyCommitted).orElse(failure);
+      return catalog
+          .load(label)
+          .filter(load -> load.belongsTo(user))
+          .map(load -> load.refusalFor(user))
+          .orElse(failure);
     } catch (SqlException unreachable) {
       return unreachable;
     }

@@ -227,11 +227,12 @@ class LoadTest {
   }
 
   private void append(String source, Snapshot seen) {
-    new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(directory))
-        .append(
-            List.of(seen.requireTable(source), seen.requireTable("places")),
-            LoadRequest.of(source),
-            () -> {});
+    try (Load load =
+        new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(directory))
+            .begin(seen, source)) {
+      load.ddl().append(seen.requireTable(source), seen.requireTable("places"));
+      load.commit(source);
+    }
   }
 
   @Test
