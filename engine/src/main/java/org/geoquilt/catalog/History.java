@@ -45,9 +45,11 @@ public record History(
 
   /** Returns the history after the commit of this version has made one namespace from the other. */
   public History recording(long version, Namespace before, Namespace after) {
-    if (retention.isZero() && snapshots.isEmpty()) {
-      return this;
-    }
+    return retention.isZero() && snapshots.isEmpty() ? this : including(version, before, after);
+  }
+
+  /** Returns the same even if no history is kept, which an open transaction's changes need. */
+  public History including(long version, Namespace before, Namespace after) {
     List<Namespace.Change> changes = after.changesSince(before);
     List<Revision> added =
         changes.stream()
@@ -118,7 +120,16 @@ public record History(
         .toList();
   }
 
-  /** The logs of those that have any rows or tombstones. */
+  /** Returns the earlier states of the sequences that were altered or dropped. */
+  public List<Sequence> sequences() {
+    return revisions.stream()
+        .flatMap(revision -> revision.before().stream())
+        .filter(Sequence.class::isInstance)
+        .map(Sequence.class::cast)
+        .toList();
+  }
+
+  /** The logs of the retired tables that have any rows or tombstones. */
   public List<ChangeLog> logs() {
     return retiredTables().stream().map(Table::log).filter(log -> !log.isEmpty()).toList();
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Iterables;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -131,7 +132,8 @@ public final class SequenceCounters {
 
   /**
    * Deletes the entries of sequences that were dropped or restarted, or never committed. A backup
-   * reads those of its snapshot, so they stay while that is retained.
+   * reads those of its snapshot, so they stay while that is retained. They also stay while history
+   * has their sequence, which may be put back.
    */
   void forgetDropped(long firstOpenId, Snapshot latest, Supplier<Retention> retention) {
     Set<Long> unused = new HashSet<>(entries.numbers(CatalogEntries.SEQUENCES));
@@ -146,7 +148,8 @@ public final class SequenceCounters {
   }
 
   private static void removeUsed(Set<Long> ids, Snapshot snapshot) {
-    for (Sequence sequence : snapshot.namespace().sequences()) {
+    for (Sequence sequence :
+        Iterables.concat(snapshot.namespace().sequences(), snapshot.history().sequences())) {
       ids.remove(sequence.counter());
       ids.remove(sequence.origin().id());
     }

@@ -150,6 +150,37 @@ class ClosedRestoreTest extends RestoreFixture {
   }
 
   @Test
+  void testLaterOverloadsStayUnused() throws Exception {
+    sql.run(NESTS);
+    sql.run(
+        """
+        CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO ann; CREATE FUNCTION s.blur(n bigint) RETURNS int RETURN 1;
+        CREATE POLICY p ON nests USING (id = s.blur(id)); CREATE FUNCTION s.via(n int) RETURNS int RETURN s.blur(n);
+        CREATE VIEW v AS SELECT s.blur(id) * s.via(id) AS id FROM nests; GRANT SELECT ON v TO ann;
+        CREATE MATERIALIZED VIEW m AS SELECT s.blur(id) FROM nests;
+        CREATE FUNCTION s.blur(n int) RETURNS int RETURN n
+        """);
+    trip.run(backup);
+
+    assertThat(seenByAnn("nests")).containsExactly("1");
+    assertThat(seenByAnn("v")).containsExactly("1", "1");
+    assertThat(sql.run("SELECT s.blur(2)")).containsExactly("2");
+    sql.run("REFRESH MATERIALIZED VIEW m");
+    assertThat(sql.run("TABLE m")).containsExactly("1", "1");
+  }
+
+  @Test
+  void testViewOfARenamedColumnNeedsNoOtherColumns() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE t AS SELECT 1 AS id, 2 AS secret; GRANT SELECT (id) ON t TO ann;
+        CREATE VIEW v AS SELECT id FROM t; ALTER VIEW v OWNER TO ann; ALTER TABLE t RENAME id TO n
+        """);
+    trip.run(backup);
+    assertThat(seenByAnn("v")).containsExactly("1");
+  }
+
+  @Test
   void testSingleTableComesWithItsFunctions() throws Exception {
     sql.run(NESTS);
     sql.run(

@@ -190,7 +190,7 @@ public final class ViewText {
     }
     BoundTable bound = BoundTable.of(source, table);
     if (query.mayUse(changedNames(source, table))) {
-      return Optional.of("(SELECT %s FROM %s)%s".formatted(items(bound), name.sql(), alias));
+      return Optional.of("(SELECT %s FROM %s)%s".formatted(items(bound, query), name.sql(), alias));
     } else if (!table.name().equals(source.name())) {
       return Optional.of(name.sql() + alias);
     }
@@ -216,9 +216,11 @@ public final class ViewText {
     return changed;
   }
 
-  private static String items(BoundTable bound) {
+  /** Lists only the columns that the query may use, since its owner may not read the others. */
+  private static String items(BoundTable bound, TableReferences query) {
     return IntStream.range(0, bound.names().size())
         .filter(at -> !bound.names().get(at).isEmpty())
+        .filter(at -> query.mayUse(List.of(bound.names().get(at))))
         .mapToObj(
             at -> {
               String now = bound.table().columns().get(bound.positions().get(at)).name();

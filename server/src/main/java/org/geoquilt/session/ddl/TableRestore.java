@@ -1,17 +1,15 @@
 package org.geoquilt.session.ddl;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.geoquilt.catalog.ColumnIds;
+import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
@@ -20,7 +18,6 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
-import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
@@ -42,14 +39,14 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.parser.PolicyText;
 import org.geoquilt.sql.planner.PlannedQuery;
-import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /**
  * Runs {@code system.restore_table}, which brings a table back as it was. It copies the rows in an
  * ordinary load, so it is transactional, and can itself be undone. A table that exists keeps its
- * oid, rights and views. A dropped one comes back with the rights that it had last.
+ * oid, rights and views. A dropped one comes back with the rights that it had last. Either way the
+ * stored definition is put back whole, with its {@link RestoredDependencies}.
  */
 public final class TableRestore {
   private static final String COMMAND = "system.restore_table";
@@ -88,10 +85,10 @@ public final class TableRestore {
             call,
             () -> {
               if (arguments.size() == 3) {
-                create(
-                    past,
-                    source,
-                    identityOfCopy(source, typed(arguments.get(2), TableName::isQualified)));
+                Table copy =
+                    source.withIdentity(
+                        identityOfCopy(source, typed(arguments.get(2), TableName::isQualified)));
+                create(source, dependencies(past).copySequences(source, copy));
               } else if (context.names().find(name).isPresent()) {
                 overwrite(past, source, context.writable(name));
               } else {
@@ -129,6 +126,9 @@ public final class TableRestore {
                         SqlState.UNDEFINED_TABLE,
                         "relation \"%s\" did not exist at version %d"
                             .formatted(name, past.version())));
+    if (past.definitions().namespace().isTemporary(found)) {
+      throw SqlException.unsupported("restoring a temporary table, which has no history,");
+    }
     return (Table) RelationNames.ofKind(RelationKind.TABLE, found);
   }
 
@@ -136,7 +136,7 @@ public final class TableRestore {
     return context.snapshot().namespace();
   }
 
-  /** A copy has none of the policies, so under row security only its owner sees its rows. */
+  /** A copy has no grants or policies, so under row security only its owner sees its rows. */
   private RelationIdentity identityOfCopy(Table source, TableName name) {
     if (name.name().isEmpty()
         || name.name().getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
@@ -144,14 +144,18 @@ public final class TableRestore {
           SqlState.INVALID_PARAMETER_VALUE,
           "a table's name must have 1 to " + MAX_NAME_BYTES + " bytes");
     }
-    RelationIdentity identity =
-        context.newIdentity(context.creationSchema(name, false), name.name());
-    return identity.withProtection(
-        identity
-            .protection()
-            .with(
-                Protection.Option.ROW_SECURITY,
-                source.protection().has(Protection.Option.ROW_SECURITY)));
+    Schema schema = context.creationSchema(name, false);
+    names.isFree(schema, name.name(), false);
+    Protection protection = Protection.INITIAL;
+    for (Protection.Option option :
+        List.of(Protection.Option.ROW_SECURITY, Protection.Option.AUDIT_READS)) {
+      protection = protection.with(option, source.protection().has(option));
+    }
+    return context.newIdentity(schema, name.name()).withProtection(protection);
+  }
+
+  private RestoredDependencies dependencies(PastSnapshot past) {
+    return new RestoredDependencies(new RightsEditor(context, load, names), past);
   }
 
   private void undrop(PastSnapshot past, Table source) {
@@ -168,27 +172,29 @@ public final class TableRestore {
         context.creationSchema(
             new TableName(past.definitions().namespace().schemaOf(source).name(), source.name()),
             false);
-    Table restored =
-        source.withColumns(
-            source.columns(), new ColumnIds(source.columnIds().ids(), last.columnIds().last()));
-    create(
-        past,
-        restored,
-        source.identity().inSchema(schema.oid()).withProtection(lastProtection(last, source)));
+    names.isFree(schema, source.name(), false);
+    Table wanted =
+        source
+            .withColumns(
+                source.columns(), new ColumnIds(source.columnIds().ids(), last.columnIds().last()))
+            .withIdentity(
+                new RelationIdentity(source.oid(), schema.oid(), source.name(), last.owner()));
+    RestoredDependencies dependencies = dependencies(past);
+    Table created = create(source, dependencies.restoreSequences(source, wanted));
+    // The policies come last, since their functions may read the table.
+    load.ddl()
+        .redefine(
+            created.withIdentity(
+                created.identity().withProtection(lastProtection(last, created, dependencies))));
   }
 
   /** Leaving out one restrictive policy would show more rows, so all go if one cannot be kept. */
-  private Protection lastProtection(Table last, Table restored) {
-    Protection protection =
-        last.protection().forRoles(role -> !context.rights().authorityOf(role).roles().isEmpty());
+  private Protection lastProtection(Table last, Table restored, RestoredDependencies dependencies) {
+    Protection protection = dependencies.lastProtection(last);
     try {
       if (protection.policies().stream()
           .flatMap(policy -> policy.sources().stream())
-          .allMatch(
-              read ->
-                  (read.oid() == last.oid() ? Optional.of(restored) : namespace().table(read.oid()))
-                      .filter(table -> table.columnIds().ids().containsAll(read.columnIds()))
-                      .isPresent())) {
+          .allMatch(dependencies::ensureExists)) {
         return following(last, protection, restored);
       }
     } catch (SqlException unfit) {
@@ -214,22 +220,14 @@ public final class TableRestore {
         .protection();
   }
 
-  private void create(PastSnapshot past, Table source, RelationIdentity identity) {
-    Table wanted = source.withIdentity(identity);
-    names.isFree(namespace().schemaOf(wanted), identity.name(), false);
-    Table table =
-        names.withIndexesNamed(
-            load,
-            sequences()
-                .define(
-                    withUsableRules(wanted, past, source, Optional.empty()),
-                    identities(past, source)),
-            true);
-    Table created = load.ddl().create(identity, table.columns(), table.rules()).definedAs(table);
+  private Table create(Table source, Table wanted) {
+    Table table = withIndexesNamed(wanted, source);
+    Table created =
+        load.ddl().create(table.identity(), table.columns(), table.rules()).definedAs(table);
     load.ddl().redefine(created);
-    giveSequencesTo(created);
     context.transaction().load(COMMAND);
     copy(source, context.noteRowsOf(created));
+    return created;
   }
 
   private void overwrite(PastSnapshot past, Table source, Table target) {
@@ -245,48 +243,64 @@ public final class TableRestore {
           null);
     }
     context.noteRowsOf(target);
-    if (unnamed(source).equals(unnamed(target))
-        && idsIn(target, source).ids().equals(target.columnIds().ids())) {
-      // Unlike a replacement, a truncation does not conflict with a feed that goes on appending.
-      load.truncate(target.id());
-      copy(source, target);
-      return;
-    }
+    context.transaction().checkCanEmpty(target.id());
     Table wanted =
         PolicyText.following(
             target,
             target.withColumns(source.columns(), idsIn(target, source)).withRules(source.rules()));
-    Table ruled = withUsableRules(wanted, past, source, Optional.of(target));
     DependentViews dependents = new DependentViews(context);
-    dependents.requireUnaffected(target, ruled);
+    dependents.requireUnaffected(target, wanted);
     dependents.keepRestorable(
         List.of(target),
         () -> {
-          Map<String, SequenceClauses> identities =
-              Maps.filterKeys(
-                  identities(past, source), column -> ruled.defaultOf(column).isEmpty());
-          Table table = names.withIndexesNamed(load, sequences().alter(ruled, identities), true);
-          String spareName = namespace().freeName(target.schema(), target.name() + " (restored)");
-          Table holder =
-              load.ddl()
-                  .create(
-                      context.newIdentity(namespace().schemaOf(target), spareName),
-                      table.columns(),
-                      List.of())
-                  .definedAs(table);
-          copy(source, holder);
-          load.ddl().dropCopied(target.id(), holder.id());
-          load.ddl().redefine(holder);
-          giveSequencesTo(target);
+          Table table =
+              withIndexesNamed(dependencies(past).restoreSequences(source, wanted), source);
+          if (admitsRowsOf(target, table)) {
+            refill(source, target, table);
+          } else {
+            replace(source, target, table);
+          }
           dependents.rebindWholeRows(load, target.oid());
-          context.transaction().noteAlterationOf(target.id());
         });
   }
 
-  private static List<Column> unnamed(Table table) {
-    return table.columns().stream()
-        .map(column -> new Column("", column.type(), column.modifiers(), false))
-        .toList();
+  /** Unlike a replacement, a truncation does not conflict with a feed that goes on appending. */
+  private void refill(Table source, Table target, Table restored) {
+    load.truncate(target.id());
+    if (!restored.equals(target)) {
+      load.ddl().redefine(restored);
+      context.transaction().noteAlterationOf(target.id());
+    }
+    copy(source, restored);
+  }
+
+  private void replace(Table source, Table target, Table restored) {
+    String spareName = namespace().freeName(target.schema(), target.name() + " (restored)");
+    RelationIdentity spare = context.newIdentity(namespace().schemaOf(target), spareName);
+    Table holder = load.ddl().create(spare, restored.columns(), List.of()).definedAs(restored);
+    copy(source, holder);
+    load.ddl().dropCopied(target.id(), holder.id());
+    load.ddl().redefine(holder);
+    context.transaction().noteAlterationOf(target.id());
+  }
+
+  /** Whether any row that others append to the target meanwhile is valid in the restored table. */
+  private static boolean admitsRowsOf(Table target, Table restored) {
+    return restored.columnIds().ids().equals(target.columnIds().ids())
+        && Streams.zip(
+                target.columns().stream(),
+                restored.columns().stream(),
+                (now, then) ->
+                    storedAs(now).equals(storedAs(then))
+                        && (now.notNull() || !then.notNull())
+                        && target.sequenceOf(now).equals(restored.sequenceOf(then)))
+            .allMatch(fits -> fits)
+        && restored.bindingRules().stream()
+            .allMatch(rule -> rule instanceof TableRule.Default || target.rules().contains(rule));
+  }
+
+  private static List<Object> storedAs(Column column) {
+    return List.of(column.type(), column.modifiers(), column.tiling(), column.collated());
   }
 
   /**
@@ -307,53 +321,30 @@ public final class TableRestore {
     return new ColumnIds(ids, last);
   }
 
+  /** Gives a new oid and a free name to each index that the table does not have today. */
+  private Table withIndexesNamed(Table table, Table source) {
+    List<TableRule> rules = new ArrayList<>(table.rules());
+    rules.replaceAll(
+        rule -> {
+          if (!(rule instanceof TableRule.Indexed index)) {
+            return rule;
+          } else if (namespace().relation(index.oid()).orElse(null) instanceof Index live
+              && live.table() == table.oid()) {
+            return names.isTaken(namespace().schemaOf(table), index.name())
+                ? index.as(live.oid(), live.name())
+                : rule;
+          }
+          return table.name().equals(source.name())
+              ? index.as(TableRule.Indexed.NEW, index.name())
+              : index.as(TableRule.Indexed.NEW_UNNAMED, "");
+        });
+    return names.withIndexesNamed(load, table.withRules(rules), true);
+  }
+
   /**
-   * Marks the indexes that are to be made anew, and takes the defaults from columns that need a new
-   * sequence.
+   * The rows get new ids, in their old order. They passed their checks when they were written, and
+   * keep their generated values, since both may depend on the clock or the session.
    */
-  private Table withUsableRules(
-      Table table, PastSnapshot past, Table source, Optional<Table> target) {
-    Set<Long> owned =
-        past.definitions().namespace().sequencesOwnedBy(source.oid()).stream()
-            .map(Sequence::oid)
-            .collect(Collectors.toSet());
-    List<TableRule> rules = new ArrayList<>();
-    for (TableRule rule : table.rules()) {
-      if (rule instanceof TableRule.Indexed index
-          && target.stream()
-              .flatMap(each -> each.indexes().stream())
-              .noneMatch(each -> each.oid() == index.oid())) {
-        rules.add(
-            table.name().equals(source.name())
-                ? index.as(TableRule.Indexed.NEW, index.name())
-                : index.as(TableRule.Indexed.NEW_UNNAMED, ""));
-      } else if (rule instanceof TableRule.Default value
-          && value.sequences().stream()
-              .anyMatch(oid -> owned.contains(oid) || namespace().sequence(oid).isEmpty())) {
-        target
-            .flatMap(each -> each.column(table.columnId(value.column())).flatMap(each::sequenceOf))
-            .ifPresent(oid -> rules.add(TableRule.Default.nextValue(value.column(), oid)));
-      } else {
-        rules.add(rule);
-      }
-    }
-    return table.withRules(rules);
-  }
-
-  private void giveSequencesTo(Table table) {
-    new OwnerStatements(new RightsEditor(context, load, names))
-        .giveSequencesTo(table.oid(), table.owner());
-  }
-
-  private ColumnSequences sequences() {
-    return new ColumnSequences(context, names, load);
-  }
-
-  private static Map<String, SequenceClauses> identities(PastSnapshot past, Table source) {
-    return ColumnSequences.identitiesOf(source, past.definitions().namespace());
-  }
-
-  /** The rows get new ids, in their old order. History still has the old ones. */
   private void copy(Table source, Table target) {
     int width = source.columns().size();
     Plan scan =
@@ -365,9 +356,11 @@ public final class TableRestore {
                 Lists.transform(source.columns(), Column::type), List.of(Type.BIGINT)),
             Expr.TRUE);
     Plan sorted = new Sort(scan, SortKey.ascending(List.of(width)), Long.MAX_VALUE);
+    List<TableRule> rules = new ArrayList<>(target.rules());
+    rules.removeIf(rule -> rule instanceof TableRule.Check || rule instanceof TableRule.Generated);
     writes.appendAll(
         load,
-        target,
+        target.withRules(rules),
         new PlannedQuery(
             new Project(sorted, PlanBuilder.columns(sorted).subList(0, width)), target.columns()));
   }

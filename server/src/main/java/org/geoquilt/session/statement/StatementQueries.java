@@ -159,7 +159,11 @@ public final class StatementQueries {
             .driver()
             .start(
                 new QueryRequest(
-                    plan, transaction.contents(), client, context.text(), ExchangeLimits.USUAL)));
+                    plan,
+                    context.timeTravel().withTablesOf(plan, transaction.contents()),
+                    client,
+                    context.text(),
+                    ExchangeLimits.USUAL)));
   }
 
   /** The rows of a distributed plan, which must be closed before this context is. */

@@ -10,6 +10,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.session.access.RequiredRoles;
@@ -66,8 +67,21 @@ public final class TimeTravel {
   /** Lets the statement's plans scan the tables at a point in history, and returns them. */
   public PastSnapshot read(String point) {
     Snapshot latest = present.get();
-    past = new PastSnapshot(latest, AsOf.parse(point).resolve(latest, catalog));
+    past =
+        new PastSnapshot(
+            withOwnChangesRecorded(latest), AsOf.parse(point).resolve(latest, catalog));
     return past;
+  }
+
+  /** History has only what has committed, and the transaction's own changes must be undone too. */
+  private Snapshot withOwnChangesRecorded(Snapshot own) {
+    try (SnapshotPin base =
+        catalog
+            .pin(own.version())
+            .orElseThrow(() -> PastSnapshot.expired("version " + own.version(), own))) {
+      return own.withHistory(
+          own.history().including(own.version() + 1, base.snapshot().namespace(), own.namespace()));
+    }
   }
 
   /** Plans the statement's query, with the names that the setting asks for. */
