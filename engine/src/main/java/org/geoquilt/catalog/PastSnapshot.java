@@ -34,6 +34,9 @@ public final class PastSnapshot {
   /** For each dropped object, by its oid, how it was at its end. */
   private final Map<Long, CatalogObject> dropped = new HashMap<>();
 
+  /** The objects of that version by their oids, with the rights that they had then. */
+  private final Map<Long, CatalogObject> objects = new HashMap<>();
+
   private final Snapshot definitions;
 
   /** Fails with 72000 if the version has expired, and with 22023 if it is yet to come. */
@@ -43,7 +46,7 @@ public final class PastSnapshot {
     this.version = version;
     Stream.concat(present.history().retiredTables().stream(), present.tables().stream())
         .forEach(table -> latestRows.put(new Generation(table), table));
-    Map<Long, CatalogObject> objects = new HashMap<>();
+
     present.namespace().lastingObjects().forEach(object -> objects.put(object.oid(), object));
     List<CatalogObject> replaced = List.copyOf(objects.values());
     for (Revision revision : present.history().revisions().reversed()) {
@@ -99,10 +102,7 @@ public final class PastSnapshot {
    */
   private CatalogObject withTodaysRights(CatalogObject object) {
     CatalogObject latest = latest(object);
-    if (object instanceof UserFunction earlier && latest instanceof UserFunction function) {
-      // A view may hide places by a function, so its earlier body must not run.
-      object = new UserFunction(earlier.identity(), function.definition(), function.sources());
-    }
+
     Protection protection = latest.protection();
     if (dropped.containsKey(object.oid())) {
       protection = protection.withGrants(List.of()).withPolicies(List.of());
@@ -164,6 +164,11 @@ public final class PastSnapshot {
     return present.namespace().object(object.oid()).orElseGet(() -> dropped.get(object.oid()));
   }
 
+  /** Returns one of the objects with the owner and the protection that it had at this version. */
+  public CatalogObject asItWas(long oid) {
+    return objects.get(oid);
+  }
+
   /** Whether this is the id of a table in some past snapshot. */
   public static boolean isPast(long table) {
     return (table & PAST) != 0;
@@ -218,10 +223,12 @@ public final class PastSnapshot {
         .withStatistics(holder.statistics());
   }
 
-  private static Namespace withoutTableAndViews(Table table, Namespace namespace) {
-    Namespace rest = namespace.without(table);
-    for (Table view : namespace.viewsOn(table.oid())) {
-      rest = withoutTableAndViews(view, rest);
+  private static Namespace withoutTableAndViews(Relation used, Namespace namespace) {
+    Namespace rest = namespace.without(used);
+    for (Relation user : rest.dependents(used.oid())) {
+      if (user instanceof UserFunction || (user instanceof Table view && view.view().isPresent())) {
+        rest = withoutTableAndViews(user, rest);
+      }
     }
     return rest;
   }

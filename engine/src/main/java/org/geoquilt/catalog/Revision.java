@@ -9,7 +9,7 @@ import org.geoquilt.storage.layer.ChangeLog;
 
 /**
  * An undo record: a schema or relation as it was before a commit created, redefined, truncated or
- * dropped it.
+ * dropped it, or changed the rights on it.
  *
  * @param version that of the commit
  * @param before empty if the commit created the object
@@ -17,19 +17,12 @@ import org.geoquilt.storage.layer.ChangeLog;
  *     Otherwise the table's log has only the storage and the floor, which say where to find them
  */
 public record Revision(long version, long oid, Optional<CatalogObject> before, boolean keepsRows) {
-  /** Returns the record of a change, unless it changed only rows or rights, which need none. */
+  /** Returns the record of a change, unless it changed only rows, which need none. */
   static Optional<Revision> of(long version, Namespace.Change change) {
     Revision revision =
         new Revision(version, change.subject().oid(), Optional.ofNullable(change.before()), false);
     if (!(change.before() instanceof Table old)) {
-      boolean onlyRights =
-          change.before() != null
-              && change.after() != null
-              && change
-                  .before()
-                  .withRights(change.after().owner(), change.after().protection())
-                  .equals(change.after());
-      return onlyRights ? Optional.empty() : Optional.of(revision);
+      return Optional.of(revision);
     }
     if (change.after() instanceof Table next
         && next.id() == old.id()
@@ -37,6 +30,8 @@ public record Revision(long version, long oid, Optional<CatalogObject> before, b
       return next.rules().equals(old.rules())
               && next.isDefinedAs(old)
               && next.columnIds().equals(old.columnIds())
+              && next.owner().equals(old.owner())
+              && next.protection().equals(old.protection())
           ? Optional.empty()
           : Optional.of(revision.withoutRows());
     }

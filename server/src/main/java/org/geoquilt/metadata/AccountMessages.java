@@ -1,6 +1,7 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,10 @@ final class AccountMessages {
     }
     return message
         .setName(user.name())
+        .addAllSince(
+            user.inheritance().since().isEmpty()
+                ? List.of()
+                : Lists.transform(user.datedRoles(), user.inheritance()::since))
         .setVerifier(
             CatalogProto.User.Verifier.newBuilder()
                 .setIterations(verifier.iterations())
@@ -81,18 +86,26 @@ final class AccountMessages {
 
   private static User user(CatalogProto.User user) {
     CatalogProto.User.Verifier verifier = user.getVerifier();
-    return new User(
-        user.getName(),
-        new ScramVerifier(
-            verifier.getIterations(),
-            verifier.getSalt(),
-            verifier.getStoredKey(),
-            verifier.getServerKey()),
-        user.getMayLogIn(),
-        Lists.transform(user.getRolesList(), AccountMessages::role),
-        user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT,
-        user.getLoginStamp(),
-        new Inheritance(user.getGroupsList(), !user.getNoInherit(), user.getBypassesRowSecurity()));
+    User undated =
+        new User(
+            user.getName(),
+            new ScramVerifier(
+                verifier.getIterations(),
+                verifier.getSalt(),
+                verifier.getStoredKey(),
+                verifier.getServerKey()),
+            user.getMayLogIn(),
+            Lists.transform(user.getRolesList(), AccountMessages::role),
+            user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT,
+            user.getLoginStamp(),
+            new Inheritance(
+                user.getGroupsList(),
+                !user.getNoInherit(),
+                user.getBypassesRowSecurity(),
+                Map.of()));
+    Map<String, Long> since = new HashMap<>();
+    Streams.forEachPair(undated.datedRoles().stream(), user.getSinceList().stream(), since::put);
+    return undated.withInheritance(undated.inheritance().withSince(since));
   }
 
   private static CatalogProto.User.Role message(Role role) {

@@ -90,7 +90,7 @@ public final class UserStore {
 
   /**
    * Reads the very latest, but leaves the copy as it is if the catalog does not answer soon. That
-   * takes a write, so all who arrive during one share the next.
+   * may take a write, so all who arrive during one share the next.
    *
    * @return whether the copy now shows every change that ended before this call
    */
@@ -114,7 +114,7 @@ public final class UserStore {
     try {
       if (entries.store().session() != 0
           && roundsBegun.compareAndSet(begunBefore, begunBefore + 1)) {
-        CatalogEntries.retryUntil(entries::catchUp);
+        CatalogEntries.retryUntil(() -> entries.store().tryCatchUp() || entries.catchUp());
         refresh();
         lastRoundDone = begunBefore + 1;
       }

@@ -36,6 +36,9 @@ final class Portal implements AutoCloseable {
   private boolean executed;
   private UnsentResult unsent;
 
+  /** It checks the rights of a query again, if its client may have heard of a change meanwhile. */
+  private Runnable resumption = () -> {};
+
   /** For the simple protocol, which leaves the format to the command. */
   Portal(Session session, Command command) {
     this(session, command, List.of(), null, null);
@@ -99,6 +102,7 @@ final class Portal implements AutoCloseable {
     // What has had its effect, as a commit may have, is reported whatever has become of its user.
     if (!(result instanceof StatementResult.Done)) {
       session.authorize(command);
+      resumption.run();
     }
     // Apart from the rest, which can be cancelled: this may be a commit.
     StatementResult started = start();
@@ -149,6 +153,9 @@ final class Portal implements AutoCloseable {
       result = session.execute(command, given);
       if (result instanceof StatementResult.Rows rows) {
         cursor = new Cursor(rows.source());
+        if (command.statement() instanceof Statement.Query) {
+          resumption = session.resumption(() -> executed);
+        }
         // The cursor alone keeps the query, and lets go of it after the last row.
         result =
             new StatementResult.Rows(

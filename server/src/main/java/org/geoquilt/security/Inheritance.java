@@ -1,6 +1,8 @@
 package org.geoquilt.security;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -9,15 +11,30 @@ import java.util.stream.Stream;
  * @param groups the users and roles of which it is a member, without the three predefined roles
  * @param inherits false if it gets its groups' privileges only by SET ROLE
  * @param bypassesRowSecurity whether it has BYPASSRLS, which is not inherited
+ * @param since the version of the catalog from which each membership holds, and under {@link #SELF}
+ *     that from which the user has existed with these two attributes. One that is missing is 0
  */
-public record Inheritance(List<String> groups, boolean inherits, boolean bypassesRowSecurity) {
-  public static final Inheritance INITIAL = new Inheritance(List.of(), true, false);
+public record Inheritance(
+    List<String> groups, boolean inherits, boolean bypassesRowSecurity, Map<String, Long> since) {
+  /** No role has this name. */
+  public static final String SELF = "";
+
+  public static final Inheritance INITIAL = new Inheritance(List.of(), true, false, Map.of());
 
   public Inheritance {
     groups = groups.stream().distinct().sorted().toList();
+    since = Map.copyOf(Maps.filterValues(since, version -> version > 0));
   }
 
   Inheritance withGroups(Stream<String> others) {
-    return new Inheritance(others.toList(), inherits, bypassesRowSecurity);
+    return new Inheritance(others.toList(), inherits, bypassesRowSecurity, since);
+  }
+
+  public long since(String role) {
+    return since.getOrDefault(role, 0L);
+  }
+
+  public Inheritance withSince(Map<String, Long> versions) {
+    return new Inheritance(groups, inherits, bypassesRowSecurity, versions);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -20,11 +21,29 @@ import org.geoquilt.error.SqlState;
 public final class RoleGraph {
   private final Accounts accounts;
   private final Map<String, User> users;
+  private final long version;
   private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
 
   public RoleGraph(Accounts accounts) {
+    this(accounts, Maps.uniqueIndex(accounts.users(), User::name), Long.MAX_VALUE);
+  }
+
+  private RoleGraph(Accounts accounts, Map<String, User> users, long version) {
     this.accounts = accounts;
-    users = Maps.uniqueIndex(accounts.users(), User::name);
+    this.users = users;
+    this.version = version;
+  }
+
+  /**
+   * Returns the graph without the users and memberships that came after a version of the catalog.
+   */
+  public RoleGraph at(long earlier) {
+    return new RoleGraph(accounts, users, earlier);
+  }
+
+  public Optional<User> user(String name) {
+    return Optional.ofNullable(users.get(name))
+        .filter(user -> user.inheritance().since(Inheritance.SELF) <= version);
   }
 
   public Accounts accounts() {
@@ -32,7 +51,7 @@ public final class RoleGraph {
   }
 
   public boolean exists(String role) {
-    return users.containsKey(role) || Role.named(role).isPresent();
+    return user(role).isPresent() || Role.named(role).isPresent();
   }
 
   /** Fails with 42704 unless it is a user, a group or one of the predefined roles. */
@@ -88,6 +107,7 @@ public final class RoleGraph {
           .map(Role::sqlName);
     }
     return user.memberships().stream()
+        .filter(role -> user.inheritance().since(role) <= version)
         .filter(
             role ->
                 !onlyInherited

@@ -1,6 +1,8 @@
 package org.geoquilt.security;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
 
@@ -62,6 +64,31 @@ public record User(
   /** Returns the names of the predefined roles and the groups of which it is a direct member. */
   public List<String> memberships() {
     return Stream.concat(roles.stream().map(Role::sqlName), inheritance.groups().stream()).toList();
+  }
+
+  /** Returns the keys of {@link Inheritance#since}, in the order in which they are stored. */
+  public List<String> datedRoles() {
+    return Stream.concat(Stream.of(Inheritance.SELF), memberships().stream()).toList();
+  }
+
+  /** Dates from this version whatever it has and lacked before. That is all if it is new. */
+  public User gainingAt(long version, Optional<User> before) {
+    return withInheritance(
+        inheritance.withSince(
+            Maps.toMap(
+                datedRoles(),
+                role ->
+                    before
+                        .filter(old -> old.hadAlready(role, this))
+                        .map(old -> old.inheritance.since(role))
+                        .orElse(version))));
+  }
+
+  private boolean hadAlready(String role, User later) {
+    return role.equals(Inheritance.SELF)
+        ? (inheritance.inherits() || !later.inheritance.inherits())
+            && (inheritance.bypassesRowSecurity() || !later.inheritance.bypassesRowSecurity())
+        : memberships().contains(role);
   }
 
   User withMemberships(List<String> names) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
@@ -41,6 +42,7 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.StatementDescription;
+import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -68,6 +70,9 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final SignalFunctions signals;
   private final SessionSequences sequences;
   private volatile boolean admitted;
+
+  /** How often the statements that arrived together have come to their end. */
+  private long rounds;
 
   /** Why it was ended from outside, or null. */
   private volatile SqlException termination;
@@ -286,6 +291,20 @@ public final class Session implements Backend.Target, AutoCloseable {
     access.require(RequiredRoles.indispensableFor(command.statement(), access.role()));
   }
 
+  /**
+   * Returns what to call before the query that was just started gives rows. It checks that query's
+   * rights again, unless it is read for the first time and in the round of messages that began it.
+   */
+  public Runnable resumption(BooleanSupplier wasRead) {
+    StatementRights rights = access.privileges();
+    long round = rounds;
+    return () -> {
+      if (wasRead.getAsBoolean() || rounds != round) {
+        access.checkCanResume(rights);
+      }
+    };
+  }
+
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
     if (!StatementKinds.tidiesUp(statement)) {
@@ -317,10 +336,7 @@ public final class Session implements Backend.Target, AutoCloseable {
                 define(command, parameters, context);
             default -> interruptibly(() -> run(statement, context));
           };
-      if (context.rights().omitsPastRows()) {
-        warn(
-            "under a policy or a view, the past lacks any rows that were updated or deleted since");
-      }
+
       return context.invalidShapes().reportAfter(result, client::notice);
     }
   }
@@ -358,7 +374,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.CopyFrom copy -> writes.copy(copy);
       case Statement.Declare declare -> cursors.declare(declare, context);
-      case Statement.Fetch fetch -> cursors.fetch(fetch);
+      case Statement.Fetch fetch -> cursors.fetch(fetch, access);
       case Statement.Close close -> done("CLOSE CURSOR", () -> cursors.close(close.cursor()));
       case Statement.Begin begin -> done("BEGIN", () -> begin(begin));
       case Statement.Commit _ -> control.commitBlock();
@@ -488,6 +504,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Commits, unless a block is open. */
   public void endImplicitTransaction() {
+    rounds++;
     control.endImplicitTransaction();
   }
 

@@ -3,7 +3,6 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -72,7 +71,7 @@ class PastRightsTest {
         "ALTER TABLE dens ADD secret boolean DEFAULT false", hiding("dens", "NOT secret"));
     assertThat(history.readAs("ann", before, "TABLE dens")).containsExactlyInAnyOrder("1", "2");
     history.commit("UPDATE dens SET secret = true WHERE id = 1");
-    assertThat(history.readAs("ann", before, "TABLE dens")).containsExactly("2");
+    assertThat(history.failureAs("ann", before, "TABLE dens")).isEqualTo("42501");
   }
 
   /** Each script hides the row at (1, 1) in a way that defeats some guess at its identity. */
@@ -107,13 +106,13 @@ class PastRightsTest {
     history.commit(script.replace("$", table).split(";"));
     for (String source : List.of(table, table + "_view", table + "_rows()")) {
       assertThat(
-              history.readAs(
+              history.failureAs(
                   "ann",
                   before,
                   "SELECT id FROM %s WHERE 1 / (ST_X(geom) - 1) <> 0 ORDER BY id"
                       .formatted(source)))
           .as(source)
-          .containsExactly("2", "3");
+          .isEqualTo("42501");
     }
     assertThat(history.read(before, "SELECT count(*) FROM " + table + "_view"))
         .containsExactly("3");
@@ -128,36 +127,52 @@ class PastRightsTest {
         "CALL system.create_snapshot('spring')",
         "TRUNCATE forms",
         "INSERT INTO forms VALUES (2, false), (1, true)");
-    assertThat(history.readAs("ann", before, "TABLE forms")).isEmpty();
-    assertThat(history.readAs("ann", "spring", "TABLE forms")).isEmpty();
+    assertThat(history.failureAs("ann", before, "TABLE forms")).isEqualTo("42501");
+    assertThat(history.failureAs("ann", "spring", "TABLE forms")).isEqualTo("42501");
   }
 
   @Test
-  void testWarnsOnlyIfRowsMayBeMissing() throws SQLException {
+  void testRefusesOnlyIfRowsWouldBeMissing() throws SQLException {
     String before =
         history.commit(
-            "CREATE TABLE dreys AS SELECT generate_series(1, 2) AS id",
+            "CREATE TABLE dreys AS SELECT generate_series(0, 2) AS id",
             hiding("dreys", "id > 0"),
             "CREATE POLICY wardens ON dreys TO rita USING (true)");
-    history.commit("INSERT INTO dreys VALUES (3)");
-    assertThat(warningFor("ann", before, "TABLE dreys")).isEmpty();
+    history.commit("INSERT INTO dreys VALUES (3), (4)", "DELETE FROM dreys WHERE id IN (0, 4)");
+    assertThat(history.readAs("ann", before, "TABLE dreys")).containsExactlyInAnyOrder("1", "2");
     history.commit("DELETE FROM dreys WHERE id = 1");
-    assertThat(warningFor("ann", before, "TABLE dreys")).contains("updated or deleted since");
-    assertThat(warningFor("ann", before, "CREATE TEMP TABLE mine AS TABLE dreys"))
-        .contains("updated or deleted since");
-    assertThat(warningFor("rita", before, "TABLE dreys")).isEmpty();
-    assertThat(history.readAs("rita", before, "TABLE dreys")).containsExactlyInAnyOrder("1", "2");
+    assertThat(history.failureAs("ann", before, "TABLE dreys")).isEqualTo("42501");
+    assertThat(history.failureAs("ann", before, "CREATE TEMP TABLE mine AS TABLE dreys"))
+        .isEqualTo("42501");
+    assertThat(history.readAs("rita", before, "TABLE dreys"))
+        .containsExactlyInAnyOrder("0", "1", "2");
     history.commit("CREATE POLICY narrow ON dreys AS RESTRICTIVE USING (id < 9)");
-    assertThat(history.readAs("rita", before, "TABLE dreys")).containsExactly("2");
+    assertThat(history.failureAs("rita", before, "TABLE dreys")).isEqualTo("42501");
   }
 
-  private static String warningFor(String role, String point, String sql) throws SQLException {
-    try (SqlClient reader = new SqlClient(history.cluster().connect());
-        Statement statement = reader.connection().createStatement()) {
-      reader.run("SET ROLE %s; SET geoquilt.as_of = '%s'".formatted(role, point));
-      statement.execute(sql);
-      return statement.getWarnings() == null ? "" : statement.getWarnings().getMessage();
-    }
+  /** The first script leaves ann without a right to the row 1, and the second gives her one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          later_grant  | SELECT 1 | GRANT SELECT ON $ TO ann
+          later_column | GRANT SELECT (note) ON $ TO ann | GRANT SELECT (id) ON $ TO ann
+          later_group  | CREATE ROLE $; GRANT SELECT ON $ TO $ | GRANT $ TO ann
+          later_open   | GRANT SELECT ON $ TO ann; ALTER TABLE $ ENABLE ROW LEVEL SECURITY | ALTER TABLE $ DISABLE ROW LEVEL SECURITY
+          later_policy | GRANT SELECT ON $ TO ann; ALTER TABLE $ ENABLE ROW LEVEL SECURITY | CREATE POLICY p ON $ USING (true)
+          """)
+  void testLaterRightDoesNotReachARowThatWasDeletedBefore(
+      String table, String closed, String opening) throws SQLException {
+    history.commit("CREATE TABLE " + table + " AS SELECT generate_series(1, 3) AS id, '' AS note");
+    String withSecret = history.commit(closed.replace("$", table).split(";"));
+    String cleaned = history.commit("DELETE FROM " + table + " WHERE id = 1");
+    String opened = history.commit(opening.replace("$", table));
+    String query = "SELECT id FROM " + table + " ORDER BY id";
+    assertThat(history.failureAs("ann", withSecret, query)).isEqualTo("42501");
+    assertThat(history.readAs("ann", cleaned, query)).containsExactly("2", "3");
+    history.commit("DELETE FROM " + table + " WHERE id = 2");
+    assertThat(history.readAs("ann", opened, query)).containsExactly("2", "3");
   }
 
   /** An append hides the place 5 from each of these views. */
@@ -217,8 +232,10 @@ class PastRightsTest {
   @Test
   void testDroppedColumnIsForTheOwnerAlone() throws SQLException {
     String before =
-        history.commit("CREATE TABLE setts AS SELECT 1 AS id, ST_Point(5, 50, 4326) AS geom");
-    history.commit("ALTER TABLE setts DROP geom", "GRANT SELECT ON setts TO ann");
+        history.commit(
+            "CREATE TABLE setts AS SELECT 1 AS id, ST_Point(5, 50, 4326) AS geom",
+            "GRANT SELECT ON setts TO ann");
+    history.commit("ALTER TABLE setts DROP geom");
     assertThat(history.readAs("ann", before, "SELECT id FROM setts")).containsExactly("1");
     assertThat(history.readAs("ann", before, "SELECT ST_EstimatedExtent('setts', 'geom')"))
         .containsExactly("");
@@ -270,7 +287,7 @@ class PastRightsTest {
 
     history.commit("UPDATE orchids SET secret = true, x = 9", "REFRESH MATERIALIZED VIEW stored");
     for (String view : List.of("blurred", "open", "partly")) {
-      assertThat(history.readAs("ann", coarse, "TABLE " + view)).as(view).isEmpty();
+      assertThat(history.failureAs("ann", coarse, "TABLE " + view)).as(view).isEqualTo("42501");
     }
     assertThat(history.failureAs("ann", exact, "TABLE stored")).isEqualTo("42501");
   }
@@ -294,7 +311,7 @@ class PastRightsTest {
   }
 
   @Test
-  void testViewCallsTodaysFunction() throws SQLException {
+  void testViewCallsAReplacedFunctionOnlyForItsOwner() throws SQLException {
     String create =
         "CREATE OR REPLACE FUNCTION blur(x numeric) RETURNS numeric LANGUAGE sql AS '%s'";
     String before =
@@ -303,7 +320,8 @@ class PastRightsTest {
             "CREATE TABLE ferns AS SELECT 5.123 AS x",
             "CREATE VIEW coarse AS SELECT blur(x) FROM ferns");
     history.commit(create.formatted("SELECT round(x)"), "GRANT SELECT ON coarse TO ann");
-    assertThat(history.readAs("ann", before, "TABLE coarse")).containsExactly("5");
+    assertThat(history.failureAs("ann", before, "TABLE coarse")).isEqualTo("42501");
+    assertThat(history.read(before, "TABLE coarse")).containsExactly("5.123");
   }
 
   @Test

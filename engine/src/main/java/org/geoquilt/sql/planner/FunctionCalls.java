@@ -37,6 +37,9 @@ final class FunctionCalls {
   /** The call whose body this query is, or null. */
   private ExpressionInliner enclosing;
 
+  /** The calls of the query in whose text the outermost of the enclosing calls stands. */
+  private FunctionCalls outermost = this;
+
   private int depth;
   private AtomicInteger nestedCalls;
 
@@ -103,6 +106,7 @@ final class FunctionCalls {
               + " in a table's definition, or in a view or policy that is older than it");
     }
     ExpressionInliner call = ExpressionInliner.of(callable, arguments, bindings.names());
+    outermost.bindings.access().checkCanCall(call.body().function);
     call.arguments().forEach(bindings::note);
     StatementBindings inner = bindings.forFunction();
     inner.functions().enter(call, this);
@@ -133,6 +137,7 @@ final class FunctionCalls {
 
   private void enter(ExpressionInliner call, FunctionCalls caller) {
     enclosing = call;
+    outermost = caller.outermost;
     depth = caller.depth + 1;
     nestedCalls = depth == 1 ? new AtomicInteger() : caller.nestedCalls;
     if (depth > MAX_DEPTH || nestedCalls.incrementAndGet() > MAX_NESTED_CALLS) {

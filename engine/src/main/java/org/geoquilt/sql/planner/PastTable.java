@@ -3,14 +3,19 @@ package org.geoquilt.sql.planner;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
@@ -18,6 +23,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
@@ -25,10 +31,10 @@ import org.geoquilt.plan.Scan;
 /**
  * A table of an earlier version, with the rules by which today's rights apply to it.
  *
- * <p>A role from which a policy or a view hides something sees in the past only rows that it can
- * still see today. An UPDATE gives a row a new id, and keys can be changed or used again, so
- * nothing tells whether a row that is gone was hidden first. Such rows are therefore left out.
- * Where today's rights cannot say what a role may see, the query fails with 42501. See
+ * <p>Only a role that could read all of a table then, and can today, reads its rows that are gone.
+ * An UPDATE gives a row a new id, and keys can be changed or used again, so nothing tells whether
+ * such a row was removed in order to hide it. For any other role, a query that would need one fails
+ * with 42501, as it does wherever today's rights cannot say what a role may see. See
  * docs/history.md.
  */
 record PastTable(PastSnapshot past, Table then) {
@@ -85,37 +91,51 @@ record PastTable(PastSnapshot past, Table then) {
         .toList();
   }
 
+  /** Whether the statement's role owns the table, or could read these columns of each row then. */
+  boolean wasReadable(StatementRights rights, Supplier<List<Integer>> columns) {
+    Authority reader = rights.authorityAt(rights.role(), past.version());
+    Table table = (Table) past.asItWas(then.oid());
+    return rights.authority().owns(then)
+        || (SnapshotRights.canSelect(reader, table, columns)
+            && reader.canUse((Schema) past.asItWas(then.schema()))
+            && PolicyConditions.of(reader, table).passesAllOf(PolicyConditions.NONE));
+  }
+
   /**
-   * Returns the rows that it had then and still has, with the columns of that day and then the ids.
-   * Fails with 42501 if the table has been rewritten, which may have changed any value.
+   * Returns the rows that it had then, with the columns of that day and then the ids. Fails with
+   * 42501 if one that passes the policies is gone, or if the table has been rewritten, which may
+   * have changed any value.
    *
    * @param policies filters a scan that has today's columns and then the ids
    */
-  Plan remainingRows(BiFunction<Plan, Table, Plan> policies, StatementRights rights) {
+  Plan unchangedRows(BiFunction<Plan, Table, Plan> policies, NameEnvironment environment) {
     Table today =
         today()
             .filter(table -> table.id() == then.log().storage())
             .filter(table -> table.columnIds().ids().containsAll(then.columnIds().ids()))
-            .map(rights::current)
+            .map(environment.rights()::current)
             .orElseThrow(
                 () ->
                     denied("It has been rewritten since, so it might show what is hidden today."));
     Plan earlier = BoundTable.whole(then).scan(Scan.CONCEALED);
+    boolean hasSameColumns = today.columnIds().ids().equals(then.columnIds().ids());
+    Plan candidates = hasSameColumns ? policies.apply(earlier, today) : earlier;
+    Plan present = BoundTable.whole(today).scan(Scan.CONCEALED);
     if (mayHaveLostRows(today)) {
-      rights.noteOmittedPastRows();
-    } else if (today.columnIds().ids().equals(then.columnIds().ids())) {
-      return policies.apply(earlier, today);
+      Plan gone =
+          PlanBuilder.project(joinById(JoinKind.ANTI, candidates, present), List.of(Expr.TRUE));
+      try (BatchSource first = environment.run(new Limit(gone, 0, 1))) {
+        if (first.withoutEmptyBatches().next() != null) {
+          throw denied(
+              "Rows have been updated or deleted since. Only a role that could read the whole table then, and can today, may see those.");
+        }
+      }
     }
-    Plan visible = policies.apply(BoundTable.whole(today).scan(Scan.CONCEALED), today);
-    Plan earlierIds = PlanBuilder.project(earlier, List.of(PlanBuilder.lastColumn(earlier)));
-    List<Expr> columns = PlanBuilder.columns(visible);
-    Expr earlierId = PlanBuilder.columns(earlierIds.types(), columns.size()).getFirst();
-    Plan remaining =
-        new Join(
-            JoinKind.SEMI,
-            visible,
-            earlierIds,
-            Expressions.call("=", columns.getLast(), earlierId));
+    if (hasSameColumns) {
+      return candidates;
+    }
+    Plan remaining = joinById(JoinKind.SEMI, policies.apply(present, today), earlier);
+    List<Expr> columns = PlanBuilder.columns(remaining);
     List<Expr> earlierColumns =
         then.columnIds().ids().stream()
             .map(today.columnIds().ids()::indexOf)
@@ -125,6 +145,12 @@ record PastTable(PastSnapshot past, Table then) {
         PlanBuilder.project(
             remaining, PlanBuilder.concat(earlierColumns, List.of(columns.getLast()))),
         List.of());
+  }
+
+  private static Plan joinById(JoinKind kind, Plan rows, Plan others) {
+    Plan ids = PlanBuilder.project(others, List.of(PlanBuilder.lastColumn(others)));
+    Expr otherId = PlanBuilder.columns(ids.types(), PlanBuilder.width(rows)).getFirst();
+    return new Join(kind, rows, ids, Expressions.call("=", PlanBuilder.lastColumn(rows), otherId));
   }
 
   /** The catalog counts a table's deletions, but does not know which came after this version. */
@@ -155,11 +181,28 @@ record PastTable(PastSnapshot past, Table then) {
     }
   }
 
+  /** Fails with 42501 if a function of that version has another body today. */
+  static void checkNotReplaced(UserFunction function, PastSnapshot past) {
+    if (!(past.present().namespace().relation(function.oid()).orElse(null)
+            instanceof UserFunction today
+        && today.definition().equals(function.definition())
+        && today.sources().equals(function.sources()))) {
+      throw denied(
+          function,
+          past,
+          "It has been replaced, so a view that calls it might show what it hides today.");
+    }
+  }
+
   SqlException denied(String reason) {
+    return denied(then, past, reason);
+  }
+
+  private static SqlException denied(Relation relation, PastSnapshot past, String reason) {
     return new SqlException(
         SqlState.INSUFFICIENT_PRIVILEGE,
         "permission denied for %s as of version %d"
-            .formatted(Authority.describe(then), past.version()),
+            .formatted(Authority.describe(relation), past.version()),
         reason,
         null);
   }

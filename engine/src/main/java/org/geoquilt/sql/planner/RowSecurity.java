@@ -51,6 +51,7 @@ public final class RowSecurity {
         new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
     StatementRights rights = environment.rights();
     Table current = rights.current(table);
+    bindings.access().checkPoliciesFit(table);
     List<Policy.Command> commands =
         rights.readsChangedRows() ? List.of(Policy.Command.SELECT) : List.of();
     String condition =
@@ -59,13 +60,6 @@ public final class RowSecurity {
             + condition(current, commands, Policy::using, bindings);
     return filter(
         bindings.bind(table.name(), table.columns(), List.of(rows)), current, condition, bindings);
-  }
-
-  /** Whether the role reads by a policy {@code USING (true)}, which no other policy restricts. */
-  static boolean showsEveryRow(Table table, Authority reader) {
-    List<Policy> policies = reader.policiesFor(Policy.Command.SELECT, table);
-    return policies.stream().allMatch(Policy::permissive)
-        && policies.stream().anyMatch(policy -> policy.using().equalsIgnoreCase("true"));
   }
 
   private static String condition(

@@ -4,20 +4,24 @@ import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -27,12 +31,15 @@ import org.geoquilt.error.SqlState;
  * is listed here, so that it can be checked again while the statement runs and when it commits.
  */
 public final class StatementRights {
-  /** Tells what the rights are now. A statement's own snapshot may be older than a REVOKE. */
+  /** Tells what the rights are, and were. A statement's own snapshot may be older than a REVOKE. */
   public interface Source {
     Authority authorityOf(String role);
 
-    /** Returns the object with the owner and the protection that it has now. */
-    CatalogObject current(CatalogObject object);
+    /** Returns what is left of that without the memberships that came after a version. */
+    Authority authorityAt(String role, long version);
+
+    /** Returns nothing if the statement has no snapshot. */
+    Optional<CommittedStates> states();
   }
 
   private static final Source ALLOW_ALL =
@@ -43,8 +50,13 @@ public final class StatementRights {
         }
 
         @Override
-        public CatalogObject current(CatalogObject object) {
-          return object;
+        public Authority authorityAt(String role, long version) {
+          return authorityOf(role);
+        }
+
+        @Override
+        public Optional<CommittedStates> states() {
+          return Optional.empty();
         }
       };
 
@@ -53,11 +65,12 @@ public final class StatementRights {
   private final String role;
   private final Source source;
   private final Map<Need, CatalogObject> needs = new ConcurrentHashMap<>();
+  private final Map<Need, PolicyConditions> filters = new ConcurrentHashMap<>();
   private final Set<Long> auditedReads = new HashSet<>();
   private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
   private boolean conceals;
-  private boolean omitsPastRows;
+
   private boolean appliesPolicies;
   private boolean readsChangedRows;
 
@@ -87,14 +100,40 @@ public final class StatementRights {
     return source.authorityOf(other);
   }
 
-  /** See {@link Source#current}. */
+  Authority authorityAt(String other, long version) {
+    return source.authorityAt(other, version);
+  }
+
+  Optional<CommittedStates> states() {
+    return source.states();
+  }
+
+  /**
+   * Returns the object with the owner and the protection that it has now. Fails with 42501 if it
+   * has been dropped, unless the role is an administrator: nobody can revoke a right on it any
+   * more.
+   */
   @SuppressWarnings("unchecked") // An object keeps its class when its rights change.
   public <O extends CatalogObject> O current(O object) {
-    return (O) source.current(object);
+    if (isClosed(object)) {
+      throw dropped(object);
+    }
+    return (O) states().map(states -> states.withLatestRights(object)).orElse(object);
+  }
+
+  private boolean isClosed(CatalogObject object) {
+    return states().filter(states -> states.isDropped(object)).isPresent()
+        && !authority().holds(Role.ADMINISTRATOR);
+  }
+
+  private static SqlException dropped(CatalogObject object) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        "permission denied for " + Authority.describe(object) + ", which has been dropped");
   }
 
   boolean canUse(Schema schema) {
-    return authority().canUse(current(schema));
+    return !isClosed(schema) && authority().canUse(current(schema));
   }
 
   /** See {@link Authority#canReadAll}. */
@@ -138,16 +177,21 @@ public final class StatementRights {
   }
 
   void require(String holder, Privilege privilege, CatalogObject object, int column) {
-    CatalogObject now = source.current(object);
-    authorityOf(holder).checkHas(privilege, now, column);
-    needs.put(new Need(holder, privilege, object.oid(), column), now);
-    if (privilege == Privilege.SELECT) {
+    CatalogObject now = current(object);
+    Authority authority = authorityOf(holder);
+    authority.checkHas(privilege, now, column);
+    Need need = new Need(holder, privilege, object.oid(), column);
+    needs.put(need, now);
+    if (privilege == Privilege.SELECT && now instanceof Table table) {
+      filters.putIfAbsent(need, PolicyConditions.of(authority, table));
       noteRead(object);
     }
   }
 
+  /** Turning the audit off counts only once that has been committed, and so recorded. */
   void noteRead(CatalogObject object) {
-    if (source.current(object).protection().has(Protection.Option.AUDIT_READS)) {
+    if (Stream.concat(Stream.of(object), states().flatMap(states -> states.now(object)).stream())
+        .anyMatch(each -> each.protection().has(Protection.Option.AUDIT_READS))) {
       auditedReads.add(object.oid());
     }
   }
@@ -176,9 +220,51 @@ public final class StatementRights {
   /** Fails with 42501 if a change of roles has taken one of them away. Any thread may call it. */
   public void checkAgain() {
     conditions.forEach(condition -> condition.accept(authority()));
+    needs.forEach(this::check);
+  }
+
+  /** Also fails if a commit up to this one has taken one away, or has hidden any of its rows. */
+  public void checkAgain(Snapshot latest) {
+    conditions.forEach(condition -> condition.accept(authority()));
+    CommittedStates since =
+        new CommittedStates(states().map(CommittedStates::latest).orElse(latest), latest);
     needs.forEach(
         (need, object) ->
-            authorityOf(need.role()).checkHas(need.privilege(), object, need.column()));
+            check(
+                need,
+                since.isDropped(object)
+                    ? atItsEnd(object, latest)
+                    : since.withLatestRights(object)));
+  }
+
+  /**
+   * A cursor outlives its table under that table's last rights. Without those, only the owner's
+   * does.
+   */
+  private CatalogObject atItsEnd(CatalogObject object, Snapshot latest) {
+    return latest.history().revisions().reversed().stream()
+        .filter(revision -> revision.oid() == object.oid())
+        .findFirst()
+        .flatMap(Revision::before)
+        .or(() -> Optional.of(object).filter(authority()::owns))
+        .orElseThrow(() -> dropped(object));
+  }
+
+  private void check(Need need, CatalogObject object) {
+    Authority holder = authorityOf(need.role());
+    holder.checkHas(need.privilege(), object, need.column());
+    PolicyConditions planned = filters.get(need);
+    if (planned != null && !PolicyConditions.of(holder, (Table) object).passesAllOf(planned)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for %s: other policies apply than when the query began"
+              .formatted(Authority.describe(object)));
+    }
+  }
+
+  /** Whether it needs a privilege on any object. */
+  public boolean needsPrivileges() {
+    return !needs.isEmpty();
   }
 
   /** Returns rights of the same role that need nothing yet. */
@@ -189,6 +275,7 @@ public final class StatementRights {
   /** Takes on all that another statement needs, as when that one's plan is used again. */
   public void adopt(StatementRights other) {
     needs.putAll(other.needs);
+    filters.putAll(other.filters);
     conditions.addAll(other.conditions);
     auditedReads.addAll(other.auditedReads);
     conceals |= other.conceals;
@@ -216,15 +303,6 @@ public final class StatementRights {
    */
   public boolean conceals() {
     return conceals;
-  }
-
-  void noteOmittedPastRows() {
-    omitsPastRows = true;
-  }
-
-  /** Whether it reads the past of a table without the rows that were updated or deleted since. */
-  public boolean omitsPastRows() {
-    return omitsPastRows;
   }
 
   void notePolicies() {

@@ -20,6 +20,7 @@ import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -53,6 +54,7 @@ final class TableAccess {
   private final List<Table> concealed;
 
   private final ViewReads reads;
+  private final SnapshotRights earlier;
 
   /**
    * In a refresh, these are the owners of the views that lead to this query. It is null elsewhere,
@@ -61,6 +63,7 @@ final class TableAccess {
   private List<String> authors;
 
   private boolean readsAsInvoker;
+  private boolean isPolicy;
   private Supplier<ColumnUses> uses;
 
   /** The mention whose rows are updated or deleted, or null. */
@@ -69,7 +72,14 @@ final class TableAccess {
   private Policy.Command targetCommand;
 
   TableAccess(NameEnvironment environment, StatementRights rights) {
-    this(environment, rights, rights.role(), Set.of(), new ArrayList<>(), ViewReads.outermost());
+    this(
+        environment,
+        rights,
+        rights.role(),
+        Set.of(),
+        new ArrayList<>(),
+        ViewReads.outermost(),
+        new SnapshotRights(rights));
   }
 
   private TableAccess(
@@ -78,25 +88,52 @@ final class TableAccess {
       String role,
       Set<Long> expanding,
       List<Table> concealed,
-      ViewReads reads) {
+      ViewReads reads,
+      SnapshotRights earlier) {
     this.environment = environment;
     this.rights = rights;
     this.role = role;
     this.expanding = expanding;
     this.concealed = concealed;
     this.reads = reads;
+    this.earlier = earlier;
   }
 
   TableAccess forView(Table view) {
+    if (!readerOf(view).equals(rights.role()) || isLent()) {
+      earlier.checkNotRedefined(view);
+    }
     TableAccess inner =
         new TableAccess(
-            environment, rights, readerOf(view), expanding, concealed, reads.ofInnerView());
+            environment,
+            rights,
+            readerOf(view),
+            expanding,
+            concealed,
+            reads.ofInnerView(),
+            earlier.forView(view));
     if (authors != null) {
       inner.authors = PlanBuilder.concat(authors, List.of(rights.current(view).owningRole()));
       inner.readsAsInvoker =
           rights.current(view).protection().has(Protection.Option.SECURITY_INVOKER);
     }
     return inner;
+  }
+
+  /** Whether this query is a policy's, or reads with another role's rights. */
+  private boolean isLent() {
+    return isPolicy || !role.equals(rights.role());
+  }
+
+  /** A view or a policy may hide something by a function, so a replaced body must not run there. */
+  void checkCanCall(UserFunction function) {
+    if (isLent()) {
+      earlier.checkNotRedefined(function);
+      environment
+          .past()
+          .filter(_ -> !rights.authority().hasPrivilegesOf(role))
+          .ifPresent(past -> PastTable.checkNotReplaced(function, past));
+    }
   }
 
   /** Says that the query's rows are stored in a materialised view, as that view's owner. */
@@ -144,13 +181,21 @@ final class TableAccess {
           SqlState.INVALID_OBJECT_DEFINITION,
           "infinite recursion detected in policy for relation \"" + table.name() + "\"");
     }
-    return new TableAccess(
-        environment.present(),
-        rights,
-        role,
-        ofStoredRows ? Sets.union(expanding, Set.of(table.oid())) : expanding,
-        new ArrayList<>(),
-        ViewReads.outermost());
+    TableAccess inner =
+        new TableAccess(
+            environment.present(),
+            rights,
+            role,
+            ofStoredRows ? Sets.union(expanding, Set.of(table.oid())) : expanding,
+            new ArrayList<>(),
+            ViewReads.outermost(),
+            earlier);
+    inner.isPolicy = true;
+    return inner;
+  }
+
+  void checkPoliciesFit(Table table) {
+    earlier.checkPoliciesFit(table);
   }
 
   NameEnvironment environment() {
@@ -228,10 +273,11 @@ final class TableAccess {
     List<Policy.Command> commands = commandsOf(bound, mention);
     if (commands.contains(Policy.Command.SELECT)) {
       checkCanRead(bound, mention);
+      earlier.checkCanRead(bound.table(), () -> namedColumns(bound, mention), authority());
     }
     Optional<PastTable> past = PastTable.of(table, environment);
     List<Integer> droppedColumns =
-        past.map(earlier -> checkCanReadPast(earlier, bound, mention)).orElse(List.of());
+        past.map(then -> checkCanReadPast(then, bound, mention)).orElse(List.of());
     String name = table.name();
     if (!droppedColumns.isEmpty() || !statementCanReadAll(table)) {
       name = Scan.CONCEALED;
@@ -242,7 +288,7 @@ final class TableAccess {
     Plan rows =
         authority().isSubjectToPolicies(table)
             ? filtered(bound, name, mention, commands, bindings)
-            : unfiltered(bound, name);
+            : unfiltered(bound, name, mention);
     int tiled = Column.tiledAmong(table.columns());
     boolean hidesPlaces =
         tiled >= 0
@@ -313,22 +359,26 @@ final class TableAccess {
           null);
     }
     rights.notePolicies();
+    checkPoliciesFit(bound.table());
     BiFunction<Plan, Table, Plan> policies =
         (scan, guarded) -> RowSecurity.filterStoredRows(scan, guarded, commands, bindings);
     Optional<PastTable> past = PastTable.of(table, environment);
     if (past.isEmpty()) {
       return columnsOf(bound, policies.apply(BoundTable.whole(table).scan(name), table));
     }
-    return RowSecurity.showsEveryRow(table, authority())
-        ? unfiltered(bound, name)
-        : columnsOf(bound, past.get().remainingRows(policies, rights));
+    return PolicyConditions.of(authority(), table).passesAllOf(PolicyConditions.NONE)
+        ? unfiltered(bound, name, mention)
+        : columnsOf(bound, past.get().unchangedRows(policies, environment));
   }
 
   /** Returns the rows of a table from which no policy hides any, though a view may. */
-  private Plan unfiltered(BoundTable bound, String name) {
-    return PastTable.of(bound.table(), environment)
-        .filter(_ -> !role.equals(rights.role()) && !statementCanReadAll(bound.table()))
-        .map(past -> columnsOf(bound, past.remainingRows((scan, _) -> scan, rights)))
+  private Plan unfiltered(BoundTable bound, String name, TableScan mention) {
+    return PastTable.of(rights.current(bound.table()), environment)
+        .filter(
+            past ->
+                (!role.equals(rights.role()) && !statementCanReadAll(bound.table()))
+                    || !past.wasReadable(rights, () -> namedColumns(bound, mention)))
+        .map(past -> columnsOf(bound, past.unchangedRows((scan, _) -> scan, environment)))
         .orElseGet(() -> bound.scan(name));
   }
 
@@ -345,8 +395,10 @@ final class TableAccess {
   Supplier<Bindings.Barrier> enterView(Table view, ViewQuery query, TableScan mention) {
     checkCanRead(BoundTable.whole(view), mention);
     Optional<PastTable> past = PastTable.of(rights.current(view), environment);
-    past.ifPresent(earlier -> checkCanReadPast(earlier, BoundTable.whole(view), mention));
-    ViewReads ofView = ((StatementBindings) query.bindings()).access().reads;
+    past.ifPresent(then -> checkCanReadPast(then, BoundTable.whole(view), mention));
+    TableAccess inner = ((StatementBindings) query.bindings()).access();
+    inner.earlier.noteColumnsRead(view, () -> namedColumns(BoundTable.whole(view), mention));
+    ViewReads ofView = inner.reads;
     int before = concealed.size();
     return () -> {
       List<Table> hidden = concealed.subList(before, concealed.size());

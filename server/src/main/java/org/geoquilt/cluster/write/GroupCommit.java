@@ -52,11 +52,6 @@ final class GroupCommit {
     return mayBeVisible;
   }
 
-  /** Whether others have deleted from a table in which the load has unsorted deletions. */
-  boolean mayConflictWith(Snapshot later) {
-    return !contested(writes.base(), later).isEmpty();
-  }
-
   /** Fails with 40001 if a row that an unsorted deletion names is gone in the later snapshot. */
   void checkDeletions(Snapshot later, LoadQueries queries) {
     checkDeletions(writes.base(), later, queries);

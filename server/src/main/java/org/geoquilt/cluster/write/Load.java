@@ -100,17 +100,6 @@ public final class Load implements AutoCloseable {
     truncations.replaceAll((_, _) -> later);
   }
 
-  /** Whether others have committed what may keep it from being rebased, and so from committing. */
-  public boolean conflictsWith(Snapshot later) {
-    completeEdits();
-    try {
-      writes.validate(later);
-      return group.mayConflictWith(later);
-    } catch (SqlException _) {
-      return true;
-    }
-  }
-
   /** Conflicts are found by the edits, so these must show all that is still in the sorters. */
   private void completeEdits() {
     sorters.sealTombstones();

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -114,7 +115,7 @@ public final class AccessControl {
     return authorityAs(chosen, roles());
   }
 
-  private Authority authorityAs(String chosen, RoleGraph roles) {
+  public Authority authorityAs(String chosen, RoleGraph roles) {
     return roles.canBecome(name, chosen) ? roles.authorityOf(chosen) : Authority.none(chosen);
   }
 
@@ -173,6 +174,10 @@ public final class AccessControl {
   /** Says that the work in progress must stop if it loses one of these. */
   public void require(StatementRights rights) {
     privileges = rights;
+  }
+
+  public StatementRights privileges() {
+    return privileges;
   }
 
   /** Returns a condition for {@link StatementRights}, which fails for lack of the role. */
@@ -245,6 +250,23 @@ public final class AccessControl {
     }
   }
 
+  /** Returns such a snapshot for its definitions alone, which need no pin. */
+  public Snapshot latest() {
+    try (SnapshotPin pin = pin()) {
+      return pin.snapshot();
+    }
+  }
+
+  /** Fails unless a query that was suspended still has its rights, after every change so far. */
+  public void checkCanResume(StatementRights rights) {
+    if (rights.needsPrivileges()) {
+      rights.checkAgain(latest());
+    } else {
+      refresh();
+      rights.checkAgain();
+    }
+  }
+
   /** The same check if the catalog answers, for what must work even when it does not. */
   public void refresh() {
     catalog.users().refreshIfPossible();
@@ -254,6 +276,10 @@ public final class AccessControl {
   /** The same check, before an effect that takes no snapshot. */
   public void confirm() {
     pin().close();
+  }
+
+  long latestVersion() {
+    return catalog.latest().version();
   }
 
   /** Lets this login outlast a change that it is making itself. */

@@ -170,7 +170,8 @@ public final class UserChanges {
                       user.inheritance().groups(),
                       Objects.requireNonNullElse(define.inherit(), user.inheritance().inherits()),
                       Objects.requireNonNullElse(
-                          define.bypassRowSecurity(), user.inheritance().bypassesRowSecurity()))));
+                          define.bypassRowSecurity(), user.inheritance().bypassesRowSecurity()),
+                      user.inheritance().since())));
     }
     if (define.noSuperuser() && !define.isNew()) {
       note(all -> all.revoke(Role.ADMINISTRATOR.sqlName(), name));
@@ -260,8 +261,25 @@ public final class UserChanges {
                 SqlState.OBJECT_IN_USE, "no administrator would be left who can log in");
           }
           access.expect(latest, next);
-          return next;
+          return dated(next, roles);
         });
     users.refreshIfPossible();
+  }
+
+  /**
+   * Records from which version each new right holds, since none may reach what was gone by then.
+   */
+  private Accounts dated(Accounts next, RoleGraph before) {
+    long version = access.latestVersion();
+    Set<String> fresh = Set.copyOf(created);
+    List<User> dated =
+        next.users().stream()
+            .map(
+                user ->
+                    user.gainingAt(
+                        version,
+                        before.user(user.name()).filter(old -> !fresh.contains(old.name()))))
+            .toList();
+    return new Accounts(next.secret(), dated, next.settings());
   }
 }

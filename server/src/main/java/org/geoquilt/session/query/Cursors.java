@@ -7,6 +7,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
@@ -86,9 +87,9 @@ public final class Cursors {
     }
   }
 
-  public StatementResult fetch(Statement.Fetch fetch) {
+  public StatementResult fetch(Statement.Fetch fetch, AccessControl access) {
     Declared declared = named(fetch.cursor());
-    declared.rights().checkAgain();
+    access.checkCanResume(declared.rights());
     BatchSource wanted = wanted(fetch, declared.cursor());
     BatchSource rows =
         () -> {

@@ -60,14 +60,4 @@ public final class StatementKinds {
         ? Optional.of(change.table())
         : Optional.empty();
   }
-
-  /** The table of an INSERT that reads none. */
-  static Optional<TableName> appendsValuesTo(Statement statement) {
-    return statement instanceof Statement.Change insert
-            && insert.withoutReturning() instanceof Statement.Insert
-            && insert.query().tokens().stream()
-                .noneMatch(token -> token.is("select") || token.is("table"))
-        ? Optional.of(insert.table())
-        : Optional.empty();
-  }
 }

@@ -3,11 +3,9 @@ package org.geoquilt.session.state;
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Namespace;
@@ -60,15 +58,9 @@ public final class Transaction implements AutoCloseable {
   private final TransactionSnapshots snapshots;
 
   private final CopiedTables copied = new CopiedTables();
-  private final Set<TableName> appendedTo = new HashSet<>();
+
   private final TransactionRights rights = new TransactionRights();
   private int statements;
-
-  /** Whether the statement at hand goes by the snapshot of the one before it. */
-  private boolean lagging;
-
-  /** Whether that statement can do without a snapshot that the load conflicts with. */
-  private boolean readsNoRows;
 
   private String soleCommand;
   private Consumer<LoadRequest> soleCommit;
@@ -90,11 +82,7 @@ public final class Transaction implements AutoCloseable {
     audit = new TransactionAudit(access);
     locks = services.loader().newLocks();
     label = new TransactionLabel(services.catalog(), settings, access.name());
-    snapshots =
-        new TransactionSnapshots(
-            access::pin,
-            this::readFrom,
-            later -> readsNoRows && load != null && load.conflictsWith(later));
+    snapshots = new TransactionSnapshots(access::pin, this::readFrom);
     settings.beginTransaction();
   }
 
@@ -108,11 +96,6 @@ public final class Transaction implements AutoCloseable {
 
   public TransactionRights rights() {
     return rights;
-  }
-
-  /** Whether the statement at hand may read an older snapshot than the latest. */
-  public boolean mayLag() {
-    return lagging || isRepeatable();
   }
 
   /** The time of a statement that begins now. The first has that of the transaction. */
@@ -134,11 +117,7 @@ public final class Transaction implements AutoCloseable {
     if (StatementKinds.writes(statement)) {
       label.checkCanWrite();
     }
-    // A pin is a write to the catalog, which would cost a stream of small inserts most of its
-    // time. They read no rows, and the commit finds out if their table has changed.
-    lagging = StatementKinds.appendsValuesTo(statement).filter(appendedTo::contains).isPresent();
-    readsNoRows = statement instanceof Statement.CopyFrom || statement instanceof Statement.Call;
-    if (!lagging && !isRepeatable()) {
+    if (!isRepeatable()) {
       snapshots.outdate();
     }
   }
@@ -146,7 +125,7 @@ public final class Transaction implements AutoCloseable {
   /** The statement is run, and not just described. */
   public void run(Statement statement, boolean inBlock) {
     statements++;
-    StatementKinds.appendsValuesTo(statement).ifPresent(appendedTo::add);
+
     if (StatementKinds.takesSnapshot(statement)) {
       settings.settleModes();
       // A truncation takes its own, which it may have to exchange.
@@ -154,14 +133,6 @@ public final class Transaction implements AutoCloseable {
         snapshots.current();
       }
     }
-  }
-
-  /** For a statement that looks at more than the table that it appends to. */
-  public void catchUp() {
-    if (lagging && !isRepeatable()) {
-      snapshots.outdate();
-    }
-    lagging = false;
   }
 
   public void endStatement() {
@@ -177,7 +148,8 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private boolean isRepeatable() {
+  /** Whether it keeps its first snapshot. Otherwise each statement reads the latest. */
+  public boolean isRepeatable() {
     return settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
   }
 
@@ -349,18 +321,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Fails with 23505 if the statement at hand has written a duplicate key. */
   public void checkKeys() {
-    if (load == null) {
-      return;
-    }
-    try {
-      load.checkKeys(queries);
-    } catch (SqlException failure) {
-      if (!lagging || failure.state() != SqlState.UNIQUE_VIOLATION) {
-        throw failure;
-      }
-      // Others may have deleted that key since the snapshot of an earlier statement.
-      catchUp();
-      snapshots.current();
+    if (load != null) {
       load.checkKeys(queries);
     }
   }
@@ -474,8 +435,6 @@ public final class Transaction implements AutoCloseable {
       ofLabel.run();
       ofAudit.run();
       ofCopied.run();
-      // The next statement must not lag, since the load is back at an earlier snapshot.
-      appendedTo.clear();
     };
   }
 

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.SnapshotPin;
@@ -16,30 +15,20 @@ import org.geoquilt.metadata.SnapshotPin;
 final class TransactionSnapshots implements AutoCloseable {
   private final Supplier<SnapshotPin> latest;
   private final Consumer<Snapshot> onPin;
-  private final Predicate<Snapshot> isPassedOver;
+
   private final Map<Long, SnapshotPin> exported = new HashMap<>();
   private SnapshotPin pin;
   private boolean outdated;
 
-  /**
-   * {@code onPin} is given each new snapshot, and may throw. One that is passed over replaces no
-   * other.
-   */
-  TransactionSnapshots(
-      Supplier<SnapshotPin> latest, Consumer<Snapshot> onPin, Predicate<Snapshot> isPassedOver) {
-    this.isPassedOver = isPassedOver;
+  /** {@code onPin} is given each new snapshot, and may throw. */
+  TransactionSnapshots(Supplier<SnapshotPin> latest, Consumer<Snapshot> onPin) {
     this.latest = latest;
     this.onPin = onPin;
   }
 
   Snapshot current() {
     if (pin == null || outdated) {
-      try (SnapshotPin next = latest.get()) {
-        if (pin == null || !isPassedOver.test(next.snapshot())) {
-          adopt(next.share());
-        }
-      }
-      outdated = false;
+      adopt(latest.get());
     }
     return pin.snapshot();
   }

@@ -47,10 +47,10 @@ public final class AddedSystems {
 
   /** Returns a call of {@code ST_Transform} that knows the added systems, if there are any. */
   static Optional<Expr> call(String function, List<Expr> arguments, StatementContext context) {
-    if (!function.equals("st_transform") || stored(context).isEmpty()) {
+    if (!function.equals("st_transform")) {
       return Optional.empty();
     }
-    context.transaction().catchUp();
+
     List<String> added =
         stored(context).map(table -> definitions(table, context)).orElse(List.of());
     if (added.isEmpty() || arguments.size() < 2) {

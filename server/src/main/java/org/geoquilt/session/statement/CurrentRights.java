@@ -1,59 +1,53 @@
 package org.geoquilt.session.statement;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
+import java.util.Optional;
 import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.CatalogObject;
-import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Role;
-import org.geoquilt.metadata.Catalog;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.sql.planner.CommittedStates;
 import org.geoquilt.sql.planner.StatementRights;
 
 /**
  * Gives one statement the rights of this moment. A transaction may read an old snapshot, but that
- * must not keep a revoked privilege alive, nor escape a new policy.
+ * must not keep a revoked privilege alive, nor escape a new policy. So each of its statements also
+ * pins the latest version for a moment, which catches up with the users too.
  */
 final class CurrentRights implements StatementRights.Source {
   private final Transaction transaction;
+  private final AccessControl access;
   private final String sessionRole;
-  private final Supplier<Namespace> latest;
 
-  CurrentRights(Transaction transaction, Catalog catalog) {
+  /** It is null until the statement has needed it. */
+  private volatile CommittedStates states;
+
+  CurrentRights(Transaction transaction) {
     this.transaction = transaction;
-    sessionRole = transaction.access().role();
-    latest = Suppliers.memoize(() -> catalog.latest().namespace());
+    access = transaction.access();
+    sessionRole = access.role();
   }
 
   @Override
   public Authority authorityOf(String role) {
-    AccessControl access = transaction.access();
-    return role.equals(sessionRole) ? access.authorityAs(role) : access.roles().authorityOf(role);
+    return authorityIn(access.roles(), role);
   }
 
   @Override
-  public CatalogObject current(CatalogObject object) {
-    if (!transaction.mayLag()
-        || authorityOf(sessionRole).holds(Role.ADMINISTRATOR)
-        || isOwnChange(object)) {
-      return object;
-    }
-    return latest
-        .get()
-        .object(object.oid())
-        .map(now -> object.withRights(now.owner(), now.protection()))
-        .orElse(object);
+  public Authority authorityAt(String role, long version) {
+    return authorityIn(access.roles().at(version), role);
   }
 
-  private boolean isOwnChange(CatalogObject object) {
-    return transaction
-        .pin()
-        .flatMap(pin -> pin.snapshot().namespace().object(object.oid()))
-        .filter(
-            pinned ->
-                pinned.owner().equals(object.owner())
-                    && pinned.protection().equals(object.protection()))
-        .isEmpty();
+  private Authority authorityIn(RoleGraph roles, String role) {
+    return role.equals(sessionRole) ? access.authorityAs(role, roles) : roles.authorityOf(role);
+  }
+
+  @Override
+  public Optional<CommittedStates> states() {
+    if (states == null && transaction.pin().isPresent()) {
+      Snapshot pinned = transaction.pin().orElseThrow().snapshot();
+      states = new CommittedStates(pinned, transaction.isRepeatable() ? access.latest() : pinned);
+    }
+    return Optional.ofNullable(states);
   }
 }

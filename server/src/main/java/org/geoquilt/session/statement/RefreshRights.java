@@ -25,7 +25,7 @@ import org.geoquilt.sql.planner.StatementRights;
  */
 final class RefreshRights {
   /** The system tables that show an administrator more than others. */
-  private static final Set<String> PRIVILEGED =
+  static final Set<String> PRIVILEGED =
       Set.of("system.audit", "system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
 
   private static final Pattern IDENTIFYING =

@@ -23,6 +23,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
@@ -81,6 +82,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private boolean askedSession;
 
   private SystemCatalog database;
+  private boolean hasLatestUsers;
 
   /** It is null unless the statement refreshes a materialised view. */
   private RefreshRights refresh;
@@ -131,7 +133,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private StatementRights rightsOf(String role) {
-    return new StatementRights(role, new CurrentRights(transaction, services.catalog()));
+    return new StatementRights(role, new CurrentRights(transaction));
   }
 
   @Override
@@ -184,11 +186,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         settings.get(Setting.SEARCH_PATH),
         transaction.access().role(),
         temporaryTables.schemaName());
-  }
-
-  private Snapshot allTables() {
-    transaction.catchUp();
-    return snapshot();
   }
 
   /** The session's sequences, ready for this statement's draws. */
@@ -272,14 +269,22 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
     Optional<VirtualTable> table =
         database().view(schema, name).filter(_ -> !AddedSystems.hides(name));
-    return schema.equals("system") ? table.map(this::forReaders) : table;
+    boolean isPrivileged = RefreshRights.PRIVILEGED.contains(schema + "." + name);
+    return schema.equals("system") || isPrivileged
+        ? table.map(found -> guarded(found, schema.equals("system"), isPrivileged))
+        : table;
   }
 
-  private VirtualTable forReaders(VirtualTable table) {
+  private VirtualTable guarded(VirtualTable table, boolean needsReader, boolean isPrivileged) {
     return new VirtualTable(
         table.columns(),
         () -> {
-          rights.require(transaction.access().holding(Role.READER));
+          catchUpWithUsers();
+          if (isPrivileged && rights.authority().holds(Role.ADMINISTRATOR)) {
+            rights.require(transaction.access().holding(Role.ADMINISTRATOR));
+          } else if (needsReader) {
+            rights.require(transaction.access().holding(Role.READER));
+          }
           return table.rows().get();
         });
   }
@@ -336,7 +341,21 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return refresh != null ? rights.role() : transaction.access().role();
   }
 
+  /** The gateway's copy of the users may lag, and a query of system tables may pin nothing. */
+  private void catchUpWithUsers() {
+    if (!hasLatestUsers) {
+      transaction.access().refresh();
+      hasLatestUsers = true;
+    }
+  }
+
+  private RoleGraph latestRoles() {
+    catchUpWithUsers();
+    return transaction.access().roles();
+  }
+
   private Authority catalogAuthority() {
+    catchUpWithUsers();
     return refresh != null ? refresh.sharedAuthority() : rights.authority();
   }
 
@@ -347,13 +366,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               new SystemTables(services, transaction.access(), this::catalogAuthority).views());
       own.add(PgSettings.view(settings));
       own.add(
-          new ProducersView(services.catalog().loadRecords().producers(), this::allTables).view());
+          new ProducersView(services.catalog().loadRecords().producers(), this::snapshot).view());
       own.add(new AuditView(services.catalog().audit(), transaction.access()).view());
       own.addAll(new HistoryViews(services.catalog().times(), this::latestDefinitions).views());
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(
-                  () -> past().map(PastSnapshot::definitionsForDump).orElseGet(this::allTables),
+                  () -> past().map(PastSnapshot::definitionsForDump).orElseGet(this::snapshot),
                   services.catalog().sequences(),
                   this::visibleAccounts,
                   this::mayWork)
@@ -362,8 +381,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
           new SystemCatalog(
               settings.database(),
               this::catalogAuthority,
-              transaction.access()::roles,
-              this::allTables,
+              this::latestRoles,
+              this::snapshot,
               services.catalog().sequences(),
               names(),
               own);
