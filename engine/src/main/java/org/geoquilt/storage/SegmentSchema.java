@@ -11,18 +11,29 @@ import org.geoquilt.data.type.Type;
  * @param tiled the column that decides where rows are, or -1
  * @param layer present if the segment holds several versions. Its last column is then a bigint,
  *     with the version that added each row or tombstone
+ * @param writtenSince for each of the table's columns in such a segment, the first version whose
+ *     rows were written with that column. A merge has given the older rows its default. The list is
+ *     empty if the file does not say
  */
-public record SegmentSchema(List<Type> types, int tiled, Optional<LayerHeader> layer) {
+public record SegmentSchema(
+    List<Type> types, int tiled, Optional<LayerHeader> layer, List<Long> writtenSince) {
+  /** In {@link #writtenSince}, this says that the column came from a file which did not say. */
+  public static final long UNKNOWN = 0;
+
+  /** In {@link #writtenSince}, this says that a merge has given all rows the column's default. */
+  public static final long NEVER = Long.MAX_VALUE;
+
   /** Tombstones have a row id and a place, and no columns. */
   public static final SegmentSchema TOMBSTONES = new SegmentSchema(List.of(), -1);
 
   public SegmentSchema {
     types = List.copyOf(types);
+    writtenSince = List.copyOf(writtenSince);
   }
 
   /** The schema of one part's rows, whose version only the catalog knows. */
   public SegmentSchema(List<Type> types, int tiled) {
-    this(types, tiled, Optional.empty());
+    this(types, tiled, Optional.empty(), List.of());
   }
 
   /** The schema without the column of versions, if it has one. */

@@ -22,11 +22,12 @@ import org.geoquilt.storage.SegmentSchema;
  * What a segment file holds, and where. Unlike the rest of the file it is big-endian.
  *
  * <pre>
- * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing Layer?
+ * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing (Layer Written?)?
  * Identity    := Cluster:i128 Part:i64 Nonce:i64             {@link PartIdentity}
  * Coverage    := Count:i32 Bound:i64*
  * Schema      := Count:i32 TypeOid:i32* Tiled:i32
  * Layer       := From:i64 Through:i64 Oldest:i64              {@link LayerHeader}
+ * Written     := Since:i64*                                  one for each column but that of versions
  * Packing     := Offset:i64 Least:i64 Greatest:i64           one for each number of {@link SegmentFields}
  * BlobPacking := Offset:i64 Entries:i32 Dictionary:i8 Packing Packing         one for each blob
  * </pre>
@@ -71,6 +72,7 @@ public record SegmentDescriptor(
     out.writeLong(runBounds);
     write(out, runKeys);
     schema.layer().ifPresent(layer -> write(out, layer));
+    schema.writtenSince().forEach(out::writeLong);
     return out.toByteArray();
   }
 
@@ -92,7 +94,7 @@ public record SegmentDescriptor(
   private boolean liesIn(Blocks blocks) {
     return rows >= 0
         && schema.tiled() >= -1
-        && schema.tiled() < schema.types().size()
+        && schema.tiled() < schema.types().size() - (schema.layer().isPresent() ? 1 : 0)
         && numbers.stream().allMatch(packing -> packing.liesIn(blocks, rows))
         && blobs.stream().allMatch(packing -> packing.liesIn(blocks, rows))
         && runBounds % Long.BYTES == 0
@@ -119,7 +121,8 @@ public record SegmentDescriptor(
     NumberPacking runKeys = read(in);
     Optional<LayerHeader> layer =
         unread.available() == 0 ? Optional.empty() : Optional.of(readLayer(in));
-    SegmentSchema schema = new SegmentSchema(types, tiled, layer);
+    List<Long> writtenSince = repeat(unread.available() == 0 ? 0 : types.size() - 1, in::readLong);
+    SegmentSchema schema = new SegmentSchema(types, tiled, layer, writtenSince);
     return new SegmentDescriptor(
         part, new KeyRanges(bounds), schema, rows, numbers, blobs, runBounds, runKeys);
   }

@@ -53,6 +53,7 @@ public final class SegmentFile implements Segment {
   private final Blocks blocks;
   private final SegmentDescriptor descriptor;
   private final SegmentSchema schema;
+  private final int storedColumns;
   private final PackedNumbers[] numbers;
   private final PackedBlobs[] blobs;
   private final PackedNumbers runKeys;
@@ -73,14 +74,14 @@ public final class SegmentFile implements Segment {
   }
 
   public SegmentFile(Blocks blocks) {
-    this(blocks, List.of());
+    this(blocks, Integer.MAX_VALUE, List.of());
   }
 
   /**
-   * Reads the segment as if it had more columns, each with one value: that of a segment with one
-   * row and one column.
+   * Reads the segment as if it had only so many of its table's columns, and then some with one
+   * value each: that of a segment with one row and one column.
    */
-  public SegmentFile(Blocks blocks, List<SegmentFile> constants) {
+  public SegmentFile(Blocks blocks, int keptColumns, List<SegmentFile> constants) {
     this.blocks = blocks;
     descriptor = SegmentDescriptor.of(blocks);
     int rows = descriptor.rows();
@@ -92,6 +93,11 @@ public final class SegmentFile implements Segment {
     List<PackedBlobs> allBlobs =
         new ArrayList<>(
             Lists.transform(descriptor.blobs(), packing -> new PackedBlobs(blocks, packing, rows)));
+    int inFile = descriptor.schema().ofTable().types().size();
+    storedColumns = Math.min(keptColumns, inFile);
+    types.subList(storedColumns, inFile).clear();
+    allNumbers.subList(SegmentFields.nulls(storedColumns), SegmentFields.nulls(inFile)).clear();
+    allBlobs.subList(SegmentFields.objects(storedColumns), SegmentFields.objects(inFile)).clear();
     for (SegmentFile constant : constants) {
       // The column of versions stays the last.
       int column = types.size() - (descriptor.schema().layer().isPresent() ? 1 : 0);
@@ -103,7 +109,8 @@ public final class SegmentFile implements Segment {
       allBlobs.add(
           SegmentFields.objects(column), constant.blobs[SegmentFields.objects(0)].repeated(rows));
     }
-    schema = new SegmentSchema(types, descriptor.schema().tiled(), descriptor.schema().layer());
+    SegmentSchema stored = descriptor.schema();
+    schema = new SegmentSchema(types, stored.tiled(), stored.layer(), stored.writtenSince());
     numbers = allNumbers.toArray(PackedNumbers[]::new);
     blobs = allBlobs.toArray(PackedBlobs[]::new);
     runKeys = new PackedNumbers(blocks, descriptor.runKeys(), descriptor.runs());
@@ -115,7 +122,8 @@ public final class SegmentFile implements Segment {
     List<Numbers> all = new ArrayList<>(List.of(numbers));
     all.set(HOME_KEY, new HomeKeys());
     fields = new SegmentFields(all, List.of(blobs));
-    columns = new ColumnReader[schema().types().size()];
+    // The versions get no reader, so they cannot pass for a column that the segment lacks.
+    columns = new ColumnReader[storedColumns + constants.size()];
     Arrays.setAll(columns, this::reader);
   }
 
@@ -176,6 +184,11 @@ public final class SegmentFile implements Segment {
   public Numbers versions() {
     checkState(schema().layer().isPresent(), "a load's segment has no versions");
     return numbers[SegmentFields.values(schema().types().size() - 1)];
+  }
+
+  /** Returns how many of the table's columns are read from the file. */
+  public int storedColumns() {
+    return storedColumns;
   }
 
   public SegmentSchema schema() {

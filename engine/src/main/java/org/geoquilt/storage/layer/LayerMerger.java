@@ -9,8 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.PartIdentity;
@@ -47,6 +50,22 @@ public final class LayerMerger {
   public record Input(Piece piece, SegmentFile file, KeyRanges keys) {
     private Numbers versions() {
       return piece.version() == Piece.OWN_VERSIONS ? file.versions() : constant(piece.version());
+    }
+
+    private boolean hasRows() {
+      return file.rows() > 0 && !(piece.isCut() && file.versions().least() > piece.newest());
+    }
+
+    /** See {@link SegmentSchema#writtenSince}. */
+    private long writtenSince(int column) {
+      if (column >= file.storedColumns()) {
+        return SegmentSchema.NEVER;
+      } else if (file.schema().layer().isEmpty()) {
+        return piece.version();
+      }
+      List<Long> stored = file.schema().writtenSince();
+      long since = stored.isEmpty() ? SegmentSchema.UNKNOWN : stored.get(column);
+      return since == SegmentSchema.UNKNOWN ? since : Math.max(since, piece.version());
     }
   }
 
@@ -99,24 +118,53 @@ public final class LayerMerger {
   /** Writes one of the segments. It calls {@code pause} every few thousand rows. */
   public void write(Rewrite.Output output, long part, OutputStream out, Runnable pause)
       throws IOException {
-    // Only for an older snapshot do the inputs differ. The narrowest has all that the snapshot
-    // reads.
-    SegmentSchema stored =
-        inputsOf(output.hasTombstones(), output).stream()
-            .map(input -> input.file.schema().ofTable())
-            .min(Comparator.comparingInt(schema -> schema.types().size()))
-            .orElseThrow();
-    List<Type> types = new ArrayList<>(stored.types());
-    types.add(Type.BIGINT);
+    SegmentSchema schema = schemaOf(inputsOf(output.hasTombstones(), output));
     SegmentMerger merger =
-        output.hasTombstones() ? ofTombstones(output) : ofRows(output, types.size() - 1);
+        output.hasTombstones() ? ofTombstones(output) : ofRows(output, schema.types().size() - 1);
     merger.write(
         new PartIdentity(cluster, part, rewrite.storage()),
-        new SegmentSchema(types, stored.tiled(), Optional.of(header)),
+        schema,
         rewrite.layer().keys(),
         scratch,
         out,
         pause);
+  }
+
+  /**
+   * Returns the columns that all the inputs can give. It fails rather than leave out one that rows
+   * were written with. A file of release 0.3 does not tell those from the ones that a merge added
+   * after an older snapshot.
+   */
+  private SegmentSchema schemaOf(List<Input> merged) {
+    SegmentSchema shared =
+        merged.stream()
+            .map(input -> input.file.schema().ofTable())
+            .min(Comparator.comparingInt(schema -> schema.types().size()))
+            .orElseThrow();
+    int width = shared.types().size();
+    for (Input input : merged) {
+      long leftOut = input.writtenSince(width);
+      if ((leftOut != SegmentSchema.NEVER && leftOut != SegmentSchema.UNKNOWN)
+          || !input.file.schema().types().subList(0, width).equals(shared.types())) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE,
+            "the segments of table "
+                + rewrite.storage()
+                + " differ in a column that was not added");
+      }
+    }
+    List<Long> since =
+        IntStream.range(0, width)
+            .mapToObj(
+                column ->
+                    merged.stream()
+                        .mapToLong(input -> input.writtenSince(column))
+                        .min()
+                        .orElseThrow())
+            .toList();
+    List<Type> types = new ArrayList<>(shared.types());
+    types.add(Type.BIGINT);
+    return new SegmentSchema(types, shared.tiled(), Optional.of(header), since);
   }
 
   private SegmentMerger ofRows(Rewrite.Output output, int columns) {
@@ -157,7 +205,7 @@ public final class LayerMerger {
   /** Returns the inputs of one kind that matter to an output. What is archived stays so. */
   private List<Input> inputsOf(boolean tombstones, Rewrite.Output output) {
     return inputs.stream()
-        .filter(input -> input.piece.part().tombstones() == tombstones && input.file.rows() > 0)
+        .filter(input -> input.piece.part().tombstones() == tombstones && input.hasRows())
         .filter(input -> output.isArchived() || !input.piece.isArchived())
         .toList();
   }

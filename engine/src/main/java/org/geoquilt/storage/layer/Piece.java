@@ -34,6 +34,11 @@ public record Piece(PartRef part, long version, long after, long newest, long de
     return after > 0 || newest < Long.MAX_VALUE;
   }
 
+  /** Returns a stored version after which the piece takes no row. */
+  public long lastVersion() {
+    return isArchived() ? Math.min(newest, deletedBy) : newest;
+  }
+
   public boolean takes(long storedVersion) {
     return after < storedVersion && storedVersion <= newest;
   }

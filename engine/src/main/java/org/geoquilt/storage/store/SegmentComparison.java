@@ -41,7 +41,7 @@ final class SegmentComparison {
 
   /** Without a giant's shape, which only the segment with its home has. */
   private static void addValues(SegmentFile segment, int[] rows, Hasher digest) {
-    List<Type> types = segment.schema().types();
+    List<Type> types = segment.schema().ofTable().types();
     for (int column = 0; column < types.size() && rows.length > 0; column++) {
       Vector values = segment.read(column, rows);
       for (int i = 0; i < rows.length; i++) {

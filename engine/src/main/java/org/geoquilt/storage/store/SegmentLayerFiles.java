@@ -128,7 +128,10 @@ final class SegmentLayerFiles implements LayerFiles {
           delete(written.removeLast().part().id());
         } else if (output == Rewrite.Output.ROWS && (!inMemory || files.getFirst().onlyPoints())) {
           // The indexes of points are carried over cheaply, so that pays even for a short life.
-          listener.merged(rewrite.storage(), merger.sourcesOfRows(), files.getFirst(), pause);
+          for (StoredSegment stored : refs.segments(part)) {
+            SegmentFile asRead = stored.alias(0, Long.MAX_VALUE, rewrite.addedColumns());
+            listener.merged(rewrite.storage(), merger.sourcesOfRows(), asRead, pause);
+          }
         }
       }
       return written;

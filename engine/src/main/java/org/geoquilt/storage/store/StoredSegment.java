@@ -41,7 +41,7 @@ final class StoredSegment {
 
   private static final long BURST_NANOS = 100_000_000;
 
-  private record Alias(int number, List<AddedColumn> lacked) {}
+  private record Alias(int number, int width, List<AddedColumn> lacked) {}
 
   private record Stamp(Object file, long size, Object changed) {
     static Stamp of(Path path) throws IOException {
@@ -103,17 +103,20 @@ final class StoredSegment {
   }
 
   /**
-   * Returns the segment with all these columns of its table. Each number gives another object with
-   * the same rows.
+   * Returns the segment with all these columns of its table, for reading its rows up to a version.
+   * Each number gives another object with the same rows.
    */
-  synchronized SegmentFile alias(int number, List<AddedColumn> added) {
-    List<AddedColumn> lacked = AddedColumns.lackedBy(segment, added);
+  synchronized SegmentFile alias(int number, long version, List<AddedColumn> added) {
+    int width = AddedColumns.widthAt(segment, version);
+    List<AddedColumn> lacked = AddedColumns.lackedBy(width, added);
+    if (number == 0 && lacked.isEmpty() && width == segment.storedColumns()) {
+      return segment;
+    }
     SegmentFile alias =
-        number == 0 && lacked.isEmpty()
-            ? segment
-            : aliases.computeIfAbsent(
-                new Alias(number, lacked), _ -> AddedColumns.widen(segment, lacked));
-    widened = number == 0 && !lacked.isEmpty() ? alias : widened;
+        aliases.computeIfAbsent(
+            new Alias(number, width, lacked), _ -> AddedColumns.widen(segment, width, lacked));
+    widened =
+        number == 0 && width == AddedColumns.widthAt(segment, Long.MAX_VALUE) ? alias : widened;
     return alias;
   }
 

@@ -41,7 +41,8 @@ final class TableViews {
   record Use(Piece piece, StoredSegment stored, KeyRanges keys) {
     /** See {@link StoredSegment#alias}. Tombstones have no columns. */
     SegmentFile segment(int alias, List<AddedColumn> added) {
-      return stored.alias(alias, piece.part().tombstones() ? List.of() : added);
+      return stored.alias(
+          alias, piece.lastVersion(), piece.part().tombstones() ? List.of() : added);
     }
 
     /** Whether a shape that reaches the keys of both can be in both. */

@@ -19,11 +19,27 @@ import org.geoquilt.storage.format.SegmentFile;
 public final class AddedColumns {
   private AddedColumns() {}
 
-  /** Returns those of a table's added columns that one of its segments of rows lacks. */
-  public static List<AddedColumn> lackedBy(SegmentFile segment, List<AddedColumn> added) {
-    return added.isEmpty()
-        ? added
-        : added.stream().filter(column -> column.position() >= widthOf(segment)).toList();
+  /**
+   * Returns how many columns were written for any of the segment's rows up to a version. The file's
+   * other columns must not be read for these rows: a forced recovery may have lost such a column,
+   * and given its place to another.
+   */
+  public static int widthAt(SegmentFile segment, long version) {
+    List<Long> since = segment.schema().writtenSince();
+    return since.isEmpty()
+        ? widthOf(segment)
+        : (int)
+            since.stream()
+                .filter(
+                    first ->
+                        first != SegmentSchema.NEVER
+                            && first <= Math.max(version, since.getFirst()))
+                .count();
+  }
+
+  /** Returns those of a table's added columns that a segment of this width lacks. */
+  public static List<AddedColumn> lackedBy(int width, List<AddedColumn> added) {
+    return added.stream().filter(column -> column.position() >= width).toList();
   }
 
   /** Returns the number of the table's columns that the segment has. */
@@ -31,12 +47,15 @@ public final class AddedColumns {
     return segment.schema().ofTable().types().size();
   }
 
-  /** Returns a new object for the segment's file, which also reads these columns. */
-  public static SegmentFile widen(SegmentFile segment, List<AddedColumn> lacked) {
+  /**
+   * Returns a new object for the segment's file, which reads so many of its columns and then these.
+   */
+  public static SegmentFile widen(SegmentFile segment, int width, List<AddedColumn> lacked) {
     checkState(
-        lacked.isEmpty() || lacked.getFirst().position() == widthOf(segment),
+        lacked.isEmpty() || lacked.getFirst().position() == width,
         "a segment lacks a column that was not added");
-    return new SegmentFile(segment.blocks(), lacked.stream().map(AddedColumns::asSegment).toList());
+    return new SegmentFile(
+        segment.blocks(), width, lacked.stream().map(AddedColumns::asSegment).toList());
   }
 
   private static SegmentFile asSegment(AddedColumn column) {

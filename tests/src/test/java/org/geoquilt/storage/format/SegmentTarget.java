@@ -84,7 +84,10 @@ public final class SegmentTarget implements Target {
         segment.fragments(row);
       }
     }
-    List<Type> types = segment.schema().types();
+    List<Type> types = segment.schema().ofTable().types();
+    if (segment.schema().layer().isPresent()) {
+      segment.versions().copy(0, count, new long[count], 0);
+    }
     for (int column = 0; column < types.size(); column++) {
       if (types.get(column).storage() == Type.Storage.LONG) {
         if (count > 0 && segment.packed(column) != null) {
