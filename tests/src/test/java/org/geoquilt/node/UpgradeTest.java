@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -205,6 +206,25 @@ class UpgradeTest {
       for (Path file :
           Directories.list(directory.resolve("worker-" + worker + "/segments"), "39-*")) {
         Files.move(file, file.resolveSibling("39.corrupt"));
+      }
+    }
+    cluster = new TestCluster(directory, 1, 4);
+    awaitAllReplicas();
+    requireTheSameAnswers();
+  }
+
+  /** Each is one block, so its bounds are bad too. Each has another note wrong. */
+  @Test
+  @Tag("slow")
+  void damagedFilesOfTheFirstReleaseMendEachOther() throws Exception {
+    StoredRelease.FIRST.unpackInto(directory);
+    for (int worker = 1; worker <= 4; worker++) {
+      for (Path file :
+          Directories.list(directory.resolve("worker-" + worker + "/segments"), "39-*")) {
+        byte[] bytes = Files.readAllBytes(file);
+        String note = List.of("one", "two", "three").get(worker % 3);
+        bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(note)] ^= 1;
+        Files.write(file, bytes);
       }
     }
     cluster = new TestCluster(directory, 1, 4);

@@ -28,6 +28,11 @@ public interface Blobs {
     return bytes;
   }
 
+  /** As much of a row's string as is sound. XX001 if not even its place is. */
+  default SoundBytes soundBytes(int row) {
+    return SoundBytes.of(get(row));
+  }
+
   /**
    * Small numbers, from 0, such that rows with the same number have the same string. Null if there
    * are none without reading the strings.

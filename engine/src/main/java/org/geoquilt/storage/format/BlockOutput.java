@@ -19,7 +19,23 @@ public final class BlockOutput {
   private final ByteBuffer block = littleEndian(Blocks.BLOCK_BYTES);
   private final IntArrayList checksums = new IntArrayList();
 
+  /** Null once its table is being written. */
+  private SectorChecksums sectors = new SectorChecksums();
+
+  /** Null unless it must be repeated. */
+  private final Blocks original;
+
   public BlockOutput(OutputStream out, Runnable afterBlock) {
+    this(out, afterBlock, null);
+  }
+
+  /** One that fails with XX001 unless it is given the body that this file's checksums describe. */
+  public static BlockOutput repeating(Blocks original, OutputStream out) {
+    return new BlockOutput(out, () -> {}, original);
+  }
+
+  private BlockOutput(OutputStream out, Runnable afterBlock, Blocks original) {
+    this.original = original;
     this.afterBlock = afterBlock;
     this.out = out;
     block.putInt(Blocks.MAGIC).putInt(Blocks.VERSION);
@@ -72,13 +88,23 @@ public final class BlockOutput {
   }
 
   /** Ends the body, and writes the footer and the trailer. */
-  public void finish(byte[] descriptor) throws IOException {
-    align();
+  public void finish(byte[] described) throws IOException {
+    byte[] descriptor = original == null ? described : original.descriptor();
+    long end = align();
+    sectors.add(block.array(), block.position());
+    long[] table = sectors.table(descriptor);
+    sectors = null;
+    // The files of earlier builds have no table.
+    if (original == null || original.bodyBytes() != end + Long.BYTES) {
+      writeWords(table, table.length);
+    }
     // A last word of padding keeps the position of an empty field inside the body.
     writeWord(0);
     long bodyBytes = position();
     flushBlock();
-
+    if (original != null && bodyBytes != original.bodyBytes()) {
+      throw original.corruption("it was rebuilt with another length");
+    }
     writeFooter(checksums, descriptor, bodyBytes, out);
   }
 
@@ -93,6 +119,13 @@ public final class BlockOutput {
   }
 
   private void flushBlock() throws IOException {
+    if (original != null) {
+      original.verify(
+          checksums.size(), MemorySegment.ofArray(block.array()).asSlice(0, block.position()));
+    }
+    if (sectors != null) {
+      sectors.add(block.array(), block.position());
+    }
     checksums.add(checksum(block));
     out.write(block.array(), 0, block.position());
     block.clear();

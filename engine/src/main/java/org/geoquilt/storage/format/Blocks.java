@@ -20,6 +20,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -38,15 +39,15 @@ import org.geoquilt.storage.buffer.Page;
  *
  * <pre>
  * File    := Body Footer Trailer                      little-endian throughout
- * Body    := Magic:i32 Version:i32 byte* Table? Zero:i64     in blocks of 64 KiB;
+ * Body    := Magic:i32 Version:i32 byte* Table? Zero:i64     in blocks of 64 KiB; {@link SectorChecksums}
  * Footer  := BlockCrc:i32* Descriptor                 a CRC32C for each block; {@link SegmentDescriptor}
  * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
  * </pre>
  *
- * <p>The table, which only release 0.2 wrote, has finer checksums. Nothing reads it.
+ * <p>Releases 0.1 and 0.3 wrote no table.
  *
  * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its
- * checksum. Thread-safe.
+ * checksum. Thread-safe, unless it is {@link #ofDamaged}.
  */
 public final class Blocks {
   static final ValueLayout.OfChar CHAR = JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -79,6 +80,9 @@ public final class Blocks {
   /** For each block its latest page, which may have been evicted since; or null. */
   private final Page[] pages;
 
+  /** Null unless it is known to be damaged. */
+  private final SoundSectors sectors;
+
   private volatile boolean corrupt;
 
   /** Checks the trailer, the footer and the first block. */
@@ -91,7 +95,7 @@ public final class Blocks {
     this(source, name, version, true);
   }
 
-  /** For a salvage, which has a use for every sound block. */
+  /** For a salvage, which has a use for all that is sound, even in a bad block. */
   public static Blocks ofDamaged(BlockSource source, String name) {
     return ofDamaged(source, name, VERSION);
   }
@@ -114,7 +118,7 @@ public final class Blocks {
     MemorySegment.copy(footer, INT, 0, checksums, 0, checksums.length);
     descriptor = footer.asSlice((long) Integer.BYTES * checksums.length).toArray(JAVA_BYTE);
     pages = new Page[checksums.length];
-
+    sectors = needsFirstBlock ? null : new SoundSectors(source, checksumsStart(), descriptor);
     if (needsFirstBlock) {
       verifyStored(0, new byte[length(0)]);
     } else if (isSound(0)) {
@@ -205,6 +209,11 @@ public final class Blocks {
     return bodyBytes;
   }
 
+  /** Where the {@link SectorChecksums} begin, if it has any. */
+  public long checksumsStart() {
+    return SectorChecksums.tableStart(bodyBytes - Long.BYTES);
+  }
+
   public byte[] descriptor() {
     return descriptor;
   }
@@ -223,6 +232,18 @@ public final class Blocks {
     return page != null && !page.isEvicted() ? page : load(block);
   }
 
+  /** The same, for reading only these bytes of it. */
+  Page page(long position, int length) {
+    try {
+      return page(position);
+    } catch (SqlException bad) {
+      if (sectors == null) {
+        throw bad;
+      }
+      return sectors.page(position, length).orElseThrow(() -> bad);
+    }
+  }
+
   /** Copies values from an offset in a page to an array. It may be called again for the same. */
   interface Copier {
     void copy(MemorySegment page, long offset, int copiedBefore, int count);
@@ -234,7 +255,7 @@ public final class Blocks {
     for (int copied = 0; copied < count; ) {
       long from = position + ((long) copied << shift);
       int taken = Math.min(count - copied, (BLOCK_BYTES - ((int) from & IN_BLOCK)) >> shift);
-      Page page = page(from);
+      Page page = page(from, taken << shift);
       copier.copy(page.bytes, from & IN_BLOCK, copied, taken);
       copied += page.wasPresent() ? taken : 0;
     }
@@ -301,7 +322,7 @@ public final class Blocks {
     verify(block, read(start(block), MemorySegment.ofArray(buffer).asSlice(0, length(block))));
   }
 
-  private void verify(int block, MemorySegment bytes) {
+  void verify(int block, MemorySegment bytes) {
     if (block >= checksums.length || checksum(bytes) != checksums[block]) {
       throw corruption("block " + block + " fails its checksum");
     }
@@ -312,6 +333,13 @@ public final class Blocks {
     public boolean matches(byte[] bytes) {
       return bytes.length == length && Blocks.checksum(MemorySegment.ofArray(bytes)) == checksum;
     }
+  }
+
+  /** Guesses a damaged file's bad block from some bad copies, of which the last is its own. */
+  public byte[] guess(Identity block, List<byte[]> copies) {
+    byte[] guess = SoundBytes.majority(copies).orElseGet(copies.getFirst()::clone);
+    sectors.mend(block.start, guess, copies);
+    return block.matches(guess) ? guess : SectorSplice.search(block, copies).orElse(guess);
   }
 
   /** Writes the whole file. For a block that is bad it takes a spare, and fails without one. */

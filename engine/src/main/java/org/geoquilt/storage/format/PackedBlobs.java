@@ -67,6 +67,13 @@ final class PackedBlobs implements Blobs {
         : blocks.bytes(start(from), end(to - 1, start(from)));
   }
 
+  @Override
+  public SoundBytes soundBytes(int row) {
+    int entry = entryOf(row);
+    long from = start(entry);
+    return SoundBytes.of(blocks, from, end(entry, from));
+  }
+
   /** A row's bytes, as an array of the caller's own. */
   byte[] copy(int row) {
     return entry(entryOf(row));

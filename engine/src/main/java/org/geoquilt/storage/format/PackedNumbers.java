@@ -111,7 +111,7 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
       return base;
     }
     while (true) {
-      Page page = blocks.page((offset + (bit >>> 3)) & -Long.BYTES);
+      Page page = blocks.page((offset + (bit >>> 3)) & -Long.BYTES, Long.BYTES);
       long value = lane(page, bit);
       if (page.wasPresent()) {
         return value;

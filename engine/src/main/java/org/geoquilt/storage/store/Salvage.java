@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.write.SegmentMender;
+import org.geoquilt.storage.write.TieBreaks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -134,43 +136,62 @@ public final class Salvage implements SegmentShelf {
     peers.forEach(peer -> others.addAll(list(peer, part, relative, arena)));
     Blocks blocks = segment.blocks();
 
-    if (!replace(file, part, out -> blocks.copyTo(out, block -> spare(block, others)))) {
+    Iterable<ShelvedFile> all = Iterables.concat(others, List.of(file));
+    if (!replace(file, part, out -> blocks.copyTo(out, block -> spare(blocks, block, all)))) {
       mend(file, segment, wanted, others);
     }
   }
 
-  /** The block as an equal file has it unharmed. */
-  private static Optional<byte[]> spare(Blocks.Identity block, List<ShelvedFile> files) {
-    return files.stream()
-        .flatMap(file -> file.bytesAt(block).stream())
-        .filter(block::matches)
-        .findFirst();
+  /** The block as an equal file has it unharmed, or else as it seems to be from all of them. */
+  private static Optional<byte[]> spare(
+      Blocks damaged, Blocks.Identity block, Iterable<ShelvedFile> files) {
+    List<byte[]> copies = new ArrayList<>();
+    for (ShelvedFile file : files) {
+      Optional<byte[]> copy = file.bytesAt(block);
+      if (copy.filter(block::matches).isPresent()) {
+        return copy;
+      }
+      copy.ifPresent(copies::add);
+    }
+    return copies.isEmpty() ? Optional.empty() : Optional.of(damaged.guess(block, copies));
   }
 
   private void mend(
       ShelvedFile file, SegmentFile segment, KeyRanges wanted, List<ShelvedFile> others)
       throws IOException {
     List<SegmentFile> witnesses = new ArrayList<>();
-
+    Map<SegmentFile, SegmentFile> unchecked = new HashMap<>();
+    unchecked.put(segment, open(file.unchecked()));
     for (ShelvedFile other : others) {
       try {
         witnesses.add(open(other));
-
+        unchecked.put(witnesses.getLast(), open(other.unchecked()));
       } catch (SqlException e) {
         LOG.info("without a footer of its own in a salvage: {}", e.getMessage());
         if (e.state() == SqlState.DATA_CORRUPTED) {
-          witnesses.add(open(other.endingAs(file, segment.blocks().bodyBytes())));
+          witnesses.add(open(other.endingAs(file, segment.blocks().checksumsStart())));
         }
       }
     }
     Volume scratch = directory.scratch();
+    KeyRanges readable;
     try (SegmentMender mender = new SegmentMender(segment, witnesses, scratch)) {
       int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
-      KeyRanges readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
+      readable = readable(mender, wanted, 0, runs, Math.max(1, runs / SLICES));
       if (!readable.isEmpty()) {
         store.add(segment.part(), out -> mender.write(readable, out));
         LOG.warn("salvaged {} rows of {}", readable.equals(wanted) ? "the" : "some", file.name());
       }
+    }
+    // Only now, since a wild guess can fail in any way, such as by a length that fits in no heap.
+    if (!readable.equals(wanted)) {
+      TieBreaks ties = new TieBreaks();
+      SegmentStore.Content guess =
+          out -> SegmentMender.reconstruct(segment, witnesses, unchecked, ties, scratch, out);
+      boolean mended;
+      do {
+        mended = replace(file, segment.part(), guess);
+      } while (!mended && ties.advance());
     }
   }
 

@@ -23,18 +23,26 @@ final class ShelvedFile implements BlockSource {
   private final String name;
   private final long size;
   private final Arena arena;
-
+  private final boolean checked;
   private final FrameRing frames;
   private final Map<Long, RuntimeException> failures = new HashMap<>();
 
   ShelvedFile(SegmentShelf shelf, String name, long size, Arena arena) {
+    this(shelf, name, size, arena, true);
+  }
 
+  private ShelvedFile(SegmentShelf shelf, String name, long size, Arena arena, boolean checked) {
     this.arena = arena;
-
+    this.checked = checked;
     this.shelf = shelf;
     this.name = name;
     this.size = size;
     frames = new FrameRing(arena, FRAMES, Blocks.BLOCK_BYTES);
+  }
+
+  /** The same file, whose pages are whatever is stored. Nothing read from it can be trusted. */
+  ShelvedFile unchecked() {
+    return new ShelvedFile(shelf, name, size, arena, false);
   }
 
   /**
@@ -89,7 +97,9 @@ final class ShelvedFile implements BlockSource {
       return frames.load(
           frame -> {
             read(position, frame.asSlice(0, length));
-            check.accept(frame.asSlice(0, length));
+            if (checked) {
+              check.accept(frame.asSlice(0, length));
+            }
           });
     } catch (SqlException | UncheckedIOException e) {
       failures.put(position, e);

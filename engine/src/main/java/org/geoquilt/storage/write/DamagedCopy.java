@@ -5,6 +5,7 @@ import static org.geoquilt.storage.Segment.RUN_ROWS;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.storage.LayerHeader;
+import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
 
 /** A segment that may have bad blocks, and in which rows are found by their ids. For one thread. */
@@ -25,8 +27,12 @@ final class DamagedCopy {
   final SegmentFile file;
   private final IntFunction<Optional<Long>> inferId;
 
+  /** This is the same file, read without its checksums. It is null unless guesses are wanted. */
+  private final SegmentFile unchecked;
+
   /** The function is asked for the id of a row, if that lies in a bad block. */
-  DamagedCopy(SegmentFile file, IntFunction<Optional<Long>> inferId) {
+  DamagedCopy(SegmentFile file, SegmentFile unchecked, IntFunction<Optional<Long>> inferId) {
+    this.unchecked = unchecked;
 
     this.file = file;
 
@@ -53,8 +59,15 @@ final class DamagedCopy {
     }
   }
 
+  /** What a bad block seems to say, if guesses are wanted and it makes any sense. */
+  <T> Optional<T> guess(Function<SegmentFields, T> read) {
+    return unchecked == null ? Optional.empty() : tryRead(() -> read.apply(unchecked.fields()));
+  }
+
   Optional<Long> rowId(int row) {
-    return tryRead(() -> file.rowId(row)).or(() -> inferId.apply(row));
+    return tryRead(() -> file.rowId(row))
+        .or(() -> inferId.apply(row))
+        .or(() -> guess(fields -> fields.number(SegmentFields.ROW_ID).get(row)));
   }
 
   int runs() {

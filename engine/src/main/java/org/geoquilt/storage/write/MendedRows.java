@@ -12,10 +12,15 @@ import static org.geoquilt.storage.format.SegmentFields.ROW_ID;
 import static org.geoquilt.storage.format.SegmentFields.SHAPE;
 import static org.geoquilt.storage.write.DamagedCopy.tryRead;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,19 +28,23 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.storage.format.Blobs;
 import org.geoquilt.storage.format.Blocks;
+import org.geoquilt.storage.format.FragmentPatchwork;
 import org.geoquilt.storage.format.NumberPacking;
 import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.format.SoundBytes;
 
 /**
  * The rows of a damaged segment, in which each value that lies in a bad block is read from another
- * file. One that has no good copy fails with XX001. For one thread.
+ * file of the part, or from the sound sectors of several. One that has no good copy fails with
+ * XX001. For one thread.
  */
 final class MendedRows {
   /** So many rows are looked for in another file at once. */
@@ -54,15 +63,17 @@ final class MendedRows {
 
   private final DamagedCopy own;
   private final List<DamagedCopy> others;
+  private final TieBreaks ties;
 
   // Of the rows in one chunk: their places in it by their ids, and where other files have them.
   private int chunk = -1;
   private final Long2IntMap places = new Long2IntOpenHashMap();
   private final Map<DamagedCopy, int[]> elsewhere = new HashMap<>();
 
-  MendedRows(DamagedCopy own, List<DamagedCopy> others) {
+  MendedRows(DamagedCopy own, List<DamagedCopy> others, TieBreaks ties) {
     this.own = own;
     this.others = others;
+    this.ties = ties;
   }
 
   /**
@@ -116,7 +127,9 @@ final class MendedRows {
           number(ROW_ID, row));
     }
     Read<Long> read = (fields, at) -> fields.number(field).get(at);
-    return borrow(row, file -> field < file.fields().numbers().size(), read);
+    return borrow(row, _ -> true, read)
+        .orElseGet(
+            () -> vote(new TieBreaks.Field(false, field), row, guesses(row, _ -> true, read)));
   }
 
   /** Files differ only in what they have of a giant's shape. */
@@ -130,56 +143,120 @@ final class MendedRows {
       long home = number(HOME_KEY, row);
       hasIt = file -> file.coverage().contains(home);
     }
-    return borrow(row, hasIt, (fields, at) -> fields.blob(field).get(at));
+    return borrowBlob(field, row, hasIt);
+  }
+
+  private MemorySegment borrowBlob(int field, int row, Predicate<SegmentFile> hasIt) {
+    return borrow(row, hasIt, (fields, at) -> fields.blob(field).get(at))
+        .orElseGet(() -> patchBlob(field, row, hasIt));
+  }
+
+  /** For a value that every file has damaged. Where no sector of it is sound, any guesses vote. */
+  private MemorySegment patchBlob(int field, int row, Predicate<SegmentFile> hasIt) {
+    List<SoundBytes> copies =
+        places(row, hasIt)
+            .flatMap(
+                place -> place.read((fields, at) -> fields.blob(field).soundBytes(at)).stream())
+            .toList();
+    SoundBytes sound = copies.isEmpty() ? SoundBytes.of(BlobBuffer.EMPTY) : copies.getFirst();
+    if (!copies.isEmpty()
+        && copies.stream().allMatch(sound::fillFrom)
+        && sound.whole().isPresent()) {
+      return sound.whole().get();
+    }
+    List<byte[]> guesses =
+        guesses(row, hasIt, (fields, at) -> sound.correct(fields.blob(field).get(at)));
+    List<ByteBuffer> votes =
+        SoundBytes.majority(guesses).map(List::of).orElse(guesses).stream()
+            .map(ByteBuffer::wrap)
+            .toList();
+    return MemorySegment.ofBuffer(vote(new TieBreaks.Field(true, field), row, votes));
   }
 
   private boolean isGiant(int row) {
     return number(FORM, row) == SpatialForm.GIANT.code();
   }
 
-  /** From as many files as it takes to cover the keys. Some may come twice. */
   private MemorySegment borrowFragments(int row, KeyRanges keys) {
     KeyRanges open =
         tryRead(() -> blobs(FOOTPRINT, keys, at -> at).get(row))
             .map(footprint -> keys.intersection(new KeyRanges(footprint.toArray(Blocks.LONG))))
             .orElse(keys);
+    return FragmentPatchwork.of(fragmentsIn(row, open), open)
+        .orElseGet(() -> guessFragments(row, open));
+  }
 
+  private List<FragmentPatchwork.Copy> fragmentsIn(int row, KeyRanges keys) {
+    List<FragmentPatchwork.Copy> copies = new ArrayList<>();
+    for (DamagedCopy copy : Iterables.concat(others, List.of(own))) {
+      int at = keys.intersects(copy.file.coverage()) ? find(row, copy) : DamagedCopy.UNKNOWN;
+      Optional<SoundBytes> bytes =
+          switch (at) {
+            case DamagedCopy.UNKNOWN -> Optional.empty();
+            case DamagedCopy.ABSENT -> Optional.of(SoundBytes.of(BlobBuffer.EMPTY));
+            default -> tryRead(() -> copy.file.fields().blob(FRAGMENTS).soundBytes(at));
+          };
+      bytes.ifPresent(some -> copies.add(new FragmentPatchwork.Copy(copy.file.coverage(), some)));
+    }
+    return copies;
+  }
+
+  /** From as many files as it takes to cover the keys. Some may come twice. */
+  private MemorySegment guessFragments(int row, KeyRanges keys) {
+    KeyRanges open = keys;
     ByteArrayOutputStream all = new ByteArrayOutputStream();
     for (DamagedCopy other : others) {
       int at = open.intersects(other.file.coverage()) ? find(row, other) : DamagedCopy.UNKNOWN;
       Optional<MemorySegment> fragments =
           switch (at) {
             case DamagedCopy.UNKNOWN -> Optional.empty();
-            case DamagedCopy.ABSENT ->
-                Optional.of(BlobBuffer.EMPTY)
-                    .filter(_ -> DamagedCopy.haveSameRows(own.file, other.file));
-            default -> tryRead(() -> other.file.fields().blob(FRAGMENTS).get(at));
+            case DamagedCopy.ABSENT -> Optional.of(BlobBuffer.EMPTY);
+            default ->
+                tryRead(() -> other.file.fields().blob(FRAGMENTS).get(at))
+                    .or(() -> other.guess(fields -> fields.blob(FRAGMENTS).get(at)));
           };
       if (fragments.isPresent()) {
         all.writeBytes(fragments.get().toArray(JAVA_BYTE));
         open = open.minus(other.file.coverage());
       }
     }
-    if (!open.isEmpty()) {
-      throw lost();
-    }
-    return MemorySegment.ofArray(all.toByteArray());
+    return open.isEmpty()
+        ? MemorySegment.ofArray(all.toByteArray())
+        : own.guess(fields -> fields.blob(FRAGMENTS).get(row)).orElseThrow(this::lost);
   }
 
-  /** The other files are searched only as far as is needed. */
-  private <T> T borrow(int row, Predicate<SegmentFile> hasIt, Read<T> read) {
-    return others.stream()
+  /** In the other files, and then in its own. They are searched only as far as is needed. */
+  private Stream<Place> places(int row, Predicate<SegmentFile> hasIt) {
+    return Stream.concat(others.stream(), Stream.of(own))
         .filter(copy -> hasIt.test(copy.file))
         .map(copy -> new Place(copy, find(row, copy)))
-        .filter(place -> place.row >= 0)
-        .flatMap(place -> place.read(read).stream())
-        .findFirst()
-        .orElseThrow(this::lost);
+        .filter(place -> place.row >= 0);
+  }
+
+  private <T> Optional<T> borrow(int row, Predicate<SegmentFile> hasIt, Read<T> read) {
+    return places(row, hasIt).flatMap(place -> place.read(read).stream()).findFirst();
+  }
+
+  private <T> List<T> guesses(int row, Predicate<SegmentFile> hasIt, Read<T> read) {
+    return places(row, file -> file == own.file || hasIt.test(file))
+        .flatMap(place -> place.copy.guess(fields -> read.from(fields, place.row)).stream())
+        .toList();
+  }
+
+  private <T> T vote(TieBreaks.Field field, int row, List<T> guesses) {
+    Multiset<T> votes = LinkedHashMultiset.create(guesses);
+    int most = votes.stream().mapToInt(votes::count).max().orElseThrow(this::lost);
+    List<T> best = votes.elementSet().stream().filter(one -> votes.count(one) == most).toList();
+    return best.size() == 1
+        ? best.getFirst()
+        : ties.choose(field, row, best.getFirst(), best.getLast());
   }
 
   /** The number that a row has in a file. */
   private int find(int row, DamagedCopy other) {
-    if (own.rowId(row).isEmpty()) {
+    if (other == own) {
+      return row;
+    } else if (own.rowId(row).isEmpty()) {
       throw lost();
     }
     int first = row - row % CHUNK;

@@ -30,7 +30,8 @@ final class RowAlignment {
 
   /** The files must have the same rows wherever they cover the same keys. */
   RowAlignment(List<SegmentFile> files) {
-    copies = files.stream().map(file -> new DamagedCopy(file, _ -> Optional.empty())).toList();
+    copies =
+        files.stream().map(file -> new DamagedCopy(file, null, _ -> Optional.empty())).toList();
     borders =
         LongStream.concat(
                 LongStream.of(0, Grid.KEY_LIMIT),

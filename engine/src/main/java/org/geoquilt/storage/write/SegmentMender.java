@@ -61,20 +61,58 @@ public final class SegmentMender implements AutoCloseable {
 
   /** Of the other files, those are ignored that cannot have its rows. */
   public SegmentMender(SegmentFile damaged, List<SegmentFile> others, Volume scratch) {
+    this(damaged, others, Map.of(), new TieBreaks(), scratch);
+  }
+
+  private SegmentMender(
+      SegmentFile damaged,
+      List<SegmentFile> others,
+      Map<SegmentFile, SegmentFile> unchecked,
+      TieBreaks ties,
+      Volume scratch) {
     this.scratch = scratch;
     files = new ArrayList<>(others);
     files.removeIf(file -> !mayHaveRowsOf(damaged, file));
-    own = open(damaged);
-    rows = new MendedRows(own, files.stream().map(this::open).toList());
+    own = open(damaged, unchecked.get(damaged));
+    rows =
+        new MendedRows(
+            own, files.stream().map(file -> open(file, unchecked.get(file))).toList(), ties);
     files.add(damaged);
     runBounds = damaged.onlyPoints() ? null : tryRead(damaged::runBounds).orElse(null);
   }
 
-  private DamagedCopy open(SegmentFile file) {
+  /**
+   * Writes the whole segment again, even where a value has no copy in a good block: most of a bad
+   * block is still right, so the bad ones vote. That is only a guess, and fails with XX001 unless
+   * every block comes out with the checksum that it had at first.
+   *
+   * @param unchecked for each of the files, the same without its checksums
+   */
+  public static void reconstruct(
+      SegmentFile damaged,
+      List<SegmentFile> others,
+      Map<SegmentFile, SegmentFile> unchecked,
+      TieBreaks ties,
+      Volume scratch,
+      OutputStream out)
+      throws IOException {
+    try (SegmentMender mender = new SegmentMender(damaged, others, unchecked, ties, scratch)) {
+      mender.write(damaged.coverage(), BlockOutput.repeating(damaged.blocks(), out));
+    } catch (IllegalArgumentException
+        | IllegalStateException
+        | IndexOutOfBoundsException
+        | ArithmeticException e) {
+      throw damaged.blocks().corruption("a guess at a bad block makes no sense: " + e);
+    }
+  }
+
+  private DamagedCopy open(SegmentFile file, SegmentFile unchecked) {
     Supplier<Optional<MergeOrder>> inferred = Suppliers.memoize(() -> inferIds(file));
     Supplier<RowAlignment> aligned = Suppliers.memoize(() -> new RowAlignment(withReplicas(file)));
     return new DamagedCopy(
-        file, row -> inferred.get().map(ids -> ids.get(row)).or(() -> aligned.get().rowId(row)));
+        file,
+        unchecked,
+        row -> inferred.get().map(ids -> ids.get(row)).or(() -> aligned.get().rowId(row)));
   }
 
   /** The file, and then the others that have the same rows at some of its keys. */

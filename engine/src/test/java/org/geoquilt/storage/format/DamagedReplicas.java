@@ -3,11 +3,14 @@ package org.geoquilt.storage.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -34,6 +37,8 @@ abstract class DamagedReplicas {
   private final List<SegmentStore> stores = new ArrayList<>();
   final List<KeyRanges> assigned = new ArrayList<>();
   private final List<SegmentDescriptor> descriptors = new ArrayList<>();
+
+  boolean withSectorChecksums = true;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", briefOrFull(1, 4)));
@@ -74,8 +79,27 @@ abstract class DamagedReplicas {
         store.add(1, out -> rows.part(1).writeTo(keys, out));
       }
 
+      if (!withSectorChecksums) {
+        removeSectorChecksums(file(worker));
+      }
       MemorySegment bytes = MemorySegment.ofArray(Files.readAllBytes(file(worker)));
       descriptors.add(SegmentDescriptor.of(new SegmentFile(bytes, "a replica").blocks()));
+    }
+  }
+
+  /** Makes a file of one block look like one of release 0.3. */
+  private static void removeSectorChecksums(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Blocks blocks = new SegmentFile(MemorySegment.ofArray(bytes), "a replica").blocks();
+    int end = (int) blocks.checksumsStart();
+    byte[] body = Arrays.copyOf(Arrays.copyOf(bytes, end), end + Long.BYTES);
+    try (OutputStream out = Files.newOutputStream(file)) {
+      out.write(body);
+      BlockOutput.writeFooter(
+          IntList.of(SectorChecksums.crc(body, 0, body.length)),
+          blocks.descriptor(),
+          body.length,
+          out);
     }
   }
 

@@ -94,7 +94,7 @@ class SalvageTest {
       store.add(1, out -> few.part(1).writeTo(KeyRanges.ALL, out));
       peer.add(1, out -> few.part(1).writeTo(some, out));
       Path own = files().getFirst();
-      flip(own, (int) Files.size(own) / 2);
+      flip(own, (int) Files.size(own) - 80_000);
       flip(elsewhere.resolve(elsewhere.toFile().list()[0]), 100);
       store.scrub(() -> {});
       peer.scrub(() -> {});
