@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.MessageLite;
@@ -42,6 +43,15 @@ final class LabelArchive {
   /** This is room for about 400,000 labels, and under half of the smallest catalog's limit. */
   static final long QUOTA_BYTES = 24 << 20;
 
+  /**
+   * A user whose labels take less than this may go on beyond the quota, so that no other can stop
+   * all loads.
+   */
+  private static final long ASSURED_BYTES = QUOTA_BYTES / 100;
+
+  /** The assured shares end here. */
+  private static final long MAX_BYTES = QUOTA_BYTES * 3 / 2;
+
   /** This number and the hash function are part of the stored format. */
   private static final int BUCKETS = 256;
 
@@ -53,7 +63,11 @@ final class LabelArchive {
   /** The hashes of the labels in some buckets, as they were at that revision or later. */
   private record Hashes(int revision, Map<Integer, long[]> sortedByBucket) {}
 
+  /** The bytes of each user's labels, as they were at that revision or later. */
+  private record Usage(int revision, Map<String, Long> bytesByUser) {}
+
   private final CatalogEntries entries;
+  private volatile Usage usage;
   private volatile Hashes hashes;
   private volatile SoftReference<Copy> copy = new SoftReference<>(null);
 
@@ -84,8 +98,32 @@ final class LabelArchive {
     checkRoom(entries.store().read(SIZE), limit);
   }
 
-  /** The same, given the entry at {@link #SIZE}. */
-  static void checkRoom(Optional<MetadataStore.Entry> size, long limit) {
+  /** Fails with 53400 if the user may add no label, given the entry at {@link #SIZE}. */
+  void checkRoomFor(String user, Optional<MetadataStore.Entry> size) {
+    boolean isAssured =
+        bytes(size) > QUOTA_BYTES
+            && user != null
+            && bytesOf(user, size.orElseThrow().revision()) < ASSURED_BYTES;
+    checkRoom(size, isAssured ? MAX_BYTES : QUOTA_BYTES);
+  }
+
+  private long bytesOf(String user, int revision) {
+    Usage current = usage;
+    if (current == null || current.revision() != revision) {
+      current =
+          new Usage(
+              revision,
+              all()
+                  .collect(
+                      groupingBy(
+                          load -> load.getAuthor().getUser(),
+                          summingLong(CatalogProto.Load::getSerializedSize))));
+      usage = current;
+    }
+    return current.bytesByUser().getOrDefault(user, 0L);
+  }
+
+  private static void checkRoom(Optional<MetadataStore.Entry> size, long limit) {
     if (bytes(size) > limit) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
@@ -269,6 +307,7 @@ final class LabelArchive {
   void invalidateCache() {
     copy.clear();
     hashes = null;
+    usage = null;
   }
 
   private Optional<CatalogProto.LabelBucket> read(int bucket) {

@@ -56,7 +56,7 @@ public final class LabelLookup {
   /** Fails unless a load of this user may record the label. */
   public void checkCanRecord(String label, String user) {
     checkNotCommitted(label, user);
-    checkRoom(label);
+    checkRoom(label, user);
     Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
     if (numbered.isEmpty()) {
       return;
@@ -72,12 +72,12 @@ public final class LabelLookup {
   }
 
   /** Fails with 53400 if this label, which has not committed, would need room that is used up. */
-  public void checkRoom(String label) {
+  public void checkRoom(String label, String user) {
     Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
     if (numbered.isEmpty()) {
-      LabelArchive.checkRoom(stored.get(LabelArchive.SIZE), LabelArchive.QUOTA_BYTES);
+      archive.checkRoomFor(user, stored.get(LabelArchive.SIZE));
     } else if (numbered.get().number() == 1) {
-      producers.checkRoom();
+      producers.checkRoomFor(user);
     }
   }
 

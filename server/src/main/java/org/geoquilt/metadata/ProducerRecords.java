@@ -1,10 +1,12 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -21,6 +23,9 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 public final class ProducerRecords {
   /** Their entries take about 5 MiB of each coordinator's heap. */
   static final int MAX_PRODUCERS = 10_000;
+
+  /** A user with fewer producers may add one beyond that limit, until it is exceeded by half. */
+  private static final int ASSURED_PRODUCERS = MAX_PRODUCERS / 100;
 
   /** It is created with the first producer. */
   private static final String DIRECTORY = CatalogEntries.TOP + "/producers";
@@ -70,9 +75,12 @@ public final class ProducerRecords {
             entries.store().list(DIRECTORY), name -> CatalogEntries.path(DIRECTORY, name));
   }
 
-  /** Fails with 53400 if there is no room for another producer. */
-  void checkRoom() {
-    if (paths().size() >= MAX_PRODUCERS) {
+  /** Fails with 53400 if there is no room for another producer of this user. */
+  void checkRoomFor(String user) {
+    int count = paths().size();
+    if (count >= MAX_PRODUCERS * 3 / 2
+        || (count >= MAX_PRODUCERS
+            && Collections.frequency(owners().values(), user) >= ASSURED_PRODUCERS)) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "there is no room for another producer: a cluster can have " + MAX_PRODUCERS,
@@ -184,13 +192,24 @@ public final class ProducerRecords {
   public void forget(String producer) {
     String path = path(producer);
     CatalogEntries.retryUntil(entries::catchUp);
-    if (entries.store().read(path).isEmpty()) {
+    Optional<CatalogProto.Load> last = entries.value(path, CatalogProto.Load.parser());
+    if (last.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "producer \"" + producer + "\" does not exist");
     }
     CatalogEntries.retryUntil(
         () ->
             entries.apply(List.of(new StoreOperation.Delete(path, StoreOperation.ANY)))
-                || entries.store().read(path).isEmpty());
+                || wasForgotten(path, last.get()));
+  }
+
+  /**
+   * A deletion whose answer was lost may have been applied, and the producer may have begun again.
+   */
+  private boolean wasForgotten(String path, CatalogProto.Load last) {
+    return entries
+        .value(path, CatalogProto.Load.parser())
+        .filter(now -> now.equals(last) || labelOf(now).number() > labelOf(last).number())
+        .isEmpty();
   }
 }

@@ -3,6 +3,7 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,12 +11,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.junit.jupiter.api.Test;
 
 class LoadRecordsTest {
@@ -177,6 +180,64 @@ class LoadRecordsTest {
     records.keepLast(1);
     assertThatThrownBy(() -> writer.fence().resolve(ticket))
         .hasMessageContaining("may have succeeded");
+  }
+
+  private void loadAs(String user, String label) {
+    try (Lease lease = writer.openLoad(label)) {
+      writer.commit(
+          lease,
+          new LoadRequest(label, true, user, null, List.of(), 0, List.of()),
+          CatalogChange::new);
+    }
+  }
+
+  private void assertOnlyOthersHaveRoom(List<String> labelsOfAnn, String next) {
+    try (Lease restore = writer.openLoad(null)) {
+      records.restore(restore.id(), saved(labelsOfAnn));
+      commitRestore(restore);
+    }
+    assertThatThrownBy(() -> loadAs("ann", next)).hasMessageContaining("no room");
+    loadAs("bob", next);
+    assertThat(writer.load(next).orElseThrow().user()).isEqualTo("bob");
+  }
+
+  @Test
+  void testOneUserCannotUseUpEverybodysLabels() {
+    String padding = "x".repeat(190);
+    int count = (int) (LabelArchive.QUOTA_BYTES / padding.length());
+    assertOnlyOthersHaveRoom(IntStream.range(0, count).mapToObj(n -> padding + n).toList(), "new");
+  }
+
+  @Test
+  void testOneUserCannotUseUpEverybodysProducers() {
+    assertOnlyOthersHaveRoom(
+        IntStream.range(0, ProducerRecords.MAX_PRODUCERS)
+            .mapToObj(n -> "producer:" + n + ":1")
+            .toList(),
+        "producer:new:1");
+  }
+
+  @Test
+  void testForgettingWhoseAnswerIsLostSparesTheProducersNewStart() {
+    load("producer:feed:1");
+    AtomicInteger writes = new AtomicInteger();
+    MetadataStore racing =
+        Reflection.newProxy(
+            MetadataStore.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(connection, arguments);
+              if (!method.getName().equals("apply") || writes.incrementAndGet() != 2) {
+                return result;
+              }
+              // The first write catches up, and the second deletes.
+              load("producer:feed:1");
+              return MetadataStore.Outcome.UNKNOWN;
+            });
+
+    new Catalog(racing).loadRecords().producers().forget("feed");
+
+    assertThat(writer.load("producer:feed:1").map(LoadRecord::version))
+        .contains(writer.latest().version());
   }
 
   @Test

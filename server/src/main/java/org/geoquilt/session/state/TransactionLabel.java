@@ -86,7 +86,7 @@ final class TransactionLabel {
   void noteRowsOf(List<TableName> tables) {
     if (bound == null && name() != null) {
       checkCanWrite();
-      lookup.checkRoom(name());
+      lookup.checkRoom(name(), user);
     }
     bound = name();
     targets.addAll(tables);
