@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.geoquilt.cli.local.LocalCluster;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.node.NodeStatus;
 import org.geoquilt.tiling.ReplicaSet;
@@ -117,6 +119,12 @@ final class StatusCommand implements Callable<Integer> {
           latest.tables().size(),
           latest.layout().tiles().size(),
           catalog.controller().orElse("being elected"));
+      new HistoryNotes(catalog)
+          .shortenedAt(Instant.now())
+          .ifPresent(
+              time ->
+                  System.out.printf(
+                      "Some history was given up early at %s, for lack of room.%n", time));
       catalog.members().all().forEach(member -> members.put(member.name(), member));
       SingleLosses.describe(
               latest.layout().replicaSets().stream().map(ReplicaSet::replicas).toList(),

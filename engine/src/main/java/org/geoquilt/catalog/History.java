@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
@@ -32,11 +33,8 @@ public record History(
 
   private static final int MAX_SNAPSHOTS = 100;
 
-  /** History gives way where it has more revisions than this, since every node holds them. */
-  private static final int MOST_REVISIONS = 20_000;
-
-  /** Or more dropped and truncated tables with rows, each of which has files on the workers. */
-  private static final int MOST_RETIRED_TABLES = 1000;
+  /** The command {@code geoquilt load} names its own staging tables so. */
+  private static final Pattern LOADERS_STAGING_TABLE = Pattern.compile("incoming_[0-9a-f]{12}");
 
   public History {
     revisions = List.copyOf(revisions);
@@ -60,8 +58,8 @@ public record History(
     if (added.isEmpty()) {
       return this;
     }
-    // The rows of an appended staging table live on in its target. Only a named snapshot keeps them
-    // twice.
+    // The rows of the loader's staging table live on in its target. Only a named snapshot keeps
+    // them twice, or every bulk load would need double the disk.
     Set<Long> appended = appendedStorages(changes);
     return withRevisions(
         Stream.concat(
@@ -73,7 +71,11 @@ public record History(
                                     .retired()
                                     .filter(
                                         table ->
-                                            appended.contains(table.id()) && !isInASnapshot(table))
+                                            appended.contains(table.id())
+                                                && LOADERS_STAGING_TABLE
+                                                    .matcher(table.name())
+                                                    .matches()
+                                                && !isInASnapshot(table))
                                     .isPresent()
                                 ? revision.withoutRows()
                                 : revision))
@@ -108,7 +110,7 @@ public record History(
         .collect(Collectors.toSet());
   }
 
-  private History withRevisions(List<Revision> others) {
+  public History withRevisions(List<Revision> others) {
     return new History(retention, oldest, others, snapshots);
   }
 
@@ -161,20 +163,6 @@ public record History(
   public History withRetention(Duration other, long latest) {
     return new History(other, Math.min(oldest, latest), revisions, snapshots)
         .expiring(other.isZero() ? Long.MAX_VALUE : 0);
-  }
-
-  /** Returns the oldest version from which on the revisions are within their limits. */
-  public long oldestWithinLimits() {
-    int count = 0;
-    int retired = 0;
-    for (Revision revision : revisions.reversed()) {
-      count++;
-      retired += revision.retired().filter(table -> !table.log().isEmpty()).isPresent() ? 1 : 0;
-      if (count > MOST_REVISIONS || retired > MOST_RETIRED_TABLES) {
-        return revision.version();
-      }
-    }
-    return 0;
   }
 
   /** Gives up the versions before this one, but for the named ones. */

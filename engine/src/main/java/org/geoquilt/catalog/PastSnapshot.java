@@ -1,9 +1,12 @@
 package org.geoquilt.catalog;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.error.SqlException;
@@ -49,15 +52,19 @@ public final class PastSnapshot {
 
     present.namespace().lastingObjects().forEach(object -> objects.put(object.oid(), object));
     List<CatalogObject> replaced = List.copyOf(objects.values());
+    Set<Long> absent = new HashSet<>();
     for (Revision revision : present.history().revisions().reversed()) {
       if (revision.version() <= version) {
         break;
       }
       objects.compute(revision.oid(), (_, _) -> revision.before().orElse(null));
+      absent.add(revision.oid());
       if (present.namespace().object(revision.oid()).isEmpty()) {
         revision.before().ifPresent(last -> dropped.putIfAbsent(revision.oid(), last));
       }
     }
+    absent.removeAll(objects.keySet());
+    removeDependentsOf(absent);
     definitions =
         present.withNamespace(
             present
@@ -68,6 +75,27 @@ public final class PastSnapshot {
                         .map(this::withTodaysRights)
                         .map(object -> object instanceof Table table ? withoutRows(table) : object)
                         .toList()));
+  }
+
+  /** History may have given up a busy object's past early. What needed it then is absent too. */
+  private void removeDependentsOf(Set<Long> absent) {
+    Set<Long> dependents =
+        objects.values().stream()
+            .filter(
+                object ->
+                    object instanceof Relation relation
+                        && needs(relation).anyMatch(absent::contains))
+            .map(CatalogObject::oid)
+            .collect(Collectors.toSet());
+    if (objects.keySet().removeAll(dependents)) {
+      removeDependentsOf(dependents);
+    }
+  }
+
+  /** A policy that lacks what it reads fails by itself, so its table can do without that. */
+  private static Stream<Long> needs(Relation relation) {
+    Relation unprotected = (Relation) relation.withRights(relation.owner(), Protection.INITIAL);
+    return Stream.concat(Stream.of(relation.schema()), unprotected.dependencies().stream());
   }
 
   /** Throws as the constructor does. */
@@ -136,13 +164,13 @@ public final class PastSnapshot {
 
   /**
    * The same without grants and policies, which may name columns and tables that did not exist yet,
-   * and without staging tables whose rows are gone.
+   * and without the tables whose rows are gone.
    */
   public Snapshot definitionsForDump() {
     Namespace namespace = definitions.namespace();
     for (Table table : definitions.tables()) {
       if (PastSnapshot.isPast(table.id()) && !latestRows.containsKey(new Generation(table))) {
-        namespace = withoutTableAndViews(table, namespace);
+        namespace = withoutReaders(table, namespace);
       }
     }
     return definitions
@@ -207,7 +235,7 @@ public final class PastSnapshot {
       throw new SqlException(
           SqlState.SNAPSHOT_TOO_OLD,
           "the history of table \"" + table.name() + "\" has expired",
-          "system.append has given its rows to another table.",
+          "It was the staging table of a load, or its owner has dropped or truncated too many tables since.",
           null);
     }
     CommittedRows latest = holder.committed();
@@ -223,11 +251,17 @@ public final class PastSnapshot {
         .withStatistics(holder.statistics());
   }
 
-  private static Namespace withoutTableAndViews(Relation used, Namespace namespace) {
-    Namespace rest = namespace.without(used);
-    for (Relation user : rest.dependents(used.oid())) {
-      if (user instanceof UserFunction || (user instanceof Table view && view.view().isPresent())) {
-        rest = withoutTableAndViews(user, rest);
+  /** Removes a relation with the views and functions that read it. Its sequences stay. */
+  private static Namespace withoutReaders(Relation relation, Namespace namespace) {
+    if (namespace.relation(relation.oid()).isEmpty()) {
+      return namespace;
+    }
+    Namespace rest = namespace.without(relation);
+    for (Relation user : namespace.dependents(relation.oid())) {
+      if (user instanceof Sequence owned) {
+        rest = rest.with(owned.withOwnedBy(Optional.empty()));
+      } else if (user.kind() != RelationKind.TABLE) {
+        rest = withoutReaders(user, rest);
       }
     }
     return rest;

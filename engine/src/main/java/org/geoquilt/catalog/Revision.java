@@ -43,7 +43,8 @@ public record Revision(long version, long oid, Optional<CatalogObject> before, b
     return keepsRows ? before.map(Table.class::cast) : Optional.empty();
   }
 
-  Revision withoutRows() {
+  /** Returns this record without the rows that it keeps. */
+  public Revision withoutRows() {
     if (!(before.orElse(null) instanceof Table table)) {
       return this;
     }

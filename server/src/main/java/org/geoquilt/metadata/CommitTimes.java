@@ -3,6 +3,7 @@ package org.geoquilt.metadata;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.History;
@@ -35,6 +37,11 @@ public final class CommitTimes {
   private static final int EXACT_PAGES = 64;
   private static final int VERSIONS_A_PAGE = 1024;
   private static final int REMEMBERED_ANSWERS = 64;
+
+  /**
+   * A writer that is held up for longer has lost its session, so a greater gap is a wrong clock.
+   */
+  private static final long LONGEST_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   /** A version, and its time in microseconds since 1970. */
   private record Commit(long version, long micros) {}
@@ -62,7 +69,7 @@ public final class CommitTimes {
    * to it.
    */
   public Optional<Long> versionAt(Instant time, Snapshot latest) {
-    if (!time.isBefore(latest.committedAt())) {
+    if (!time.isBefore(latest.committedAt()) && !time.isBefore(timeOf(latest))) {
       return Optional.of(latest.version());
     }
     Optional<Long> version =
@@ -70,6 +77,14 @@ public final class CommitTimes {
             .or(() -> last(commit -> !instant(commit).isAfter(time)).map(Commit::version));
     version.ifPresent(found -> answers.put(time, found));
     return version.filter(found -> found >= latest.history().oldest());
+  }
+
+  /** Returns when a snapshot's version was committed. */
+  public Instant timeOf(Snapshot snapshot) {
+    return rootsOf(List.of(snapshot.version())).stream()
+        .findAny()
+        .map(CommitTimes::instant)
+        .orElse(snapshot.committedAt());
   }
 
   /** Returns the first time for which {@link #versionAt} finds this version or a later one. */
@@ -153,7 +168,7 @@ public final class CommitTimes {
     long step = Times.MICROS_PER_SECOND * Math.max(1, retention.toDays());
     Map<Long, Commit> lastOfStep = new TreeMap<>();
     commits.forEach(commit -> lastOfStep.put(Math.ceilDiv(commit.micros, step), commit));
-    return List.copyOf(lastOfStep.values());
+    return lastOfStep.values().stream().sorted(Comparator.comparingLong(Commit::version)).toList();
   }
 
   /** Returns the steps that add versions to a directory's last page, and begin more as it fills. */
@@ -188,15 +203,29 @@ public final class CommitTimes {
     return new StoreOperation.Delete(CatalogEntries.path(directory, page), StoreOperation.ANY);
   }
 
+  /**
+   * A writer stamps a root before it sends it, and may be held up in between. So the store's own
+   * time counts where it is later: every read that begins after that time waits for the version.
+   */
   private List<Commit> rootsOf(List<Long> versions) {
-    return entries
-        .values(
-            Lists.transform(
-                versions, version -> CatalogEntries.path(CatalogEntries.VERSIONS, version)),
-            CatalogProto.Root.parser())
-        .stream()
-        .map(root -> new Commit(root.getVersion(), root.getCommittedMicros()))
-        .toList();
+    List<Commit> commits = new ArrayList<>();
+    List<String> paths =
+        Lists.transform(versions, version -> CatalogEntries.path(CatalogEntries.VERSIONS, version));
+    Streams.forEachPair(
+        paths.stream(),
+        entries.store().readAll(paths).stream(),
+        (path, found) ->
+            found.ifPresent(
+                entry -> {
+                  var root = EntryFormat.decode(path, entry.data(), CatalogProto.Root.parser());
+                  long stamped = root.getCommittedMicros();
+                  long delay = TimeUnit.MILLISECONDS.toMicros(entry.createdMillis()) - stamped;
+                  commits.add(
+                      new Commit(
+                          root.getVersion(),
+                          delay > 0 && delay < LONGEST_DELAY_MICROS ? stamped + delay : stamped));
+                }));
+    return commits;
   }
 
   private List<Long> pagesIn(String directory) {

@@ -100,7 +100,7 @@ final class DefinitionQuota {
   }
 
   /** The object may be null. An index is counted with its table, and the schema public is free. */
-  private static long size(CatalogObject object) {
+  static long size(CatalogObject object) {
     return switch (object) {
       case null -> 0;
       case Index _ -> 0;

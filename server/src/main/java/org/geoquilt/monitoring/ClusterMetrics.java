@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Member;
 
 /** The whole cluster's members and tiles. Only the controller reports them, so they count once. */
@@ -24,6 +26,15 @@ public record ClusterMetrics(Catalog catalog, ControlClient control, BooleanSupp
 
   public void addTo(Metrics metrics) {
     metrics.gauge("controller", "1 on the controller.", () -> leading.getAsBoolean() ? 1 : 0);
+    metrics.gauges(
+        "history_shortened",
+        "1 while history lacks versions that were given up early for lack of room.",
+        List.of(),
+        ifLeading(
+            () ->
+                Map.of(
+                    List.of(),
+                    new HistoryNotes(catalog).shortenedAt(Instant.now()).stream().count())));
     metrics.gauges(
         "nodes",
         "Nodes that have ever joined. A drained worker that has stopped is retired.",

@@ -11,6 +11,7 @@ import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.CoordinatorHealth;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
@@ -29,7 +30,7 @@ public final class Coordinator {
    * @param number its place in the ensemble, from 1
    * @param ensemble empty if ZooKeeper runs elsewhere
    * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
-   * @param history how long replaced versions stay readable
+   * @param history how long replaced versions stay readable; empty to keep the cluster's setting
    * @param forceRecover whether to go on without the coordinators that do not answer, even if
    *     commits are lost
    * @param firstPassword asked for if the catalog has no users; empty to leave that to another
@@ -38,7 +39,7 @@ public final class Coordinator {
       int number,
       Optional<Ensemble> ensemble,
       Duration gracePeriod,
-      Duration history,
+      Optional<Duration> history,
       boolean forceRecover,
       Optional<Supplier<String>> firstPassword) {}
 
@@ -82,6 +83,7 @@ public final class Coordinator {
             catalog.acceptLoss();
           }
           catalog.noteStart();
+          options.history.ifPresent(new HistoryNotes(catalog)::setRetention);
           options.firstPassword.ifPresent(
               password -> catalog.users().bootstrap(() -> ScramVerifier.of(password.get())));
         });
@@ -94,8 +96,7 @@ public final class Coordinator {
                 node.catalog(),
                 node.server(),
                 node.routes(),
-                new ControlSettings(
-                    node.catalog()::minTiles, options.gracePeriod, options.history)));
+                new ControlSettings(node.catalog()::minTiles, options.gracePeriod)));
     new ClusterMetrics(
             node.catalog(), new ControlClient(node.catalog(), node.client()), controller::isLeading)
         .addTo(node.metrics());

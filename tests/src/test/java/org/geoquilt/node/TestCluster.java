@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.security.Secrets;
@@ -42,7 +43,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final Relocation relocation;
-  private final Duration history;
+  private Optional<Duration> history;
   private final Ensemble ensemble;
   private final int firstGatewayPort;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
@@ -77,7 +78,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** On directories that another cluster wrote. Every start of a node is told so. */
   TestCluster(Path directory, int coordinators, int workers, Relocation relocation) {
-    this(directory, coordinators, workers, relocation, ControlSettings.DEFAULT_HISTORY);
+    this(directory, coordinators, workers, relocation, HistoryNotes.DEFAULT_RETENTION);
   }
 
   /** Starts a cluster that keeps history for so long, as GEOQUILT_HISTORY makes one. */
@@ -85,9 +86,14 @@ public final class TestCluster implements AutoCloseable {
     return new TestCluster(newDirectory(), coordinators, workers, Relocation.NONE, history);
   }
 
+  /** Makes coordinators start without GEOQUILT_HISTORY from now on. */
+  public void unsetHistoryVariable() {
+    history = Optional.empty();
+  }
+
   private TestCluster(
       Path directory, int coordinators, int workers, Relocation relocation, Duration history) {
-    this.history = history;
+    this.history = Optional.of(history);
     this.directory = directory;
     this.relocation = relocation;
     ensemble =

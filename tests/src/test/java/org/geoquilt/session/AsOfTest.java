@@ -149,21 +149,24 @@ class AsOfTest {
   }
 
   @Test
-  void testAppendedStagingTableIsKeptOnlyForANamedSnapshot() throws SQLException {
+  void testLoadersStagingTableIsKeptOnlyForANamedSnapshot() throws SQLException {
+    String staging = "incoming_0123456789ab";
+    String append = "CALL system.append('" + staging + "', 'target')";
     String before =
-        history.commit("CREATE TABLE staging AS SELECT 1 AS n", "CREATE TABLE target (n int)");
-    history.commit("CALL system.append('staging', 'target')");
+        history.commit(
+            "CREATE TABLE " + staging + " AS SELECT 1 AS n", "CREATE TABLE target (n int)");
+    history.commit(append);
     assertThat(history.read(before, "TABLE target")).isEmpty();
-    assertThat(history.failureAs("geoquilt", before, "TABLE staging")).isEqualTo("72000");
+    assertThat(history.failureAs("geoquilt", before, "TABLE " + staging)).isEqualTo("72000");
     assertThat(history.read(before, "SELECT name FROM system.definitions"))
         .contains("target")
-        .doesNotContain("staging");
+        .doesNotContain(staging);
 
     history.commit(
-        "CREATE TABLE staging AS SELECT 2 AS n",
+        "CREATE TABLE " + staging + " AS SELECT 2 AS n",
         "CALL system.create_snapshot('staged')",
-        "CALL system.append('staging', 'target')");
-    assertThat(history.read("staged", "TABLE staging")).containsExactly("2");
+        append);
+    assertThat(history.read("staged", "TABLE " + staging)).containsExactly("2");
     history.commit("CALL system.release_snapshot('staged')");
   }
 }

@@ -8,10 +8,8 @@ import java.util.function.IntSupplier;
  *
  * @param minTiles the fewest tiles, if more are wanted than balance needs; it may change
  * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
- * @param history how long replaced versions stay readable
  */
-public record ControlSettings(IntSupplier minTiles, Duration gracePeriod, Duration history) {
-  public static final Duration DEFAULT_HISTORY = Duration.ofDays(1);
+public record ControlSettings(IntSupplier minTiles, Duration gracePeriod) {
 
   /** Longer than a restart or a long pause, since rebuilding copies all that the worker held. */
   public static final Duration DEFAULT_GRACE_PERIOD = Duration.ofSeconds(90);

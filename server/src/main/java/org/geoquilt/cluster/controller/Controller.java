@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.Relay;
@@ -118,7 +119,11 @@ public final class Controller implements AutoCloseable {
         new Repairer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
     HistoryExpiry history =
-        new HistoryExpiry(catalog, settings.history(), InstantSource.system(), System::nanoTime);
+        new HistoryExpiry(
+            catalog,
+            new HistoryNotes(catalog)::retention,
+            InstantSource.system(),
+            System::nanoTime);
     PollInterval expiring = new PollInterval(System::nanoTime);
     controller.repeat(
         "log trimmer",
@@ -199,7 +204,11 @@ public final class Controller implements AutoCloseable {
     LOG.info("{} is the controller", name);
     try (Lease term = lease) {
       // No load is prepared before history has begun.
-      new HistoryExpiry(catalog, settings.history(), InstantSource.system(), System::nanoTime)
+      new HistoryExpiry(
+              catalog,
+              new HistoryNotes(catalog)::retention,
+              InstantSource.system(),
+              System::nanoTime)
           .step(false);
       fanOut.forgetSilence();
       detector.poll();

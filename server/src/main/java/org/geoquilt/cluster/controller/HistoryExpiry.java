@@ -4,11 +4,15 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.HistoryNotes;
+import org.geoquilt.metadata.HistoryQuota;
 import org.geoquilt.metadata.Lease;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,16 +37,17 @@ final class HistoryExpiry {
   private static final int CATCH_UP_RATE = 4;
 
   private final Catalog catalog;
-  private final Duration retention;
+  private final Supplier<Duration> setting;
   private final InstantSource clock;
   private final LongSupplier nanos;
   private long nextExpiry;
 
-  HistoryExpiry(Catalog catalog, Duration retention, InstantSource clock, LongSupplier nanos) {
+  HistoryExpiry(
+      Catalog catalog, Supplier<Duration> setting, InstantSource clock, LongSupplier nanos) {
     this.nanos = nanos;
     nextExpiry = nanos.getAsLong();
     this.catalog = catalog;
-    this.retention = retention;
+    this.setting = setting;
     this.clock = clock;
   }
 
@@ -50,9 +55,16 @@ final class HistoryExpiry {
   void step(boolean diskIsShort) {
     Snapshot latest = catalog.latest();
     History history = latest.history();
-    long oldest = Math.max(history.oldestWithinLimits(), oldestByAge(latest));
+    Duration retention = setting.get();
+    long oldest = oldestByAge(latest, retention);
+    if (!HistoryQuota.USUAL.apply(latest).equals(history)) {
+      LOG.warn("history has too many revisions, so the busiest relations give up their oldest");
+      new HistoryNotes(catalog).noteShortened(clock.instant());
+      commit(HistoryQuota.USUAL::apply);
+    }
     boolean isShort = diskIsShort || (!history.revisions().isEmpty() && catalog.space().isFull());
     if (isShort && hasChanges(latest)) {
+      new HistoryNotes(catalog).noteShortened(clock.instant());
       oldest = Math.max(oldest, history.oldest());
       long versions = latest.version() - oldest;
       oldest += versions <= FEW_VERSIONS ? versions : versions / 2;
@@ -62,15 +74,19 @@ final class HistoryExpiry {
           oldest);
     }
     long first = oldest;
-    if (!expired(latest, first).equals(history)) {
-      try (Lease lease = catalog.openWrite()) {
-        CutoverPriority.update(
-            catalog, lease, head -> new CatalogChange(head.withHistory(expired(head, first))));
-      }
+    if (!expired(latest, first, retention).equals(history)) {
+      commit(head -> expired(head, first, retention));
     }
   }
 
-  private History expired(Snapshot head, long oldest) {
+  private void commit(Function<Snapshot, History> change) {
+    try (Lease lease = catalog.openWrite()) {
+      CutoverPriority.update(
+          catalog, lease, head -> new CatalogChange(head.withHistory(change.apply(head))));
+    }
+  }
+
+  private static History expired(Snapshot head, long oldest, Duration retention) {
     History history = head.history();
     return history.retention().equals(retention) && oldest <= history.oldest()
         ? history
@@ -80,7 +96,7 @@ final class HistoryExpiry {
             .withoutUnreachable(head.namespace());
   }
 
-  private long oldestByAge(Snapshot latest) {
+  private long oldestByAge(Snapshot latest, Duration retention) {
     if (nanos.getAsLong() - nextExpiry < 0 || retention.isZero() || !hasChanges(latest)) {
       return 0;
     }

@@ -17,8 +17,13 @@ public interface MetadataStore extends AutoCloseable {
    *
    * @param revision 0 when created, and another after each replacement. It wraps around
    * @param owner the session that an ephemeral entry ends with, or 0
+   * @param createdMillis when the store put its creation in order, or 0 if that is not known
    */
-  record Entry(byte[] data, int revision, long owner) {}
+  record Entry(byte[] data, int revision, long owner, long createdMillis) {
+    public Entry(byte[] data, int revision, long owner) {
+      this(data, revision, owner, 0);
+    }
+  }
 
   /** A place in the order of transactions. A recovery may reuse one, but never in one session. */
   record Position(long session, long transaction) {}

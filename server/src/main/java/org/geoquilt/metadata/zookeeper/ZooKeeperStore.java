@@ -44,6 +44,9 @@ public final class ZooKeeperStore implements MetadataStore {
   /** Room to replace a layout of several times production size in one transaction. */
   public static final int MAX_TRANSACTION_BYTES = 16 << 20;
 
+  /** The longest reply lists 10,000 producers, whose escaped names take up to 2,400 bytes each. */
+  private static final int MAX_REPLY_BYTES = 32 << 20;
+
   private static final int READS_PER_REQUEST = 256;
   private static final String PROBE = "/geoquilt-probe";
   private static final Duration LEAST_WAIT = Duration.ofSeconds(1);
@@ -106,6 +109,7 @@ public final class ZooKeeperStore implements MetadataStore {
     }
     if (handle == null || !handle.getState().isAlive()) {
       ZKClientConfig config = new ZKClientConfig();
+      config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
       config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
       certificates.ifPresent(own -> ZooKeeperTls.secure(config, own));
       choice.beginSession();
@@ -209,7 +213,8 @@ public final class ZooKeeperStore implements MetadataStore {
           try {
             Stat stat = new Stat();
             byte[] data = zooKeeper.getData(path, false, stat);
-            return Optional.of(new Entry(data, stat.getVersion(), stat.getEphemeralOwner()));
+            return Optional.of(
+                new Entry(data, stat.getVersion(), stat.getEphemeralOwner(), stat.getCtime()));
           } catch (KeeperException.NoNodeException e) {
             return Optional.empty();
           }
@@ -232,7 +237,12 @@ public final class ZooKeeperStore implements MetadataStore {
       if (result instanceof OpResult.GetDataResult found) {
         Stat stat = found.getStat();
         entries.add(
-            Optional.of(new Entry(found.getData(), stat.getVersion(), stat.getEphemeralOwner())));
+            Optional.of(
+                new Entry(
+                    found.getData(),
+                    stat.getVersion(),
+                    stat.getEphemeralOwner(),
+                    stat.getCtime())));
         continue;
       }
       KeeperException.Code code =

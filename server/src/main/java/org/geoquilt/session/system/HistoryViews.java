@@ -36,7 +36,7 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
     return Stream.<Object[]>of(
         row(
             snapshot.version(),
-            AuditView.micros(snapshot.committedAt()),
+            AuditView.micros(times.timeOf(snapshot)),
             Math.min(history.oldest(), snapshot.version()),
             AuditView.micros(times.firstTimeFrom(history.oldest(), snapshot)),
             history.retention().toSeconds()));

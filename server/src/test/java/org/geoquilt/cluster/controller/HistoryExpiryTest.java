@@ -9,6 +9,7 @@ import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +35,7 @@ class HistoryExpiryTest {
   }
 
   private History step(Duration retention, Duration later, boolean diskIsShort) {
-    new HistoryExpiry(catalog, retention, () -> Instant.now().plus(later), () -> 0)
+    new HistoryExpiry(catalog, () -> retention, () -> Instant.now().plus(later), () -> 0)
         .step(diskIsShort);
     return catalog.latest().history();
   }
@@ -51,6 +52,15 @@ class HistoryExpiryTest {
   @Test
   void testShortDiskTakesTheOlderHalfFirst() {
     assertThat(step(Duration.ofDays(1), Duration.ZERO, true).revisions()).hasSizeBetween(99, 101);
+  }
+
+  @Test
+  void testShortageIsReportedForOneRetention() {
+    HistoryNotes notes = new HistoryNotes(catalog);
+    assertThat(notes.shortenedAt(Instant.now())).isEmpty();
+    step(Duration.ofDays(1), Duration.ZERO, true);
+    assertThat(notes.shortenedAt(Instant.now())).isPresent();
+    assertThat(notes.shortenedAt(Instant.now().plus(Duration.ofHours(25)))).isEmpty();
   }
 
   @Test
