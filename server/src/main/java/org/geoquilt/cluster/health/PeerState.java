@@ -47,6 +47,7 @@ final class PeerState {
   private boolean seenOverdue;
   private long seenOverdueAt;
   private WorkerLoad load;
+  private long knownSince;
   private long warmAt;
   private double outstanding;
   private double othersBacklog;
@@ -95,6 +96,7 @@ final class PeerState {
   }
 
   private boolean note(WorkerLoad latest, long now) {
+    knownSince = load == null ? now : knownSince;
     load = latest;
     warmAt = now + latest.coldNanos();
     othersBacklog =
@@ -141,9 +143,13 @@ final class PeerState {
     return load != null;
   }
 
-  /** A worker that has not answered yet may just have started. */
+  /**
+   * A worker that had not answered by that time may just have started. One choice among replicas
+   * asks with one time, so the answers to its own probes do not favour whichever worker it looked
+   * at first.
+   */
   synchronized long coldNanos(long now) {
-    return load == null ? SlowStart.RAMP_NANOS : Math.max(0, warmAt - now);
+    return load == null || knownSince - now > 0 ? SlowStart.RAMP_NANOS : Math.max(0, warmAt - now);
   }
 
   synchronized boolean isContended(long now) {

@@ -30,6 +30,22 @@ class PeerMonitorTest {
     }
   }
 
+  /** The first probe's answer would otherwise draw all the work from mirrors that are no colder. */
+  @Test
+  void testFirstAnswerDoesNotChangeAChoiceThatHasBegun() {
+    Layout layout = new Layout(List.of(new Tile(Cell.ROOT, 1, List.of("quick", "slow"))));
+    try (RpcClient rpc = new RpcClient(_ -> Optional.empty(), Optional.empty())) {
+      PeerMonitor peers =
+          new PeerMonitor(rpc, new FixedDirectory(layout, layout.workers()), () -> WorkerLoad.NONE);
+      var choice = peers.loads(false);
+      peers.heardFrom("quick", WorkerLoad.NONE);
+
+      assertThat(choice.apply("quick")).isEqualTo(choice.apply("slow"));
+      assertThat(peers.loads(false).apply("quick").handicap())
+          .isLessThan(choice.apply("slow").handicap());
+    }
+  }
+
   @Test
   void testDownWorkerIsNamedWhileItHasTiles() {
     Layout layout = new Layout(List.of(new Tile(Cell.ROOT, 1, List.of("up", "down"))));
