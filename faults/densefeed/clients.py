@@ -4,6 +4,7 @@ import itertools
 import random
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -24,6 +25,7 @@ class Client:
         self.feed = feed
         self.draw = random.Random(f"{feed.seed} {name}")
         self.connections: dict[str, Any] = {}
+        self.outages: Counter[str] = Counter()
 
     def gateway(self, but: str = "") -> str:
         return self.draw.choice([name for name in self.feed.gateways if name != but])
@@ -31,6 +33,7 @@ class Client:
     def send(self, kind: str, gateway: str, messages: list[tuple[str, str | None]], pause: float = 0, **fields: Any) -> Event:
         """An empty message stands for the pause."""
         feed, answers, error = self.feed, [], None
+        self._drop_if_outdated(gateway)
         connection = self.connections.setdefault(gateway, CONNECTION(feed.gateways[gateway], feed.login))
         begin = feed.history.now()
         try:
@@ -48,11 +51,19 @@ class Client:
             time.sleep(0.3)
         return event
 
+    def _drop_if_outdated(self, gateway: str) -> None:
+        """A connection may have died in a past episode that did not spare its gateway. It must outlast every other."""
+        outages = self.feed.outages[gateway]
+        if outages != self.outages[gateway] and gateway in self.connections:
+            self.connections.pop(gateway).__exit__()
+        self.outages[gateway] = outages
+
 
 class Feed:
     def __init__(self, seed: int, history: Any, gateways: dict[str, str], login: wire.Login) -> None:
         self.seed, self.history, self.gateways, self.login = seed, history, gateways, login
         self.stopped = threading.Event()
+        self.outages: Counter[str] = Counter()  # For each gateway, the finished episodes that did not spare it.
         self.attempts = itertools.count(1)
         jobs = [partial(self._write, writer) for writer in [*range(model.WRITERS), *range(model.TWINS)]]
         jobs += [partial(self._count)] * 4 + [partial(self._read)] * 2 + [partial(self._hold, seconds) for seconds in (0, 10, 45)]

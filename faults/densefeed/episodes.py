@@ -32,6 +32,7 @@ class Episodes:
         self.history.tell("episode", name=name)
         spared = getattr(self, name)()  # An episode returns the gateways at which nothing may fail.
         self.heal()
+        self.client.feed.outages.update(set(self.client.feed.gateways) - set(spared or []))
         self.history.add("played", name=name, begin=begin, spared=spared or [])
 
     def heal(self) -> None:
