@@ -3,6 +3,7 @@ package org.geoquilt.crs;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -120,7 +121,8 @@ public final class CrsIdentifier {
     Definition given = Definition.parse(text);
     String datum = datumOf(text);
     OptionalInt found = OptionalInt.empty();
-    for (List<String> row : TableFiles.read("esri")) {
+    for (List<String> row :
+        Iterables.concat(TableFiles.read("esri"), TableFiles.read("esri-renamed"))) {
       if (datum.equalsIgnoreCase(datumOf(row.getLast()))) {
         Definition listed = Definition.parse(row.getLast());
         if (given.isEquivalentTo(listed)) {

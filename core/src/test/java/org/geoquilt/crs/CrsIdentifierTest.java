@@ -20,14 +20,32 @@ class CrsIdentifierTest {
         "6378137 | 6371000"
       })
   void testCodeDoesNotOverruleANumber(String listed, String edited) {
-    String text =
-        LISTINGS.stream()
-            .filter(each -> each.srid() == 32617)
-            .findAny()
-            .orElseThrow()
-            .wellKnownText();
+    String text = textOf(32617);
     assertThat(CrsIdentifier.identify(text)).hasValue(32617);
     assertThat(CrsIdentifier.identify(text.replace(listed, edited))).isEmpty();
+  }
+
+  @Test
+  void testDatumIsKnownByItsLaterName() {
+    assertThat(
+            CrsIdentifier.identify(
+                """
+                GEOGCS["KGD2002",DATUM["D_Korea_Geodetic_Datum_2002",SPHEROID["GRS_1980",6378137.0,298.257222101]],\
+                PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]"""))
+        .hasValue(4737);
+  }
+
+  @Test
+  void testVerticalPartIsLeftOut() {
+    assertThat(CrsIdentifier.identify(textOf(7415))).hasValue(28992);
+  }
+
+  private static String textOf(int srid) {
+    return LISTINGS.stream()
+        .filter(each -> each.srid() == srid)
+        .findAny()
+        .orElseThrow()
+        .wellKnownText();
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.read.TextEncodings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,13 @@ class FaithfulValuesTest extends FileCases {
         .containsExactly("0044-03-15 10:00:00 BC|12345-01-01 00:00:00.5+00");
     assertThat(loaded("a int", NO_HINTS, "a", workspace.export("SELECT 1 AS a", "a.geojson")))
         .containsExactly("1");
+  }
+
+  @Test
+  @KnownBug(name = "null-row-is-skipped-in-csv", failsWith = "[\"1\"]")
+  void testOwnCsvKeepsARowOfNulls() throws Exception {
+    Path file = workspace.export("VALUES (1, 'a'), (NULL, NULL)", "a.csv");
+    assertThat(loaded(null, NO_HINTS, "count(*)", file)).containsExactly("2");
   }
 
   private Path resource(String name) throws Exception {

@@ -1,0 +1,18 @@
+# The loader changed what files say in seven ways
+
+**Shown by** the case `loader-changes-what-files-say`: five of its trials now hold.
+
+**Found by** the review of the known faults at 7e613a31.
+
+**Cause.** A column `epsg` was not read. A missing column was sent as NULL, though it had a default. `1E5` and `10E4`, or `1.10` and `1.1`, became equal doubles. A comma in a name such as `Area, ha` was taken for the separator.
+
+**Fix.** `SystemColumn` gives each row its system. A projected code beside columns named as degrees belongs to the file's other coordinates, and is refused if there are none.
+A column with a default is left out of the `COPY`. Digits around a bare `E` count as a code, unless the column also has a quantity. A column is `numeric` if its fractions differ in length and one ends in a needless zero.
+If the header has its comma only before a space, bars that fit the rows are the separator. If every row is then one number with a decimal comma, the file is refused until `sep=` decides.
+
+**Test.** `DeclaredPlacesTest.testColumnOfCodesIsObeyedInEveryRow`, and in `FaithfulValuesTest` `testMissingColumnGetsItsDefault`, `testCodesThatLookLikeNumbersStayApart`, `testBarsSeparateBesideACommaInAName` and `testLoneColumnIsNotCutAtItsDecimalCommas`. All failed without the fixes.
+
+**Cost.** Some new columns are `numeric` or `text` where they were `double precision`.
+
+**Left.** `null-row-is-skipped-in-csv`: a row of NULLs has the same bytes as a spreadsheet's empty row, and those must stay skipped. No fix was built.
+`failed-writers-leave-a-table`: a failed `--writers` load leaves the empty table that it made. The table should be created by the transaction that publishes the rows, which `system.append` does not yet allow.
