@@ -386,7 +386,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.ImportSnapshot snapshot ->
-          done("SET", () -> context.transaction().importSnapshot(snapshot.name()));
+          done("SET", () -> importSnapshot(snapshot.name(), context.transaction()));
       case Statement.Call call ->
           done("CALL", () -> procedures.call(call, context, control.inBlock()));
       case Statement.UserManagement change -> {
@@ -479,6 +479,17 @@ public final class Session implements Backend.Target, AutoCloseable {
       }
       settings.set(set.name(), set.value(), set.local());
     }
+  }
+
+  private void importSnapshot(String name, Transaction transaction) {
+    transaction.importSnapshot(
+        name,
+        imported -> {
+          try (SnapshotPin latest = access.pin()) {
+            temporaryTables.requireNotLost(latest.snapshot());
+            temporaryTables.requireSameHiding(imported, latest.snapshot());
+          }
+        });
   }
 
   private void discardAll(Transaction transaction) {

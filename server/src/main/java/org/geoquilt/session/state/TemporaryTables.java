@@ -1,5 +1,10 @@
 package org.geoquilt.session.state;
 
+import static java.util.stream.Collectors.toSet;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Namespace;
+import java.util.Set;
+import com.google.common.collect.Sets;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.geoquilt.catalog.Schema;
@@ -69,6 +74,30 @@ public final class TemporaryTables {
           "Connect again, or run DISCARD ALL.",
           null);
     }
+  }
+
+  /**
+   * Fails if a name would mean a lasting relation in an imported snapshot where it means a
+   * temporary one today, or the other way round. Temporary relations are part of each snapshot,
+   * and the session may have created, renamed or dropped some since the export.
+   */
+  public void requireSameHiding(Snapshot imported, Snapshot latest) {
+    Namespace then = imported.namespace();
+    for (String name : Sets.symmetricDifference(namesIn(imported), namesIn(latest))) {
+      if (then.schemas().stream()
+          .anyMatch(other -> !other.isTemporary() && then.relation(other.oid(), name).isPresent())) {
+        throw SqlException.unsupported(
+            "importing a snapshot in which \"" + name + "\" would mean another relation",
+            "This session has created or dropped a temporary relation of that name since the"
+                + " export. Give it another name, or create it after the import.");
+      }
+    }
+  }
+
+  private Set<String> namesIn(Snapshot snapshot) {
+    return schema == null
+        ? Set.of()
+        : snapshot.namespace().relationsIn(schema.oid()).stream().map(Relation::name).collect(toSet());
   }
 
   public void dropAll() {

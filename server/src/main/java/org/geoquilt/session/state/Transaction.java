@@ -176,8 +176,8 @@ public final class Transaction implements AutoCloseable {
         .text(services.catalog().users().known().secret());
   }
 
-  /** Takes over an exported snapshot, and with it the time that {@code now()} gives. */
-  public void importSnapshot(String name) {
+  /** Takes over an exported snapshot, and with it the time that {@code now()} gives. The check may throw to refuse it. */
+  public void importSnapshot(String name, Consumer<Snapshot> check) {
     if (pin().isPresent()) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
@@ -186,8 +186,11 @@ public final class Transaction implements AutoCloseable {
     }
     access.confirm();
     SnapshotName exported = SnapshotName.parse(name, services.catalog().users().known().secret());
-    snapshots.adopt(
-        services.catalog().pin(exported.version()).orElseThrow(() -> SnapshotName.invalid(name)));
+    try (SnapshotPin imported =
+        services.catalog().pin(exported.version()).orElseThrow(() -> SnapshotName.invalid(name))) {
+      check.accept(imported.snapshot());
+      snapshots.adopt(imported.share());
+    }
     started = exported.started();
   }
 
