@@ -1,5 +1,7 @@
 # Row locks and statement restart
 
+This is the design of release 0.3. [Real locks with queues](lock-queues.md) have since replaced its takeovers and its lock table.
+
 **Problem.** [Replaying a transaction](upserts.md#two-changes-of-one-row) stood in for row locks, and had two faults that it could not lose.
 A block that had read after its write, or had returned the contested value, failed with 40001 where PostgreSQL applies both changes.
 And a replayed change by key hit a row that another client had deleted and inserted again, after the first client had been told that its statement had ended.

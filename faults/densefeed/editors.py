@@ -12,7 +12,6 @@ Findings = Iterator[tuple[str, Event]]
 EXPIRED = "72000"
 REQUESTS = ["moment", "naming", "recollection", "widening", "defaults", "transfer", "balances"]
 ACCOUNTS = 3
-LOCK_TAKEOVER_SECONDS = 10
 COMMITTER_BACKOFF_SECONDS = 60  # Gateways can disagree for this long about which of them keeps the locks.
 EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")  # No fault of workers may cost a lock.
 QUESTIONS = [
@@ -97,9 +96,8 @@ def is_excused(event: Event, events: dict[str, list[Event]]) -> bool:
     if event["error"][0] != wire.CONFLICT:
         return False
     if event["kind"] == "transfer":
-        waited_long = any(other["end"] - other["begin"] > LOCK_TAKEOVER_SECONDS for other in beside("transfer"))
         harmful = [played for played in events["played"] if played["name"].startswith(EPISODES_THAT_HARM_GATEWAYS)]
-        return waited_long or any(p["begin"] < event["end"] and event["begin"] < p["end"] + COMMITTER_BACKOFF_SECONDS for p in harmful)
+        return any(p["begin"] < event["end"] and event["begin"] < p["end"] + COMMITTER_BACKOFF_SECONDS for p in harmful)
     return event["kind"] == "write" and bool(beside("widening"))
 
 

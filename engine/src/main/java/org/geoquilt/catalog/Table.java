@@ -139,7 +139,7 @@ public record Table(
   }
 
   /** The same rows under another id, so that one query can read two states of a storage. */
-  Table withId(long other) {
+  public Table withId(long other) {
     return new Table(
         other,
         identity,

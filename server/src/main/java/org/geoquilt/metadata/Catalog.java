@@ -235,6 +235,10 @@ public final class Catalog implements AutoCloseable {
     return fence;
   }
 
+  public LockKeeperRegister lockKeeper() {
+    return new LockKeeperRegister(entries);
+  }
+
   public Members members() {
     return members;
   }

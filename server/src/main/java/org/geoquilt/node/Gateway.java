@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
+import org.geoquilt.cluster.lock.GatewayLocks;
 import org.geoquilt.cluster.replication.ChangeLogService;
 import org.geoquilt.cluster.warmup.GatewayWarmUp;
 import org.geoquilt.cluster.warmup.QueryReplay;
@@ -104,6 +105,10 @@ public final class Gateway {
     LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
     loads.serveOn(node.server(), node.name());
+    GatewayLocks locks = new GatewayLocks(node.name(), catalog, node.client());
+    locks.serveOn(node.server());
+    node.repeat("renew row locks", GatewayLocks.TICK, locks::renew);
+    node.repeat("keep row locks", GatewayLocks.TICK, locks::maintainKeeper);
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
     Backends backends = new Backends(node.name(), node.client(), driver::otherGateways);
@@ -113,7 +118,15 @@ public final class Gateway {
         "drop abandoned temporary tables", TemporaryTableSweeper.PAUSE, sweeper::sweep);
     GatewayServices services =
         new GatewayServices(
-            catalog, driver, loads, control, metrics, backends, new LoginThrottle(), sweeper);
+            catalog,
+            driver,
+            loads,
+            locks,
+            control,
+            metrics,
+            backends,
+            new LoginThrottle(),
+            sweeper);
     Optional<Certificates.ServerTls> tls =
         node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     GatewayWarmUp.await();

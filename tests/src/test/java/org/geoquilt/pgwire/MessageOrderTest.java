@@ -12,6 +12,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
@@ -88,12 +89,13 @@ class MessageOrderTest {
   }
 
   /**
-   * Returns the answers to the Sync that commits it, after another client has taken its lock away.
+   * Returns the answers to the Sync that commits it, after it has lost its lock to another client.
    */
   private List<String> raceWithUpdate(String update) throws Exception {
     assertThat(client.open("", update).execute("").flush()).containsExactly("UPDATE 1");
-    try (BareClient other = new BareClient(CLUSTER.url(1))) {
-      other.query("SET geoquilt.lock_takeover_timeout = 0; UPDATE nests SET id = id + 10");
+    try (BareClient other = new BareClient(CLUSTER.url(1));
+        ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      other.query("UPDATE nests SET id = id + 10");
     }
     return client.sync();
   }

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -291,13 +292,23 @@ class ToolsTest {
   }
 
   @Test
-  void testQgisReportsEditsThatLostARace() throws Exception {
-    assertThat(qgisSaving("same_row", "same_row_and_more_edits", "same_new_key", "failed_read"))
+  void testQgisSavesEditsThatOthersWaitFor() throws Exception {
+    assertThat(qgisSaving("same_row", "long_edit"))
         .contains(
             "same_row saved saved [(1, 'x and theirs'), (2, 'b')]",
-            "same_row_and_more_edits False failed [(1, 'theirs'), (2, 'b')]",
-            "same_new_key failed [(1, 'a'), (2, 'b'), (3, 'theirs')]",
-            "failed_read failed [(1, 'a'), (2, 'b')]");
+            "long_edit ['b', 'c', 'x'] True saved UniqueViolation"
+                + " [(1, 'x and theirs'), (2, 'b'), (3, 'c'), (4, 'd')]");
+  }
+
+  @Test
+  void testQgisReportsEditsThatLostARace() throws Exception {
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      assertThat(qgisSaving("same_row_and_more_edits", "same_new_key", "failed_read"))
+          .contains(
+              "same_row_and_more_edits False failed [(1, 'theirs'), (2, 'b')]",
+              "same_new_key failed [(1, 'a'), (2, 'b'), (3, 'theirs')]",
+              "failed_read failed [(1, 'a'), (2, 'b')]");
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -118,7 +119,8 @@ class CommitAnswersTest {
 
   @Test
   void testCommitFailsAgainUntilClientKnowsOfLoss() throws SQLException {
-    try (SqlClient bob = new SqlClient(CLUSTER.connect()).ignoringLocks()) {
+    try (SqlClient bob = new SqlClient(CLUSTER.connect());
+        ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
       ann.run("BEGIN; DELETE FROM incoming");
       bob.run("UPDATE incoming SET id = 8");
     }

@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -32,7 +33,6 @@ class ConcurrentChangesTest {
   private static final TestCluster CLUSTER = new TestCluster(2, 3);
   private static final int CLIENTS = 4;
   private static final int TURNS = 5;
-  private static final String NO_TAKEOVER = "SET geoquilt.lock_takeover_timeout = '1h'";
   private static final String INCREMENT = "UPDATE counts SET n = n + 1 WHERE id = 1";
   private static final String UPSERT =
       "INSERT INTO counts VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET n = counts.n + 1";
@@ -44,8 +44,6 @@ class ConcurrentChangesTest {
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
     bob = new SqlClient(CLUSTER.connect(2));
-    ann.run(NO_TAKEOVER);
-    bob.run(NO_TAKEOVER);
     ann.run(
         """
         DROP TABLE IF EXISTS counts;
@@ -144,21 +142,25 @@ class ConcurrentChangesTest {
     assertThat(both.stream().map(each -> catchThrowable(each::get)).filter(Objects::nonNull))
         .singleElement()
         .extracting(failure -> ((SQLException) failure.getCause()).getSQLState())
-        .isEqualTo("40001");
+        .isEqualTo("40P01");
     assertThat(race("simple", _ -> "SELECT sum(n) FROM counts")).containsOnly("2");
   }
 
   @Test
   void testBlockThatLostItsLockSparesTheNewRow() throws SQLException {
     ann.run("BEGIN; " + INCREMENT);
-    bob.ignoringLocks().run("DELETE FROM counts; INSERT INTO counts VALUES (1, 7)");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      bob.run("DELETE FROM counts; INSERT INTO counts VALUES (1, 7)");
+    }
     assertThat(ann.failure("COMMIT")).isEqualTo("40001");
     assertThat(bob.run("TABLE counts")).containsExactly("1|7");
   }
 
   @Test
   void testLoneStatementsNeedNoLocks() throws Exception {
-    race("simple", _ -> "SET geoquilt.lock_takeover_timeout = 0; " + INCREMENT);
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      race("simple", _ -> INCREMENT);
+    }
     assertThat(ann.run("TABLE counts")).containsExactly("1|" + CLIENTS * TURNS);
   }
 
@@ -184,7 +186,6 @@ class ConcurrentChangesTest {
     Callable<Void> work =
         () -> {
           try (SqlClient client = new SqlClient(DriverManager.getConnection(url))) {
-            client.run(NO_TAKEOVER);
             for (int turn = 0; turn < TURNS; turn++) {
               start.await(2, TimeUnit.MINUTES);
               rows.addAll(client.run(statement.apply(turn)));

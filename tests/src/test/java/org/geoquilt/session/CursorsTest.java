@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,7 +89,8 @@ class CursorsTest {
   @Test
   void aCommitAfterTheRollbackOfAFailedReadFails() throws SQLException {
     try (SqlClient qgis = new SqlClient(CLUSTER.connect());
-        SqlClient bob = new SqlClient(CLUSTER.connect()).ignoringLocks()) {
+        SqlClient bob = new SqlClient(CLUSTER.connect());
+        ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
       bob.run("CREATE TABLE edited AS SELECT 1 AS n");
       qgis.run("BEGIN; SAVEPOINT s; UPDATE edited SET n = 2");
       bob.run("UPDATE edited SET n = 3");

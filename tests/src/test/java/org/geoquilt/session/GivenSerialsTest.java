@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -76,7 +77,8 @@ class GivenSerialsTest {
   @Test
   @Tag("slow")
   void aCommitThatConflictsMovesNoCounter() throws SQLException {
-    try (SqlClient bob = new SqlClient(CLUSTER.connect())) {
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER);
+        SqlClient bob = new SqlClient(CLUSTER.connect())) {
       ann.run("BEGIN; INSERT INTO t VALUES (2147483647); DELETE FROM u");
       bob.run("DELETE FROM u");
       assertThat(ann.failure("COMMIT")).isEqualTo("40001");

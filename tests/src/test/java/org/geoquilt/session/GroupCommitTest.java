@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -173,7 +174,8 @@ class GroupCommitTest {
 
   @Test
   void testKeyOfLargeLoadFailsSmallOneThatWasOpen() throws SQLException {
-    try (SqlClient clashing = new SqlClient(CLUSTER.connect(2));
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER);
+        SqlClient clashing = new SqlClient(CLUSTER.connect(2));
         SqlClient harmless = new SqlClient(CLUSTER.connect(2))) {
       clashing.run("BEGIN; INSERT INTO keyed VALUES (7, 1, NULL)");
       harmless.run("BEGIN; INSERT INTO keyed VALUES (-7, 2, NULL)");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -25,8 +26,9 @@ class IsolationLevelsTest {
 
   @BeforeEach
   void connect() throws SQLException {
+    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    bob = new SqlClient(CLUSTER.connect());
     bob.run(
         """
         DROP TABLE IF EXISTS nests, notes, copies, late CASCADE;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.geoquilt.client.ParallelClients;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -140,11 +141,13 @@ class LoadLabelsTest {
         "UPDATE t SET n = -n; COMMIT"
       })
   void testRetryThatRacesItsFirstAttempt(String rest) throws SQLException {
-    second.run(set + "; BEGIN; INSERT INTO t VALUES (3)");
-    first.run(
-        set + "; INSERT INTO t VALUES (2), (3); CREATE TABLE made (n int); DROP TABLE staged");
-    assertThat(second.failure(rest)).isEqualTo(COMMITTED);
-    assertThat(first.run(ROWS)).containsExactly("1", "2", "3");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      second.run(set + "; BEGIN; INSERT INTO t VALUES (3)");
+      first.run(
+          set + "; INSERT INTO t VALUES (2), (3); CREATE TABLE made (n int); DROP TABLE staged");
+      assertThat(second.failure(rest)).isEqualTo(COMMITTED);
+      assertThat(first.run(ROWS)).containsExactly("1", "2", "3");
+    }
   }
 
   @Test
@@ -175,20 +178,22 @@ class LoadLabelsTest {
 
   @Test
   void testSystemLoadsHasOneRowForLabel() throws SQLException {
-    first.run(set + "; SET geoquilt.load_digest = 'any text'");
-    assertThat(record("state")).isEmpty();
-    first.run("BEGIN; " + INSERT);
-    try (SqlClient bob = bob("")) {
-      bob.run(set + "; BEGIN; " + INSERT);
-      // Other gateways learn of a small load only once it has been open for a second or two.
-      TestCluster.await(
-          () -> !second.sees("SELECT 1 FROM system.loads WHERE label = '" + label + "'"));
-      assertThat(record("state")).containsExactly("running");
-      first.run("COMMIT");
-      assertThat(record("state, rows, user_name = current_user, digest, tables"))
-          .containsExactly("committed|1|t|any text|{t}");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      first.run(set + "; SET geoquilt.load_digest = 'any text'");
+      assertThat(record("state")).isEmpty();
+      first.run("BEGIN; " + INSERT);
+      try (SqlClient bob = bob("")) {
+        bob.run(set + "; BEGIN; " + INSERT);
+        // Other gateways learn of a small load only once it has been open for a second or two.
+        TestCluster.await(
+            () -> !second.sees("SELECT 1 FROM system.loads WHERE label = '" + label + "'"));
+        assertThat(record("state")).containsExactly("running");
+        first.run("COMMIT");
+        assertThat(record("state, rows, user_name = current_user, digest, tables"))
+            .containsExactly("committed|1|t|any text|{t}");
+      }
+      assertThat(first.run("SHOW geoquilt.load_digest")).containsExactly("");
     }
-    assertThat(first.run("SHOW geoquilt.load_digest")).containsExactly("");
   }
 
   @Test

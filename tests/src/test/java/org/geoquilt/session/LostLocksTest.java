@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -24,8 +25,9 @@ class LostLocksTest {
 
   @BeforeEach
   void connect() throws SQLException {
+    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    bob = new SqlClient(CLUSTER.connect());
     ann.run(
         """
         DROP TABLE IF EXISTS t;

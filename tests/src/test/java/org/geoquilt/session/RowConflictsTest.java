@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.geoquilt.cluster.controller.LayerWatch;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -31,8 +32,9 @@ class RowConflictsTest {
   /** The shapes overlap, so that the footprints of tombstones cannot tell the rows apart. */
   @BeforeEach
   void connect() throws SQLException {
+    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    bob = new SqlClient(CLUSTER.connect());
     ann.run(
         """
         DROP TABLE IF EXISTS plots;

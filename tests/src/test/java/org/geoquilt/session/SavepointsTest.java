@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -28,8 +29,9 @@ class SavepointsTest {
 
   @BeforeEach
   void connect() throws SQLException {
+    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"));
-    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    bob = new SqlClient(CLUSTER.connect());
     bob.run(
         """
         DROP TABLE IF EXISTS t, u CASCADE;

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -166,10 +167,12 @@ class SequencesTest {
 
   @Test
   void testNumberDrawnAgainBesideAnOpenTransactionViolatesTheKey() throws SQLException {
-    ann.run("BEGIN; " + DRAW);
-    bob.run("SELECT setval('t_id_seq', 1, false)");
-    assertThat(bob.run(DRAW)).containsExactly("1");
-    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; " + DRAW);
+      bob.run("SELECT setval('t_id_seq', 1, false)");
+      assertThat(bob.run(DRAW)).containsExactly("1");
+      assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+    }
   }
 
   @Test

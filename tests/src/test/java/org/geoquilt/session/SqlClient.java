@@ -23,12 +23,6 @@ public record SqlClient(Connection connection) implements AutoCloseable {
   public static final String ENDLESS =
       "SELECT count(*) FROM numbers a, numbers b, numbers c WHERE a.n + b.n + c.n < 0";
 
-  /** Makes this client take row locks away at once, so that one thread can provoke a conflict. */
-  public SqlClient ignoringLocks() throws SQLException {
-    run("SET geoquilt.lock_takeover_timeout = 0");
-    return this;
-  }
-
   /** The rows of the first result, if it has any. */
   public List<String> run(String sql) throws SQLException {
     List<String> lines = new ArrayList<>();

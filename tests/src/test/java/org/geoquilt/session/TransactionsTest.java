@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.geoquilt.cluster.controller.LayerWatch;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -21,8 +22,9 @@ class TransactionsTest {
 
   @BeforeEach
   void connect() throws SQLException {
+    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    bob = new SqlClient(CLUSTER.connect());
     ann.run(
         """
         DROP TABLE IF EXISTS plots, copies;

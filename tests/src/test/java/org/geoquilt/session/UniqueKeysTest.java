@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.junit.jupiter.api.AfterAll;
@@ -27,8 +28,9 @@ class UniqueKeysTest {
 
   @BeforeEach
   void connect() throws SQLException {
+    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
-    bob = new SqlClient(CLUSTER.connect()).ignoringLocks();
+    bob = new SqlClient(CLUSTER.connect());
     ann.run(
         """
         DROP TABLE IF EXISTS owners, typed;

@@ -1,6 +1,7 @@
 """QGIS without a screen saves edits beside refusals and other editors. Each scene prints what QGIS reported and what is stored."""
 import os
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -76,7 +77,6 @@ def other_row() -> list[Any]:
 
 def same_row() -> list[Any]:
     editor = Editor(grouped=True)
-    other.execute("SET geoquilt.lock_takeover_timeout = '1h'")
     editor.rename(1, "x")
     with ThreadPoolExecutor() as threads:
         waiting = threads.submit(other.execute, "UPDATE wells SET name = name || ' and theirs' WHERE id = 1")
@@ -85,6 +85,20 @@ def same_row() -> list[Any]:
     editor.errors.clear()
     editor.layer.startEditing()
     return [first, editor.save(), stored()]
+
+
+def long_edit() -> list[Any]:
+    """The editor keeps a changed row and a new key for a minute, while others want both."""
+    editor = Editor(grouped=True)
+    editor.rename(1, "x")
+    editor.add(3, "c")
+    with psycopg.connect(autocommit=True) as third, ThreadPoolExecutor() as threads:
+        update = threads.submit(other.execute, "UPDATE wells SET name = name || ' and theirs' WHERE id = 1")
+        insert = threads.submit(third.execute, "INSERT INTO wells VALUES (3, 'theirs', NULL)")
+        time.sleep(60)
+        results = [editor.redraw(), editor.add(4, "d"), editor.save()]
+        update.result()
+        return [*results, type(insert.exception()).__name__, stored()]
 
 
 def failed_read() -> list[Any]:
@@ -97,7 +111,6 @@ def failed_read() -> list[Any]:
 def same_row_and_more_edits() -> list[Any]:
     editor = Editor(grouped=True)
     editor.rename(1, "x")
-    other.execute("SET geoquilt.lock_takeover_timeout = 0")
     other.execute("UPDATE wells SET name = 'theirs' WHERE id = 1")
     editor.redraw()
     return [editor.add(3, "c"), editor.save(), stored()]

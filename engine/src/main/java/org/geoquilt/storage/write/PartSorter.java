@@ -69,9 +69,14 @@ public final class PartSorter implements AutoCloseable {
     buffer = new RowBuffer(schema);
   }
 
+  /** Returns the id that {@link #append(Batch)} will give the next row. */
+  public long nextRowId() {
+    return RowIdSpace.first(part.id()) + rows();
+  }
+
   /** Adds rows with all the table's columns, and gives them ids. */
   public void append(Batch batch) {
-    long first = RowIdSpace.first(part.id()) + rows();
+    long first = nextRowId();
     append(batch, LongStream.range(first, first + batch.size()).toArray());
   }
 

@@ -1,15 +1,30 @@
 package org.geoquilt.cluster.lock;
 
-/** The answer to a {@link LockRequest}. */
-public enum LockOutcome {
-  GRANTED,
+/** The answer to a request for locks. */
+public sealed interface LockOutcome {
+  /** The statement has its locks. */
+  sealed interface Grant extends LockOutcome {}
 
-  /** The locks are granted, but another transaction has changed an item since the snapshot. */
-  GRANTED_AFTER_CHANGE,
+  /** Nobody has changed any of the items since the statement's snapshot. */
+  record Unchanged() implements Grant {}
 
-  /** The request is queued, and must be repeated. */
-  WAITING,
+  /**
+   * Another transaction has held one of the items, and has committed since the snapshot.
+   *
+   * @param successors the ids that the wanted rows have had since, which are locked too
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Changed(long[] successors) implements Grant {}
 
-  /** The server could not be reached, and the next request will go to another. */
-  UNANSWERED
+  /** Only a query can tell whether the items have changed. */
+  record Uncertain() implements Grant {}
+
+  /** The request is queued. */
+  record Waiting() implements LockOutcome {}
+
+  /** The request would have waited for its own transaction, and is withdrawn. */
+  record Deadlock() implements LockOutcome {}
+
+  /** The keeper does not know the request, which must be made anew. */
+  record Forgotten() implements LockOutcome {}
 }

@@ -1,16 +1,16 @@
 package org.geoquilt.cluster.lock;
 
+import java.util.List;
+
 /**
- * Asks for the locks of one statement, all at once.
+ * Asks for the locks of one statement, all at once. A transaction numbers its claims in the order
+ * in which it makes them, and releases them by these numbers.
  *
  * @param transaction a random number that names the transaction
- * @param step rises with each request of the transaction. A repeated request keeps its place in the
- *     queue
- * @param items hashes of row ids and of unique keys
+ * @param replacedFrom the claims from this number up to {@code first} were made by an earlier
+ *     attempt at the statement. They are released, and this request takes their place in the queue
+ * @param first the number of the first of these claims
  * @param version of the snapshot that the statement has read
- * @param waits if false, the request takes the locks that are free and passes over the others
- * @param takeoverNanos how long it waits for any one transaction, before that one loses its locks
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record LockRequest(
-    long transaction, int step, long[] items, long version, boolean waits, long takeoverNanos) {}
+record LockRequest(
+    long transaction, int replacedFrom, int first, List<LockClaim> claims, long version) {}

@@ -1,177 +1,319 @@
 package org.geoquilt.cluster.lock;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import static java.util.stream.Collectors.groupingBy;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.geoquilt.cluster.lock.SpaceHolders.Taken;
 
 /**
- * A lock manager with exclusive locks, a first-come queue and a waits-for graph. It never refuses a
- * request. Where waiting would not end, the holder loses its locks instead: in a deadlock, if its
- * gateway is gone, or after the waiter's takeover time. Thread-safe.
+ * A lock manager with exclusive locks, a first-come queue and deadlock detection on the waits-for
+ * graph. A request is granted as a whole, once nobody holds any of its items and no earlier request
+ * wants one. It may pass an earlier request only if that one waits for its transaction anyway.
  *
- * <p>It also remembers the version in which each item was last changed. That tells a statement
- * without a query whether it has read the latest state of its rows.
+ * <p>A transaction keeps its locks until it releases them, or its gateway stops renewing them. The
+ * gateways bound the table's size; see {@link TransactionLocks}. Thread-safe.
  */
-public final class LockTable {
-  /** Beyond so many locks, the oldest transactions lose theirs. */
-  private static final int MAX_LOCKS = 1 << 19;
+final class LockTable {
+  /** A transaction that is not renewed for so many calls of {@link #expire} is forgotten. */
+  static final int LEASE_TICKS = 20;
 
-  /** Beyond so many transactions the oldest are forgotten, whose release was probably lost. */
-  private static final int MAX_OWNERS = 1 << 14;
+  /** The lease is this short if the catalog shows that the gateway has gone. */
+  static final int LEASE_TICKS_IF_DOWN = 2;
 
-  private static final int MAX_REMEMBERED_CHANGES = 1 << 17;
+  private static final int REMEMBERED_ENDS = 1 << 14;
 
   private static final class Owner {
-    final BooleanSupplier isAlive;
-    final NavigableMap<Integer, LongList> locksByStep = new TreeMap<>();
-    LockRequest request;
-    CompletableFuture<LockOutcome> outcome;
+    final BooleanSupplier isGatewayAlive;
+    final NavigableMap<Integer, Taken> held = new TreeMap<>();
+    int silentTicks;
+
+    /** Its request while that is queued, and otherwise null. */
+    QueuedRequest request;
+
+    /** The first number and the outcome of its latest request, for a caller that asks again. */
+    int lastRequest = -1;
+
+    CompletableFuture<LockOutcome> lastOutcome;
+
+    /** A holder that is known to block the request, which saves a search at each release. */
     Owner blocker;
-    long blockedSince;
 
-    Owner(BooleanSupplier isAlive) {
-      this.isAlive = isAlive;
+    Owner(BooleanSupplier isGatewayAlive) {
+      this.isGatewayAlive = isGatewayAlive;
     }
   }
 
-  private final LongSupplier nanoTime;
-  private final SequencedMap<Long, Owner> owners = new LinkedHashMap<>();
-  private final Set<Owner> queue = new LinkedHashSet<>();
-  private final Long2ObjectOpenHashMap<Owner> holders = new Long2ObjectOpenHashMap<>();
-  private final Long2LongLinkedOpenHashMap changedAt = new Long2LongLinkedOpenHashMap();
+  private final Map<Long, Owner> owners = new HashMap<>();
+  private final SequencedSet<Owner> queue = new LinkedHashSet<>();
+  private final Map<LockSpace, SpaceHolders<Owner>> spaces = new HashMap<>();
+  private final RecentChanges changes = new RecentChanges();
 
-  public LockTable(LongSupplier nanoTime) {
-    this.nanoTime = nanoTime;
-  }
+  /** The last transactions that have ended, whose late messages must take no locks. */
+  private final LongLinkedOpenHashSet ended = new LongLinkedOpenHashSet();
 
-  /**
-   * Queues a request, and returns what completes when it is granted. The caller repeats the request
-   * while it waits, because only then are takeovers considered.
-   *
-   * @param isAlive tells, without blocking, whether the transaction's gateway still runs
-   */
-  public synchronized CompletableFuture<LockOutcome> acquire(
-      LockRequest request, BooleanSupplier isAlive) {
-    while (holders.size() > MAX_LOCKS || owners.size() > MAX_OWNERS) {
-      release(new LockRelease(owners.firstEntry().getKey(), 0, 0));
-    }
-    Owner owner = owners.computeIfAbsent(request.transaction(), _ -> new Owner(isAlive));
-    if (owner.request == null || owner.request.step() < request.step()) {
-      owner.request = request;
-      owner.outcome = new CompletableFuture<>();
-      owner.blocker = null;
-      queue.add(owner);
-    }
-    if (queue.contains(owner) && !tryGrant(owner) && takeOverFor(owner)) {
-      grantToQueue();
-    }
-    return owner.outcome.copy();
-  }
+  /** Releases that came before {@link #open}, and so perhaps before the locks were declared. */
+  private final List<LockRelease> deferred = new ArrayList<>();
 
-  public synchronized void release(LockRelease release) {
-    Owner owner = owners.get(release.transaction());
-    if (owner == null) {
-      return;
-    }
-    queue.remove(owner);
-    unlock(owner, release.fromStep());
-    if (release.committedVersion() > 0) {
-      owner.locksByStep.values().forEach(items -> noteChanged(items, release.committedVersion()));
-    }
-    owner.locksByStep.tailMap(release.fromStep()).clear();
-    if (release.fromStep() == 0) {
-      owners.remove(release.transaction());
-    }
+  private boolean isOpen;
+
+  /** Starts to grant requests. The locks of earlier keepers must have been declared by then. */
+  synchronized void open(long latestVersion) {
+    noteGap(latestVersion);
+    deferred.forEach(this::apply);
+    deferred.clear();
+    isOpen = true;
     grantToQueue();
   }
 
-  private void noteChanged(LongList items, long version) {
-    items.forEach(item -> changedAt.putAndMoveToLast(item, Math.max(version, changedAt.get(item))));
-    while (changedAt.size() > MAX_REMEMBERED_CHANGES) {
-      changedAt.removeFirstLong();
+  /**
+   * Queues a request, and returns what completes when it is granted or refused.
+   *
+   * @param isGatewayAlive must not block
+   */
+  synchronized CompletableFuture<LockOutcome> acquire(
+      LockRequest request, BooleanSupplier isGatewayAlive) {
+    Owner owner = ownerOf(request.transaction(), isGatewayAlive);
+    if (owner != null && owner.lastRequest < request.first()) {
+      boolean restarts = !owner.held.subMap(request.replacedFrom(), request.first()).isEmpty();
+      boolean replaces = request.replacedFrom() < request.first();
+      withdraw(owner, new LockOutcome.Forgotten());
+      owner.request = new QueuedRequest(request, changes);
+      owner.lastRequest = request.first();
+      owner.lastOutcome = owner.request.outcome();
+      if (restarts) {
+        queue.addFirst(owner);
+      } else {
+        queue.addLast(owner);
+      }
+      if (replaces) {
+        release(
+            LockRelease.ofClaims(request.transaction(), request.replacedFrom(), request.first()));
+      } else {
+        tryGrant(owner);
+      }
+      if (owner.request != null && !owner.held.isEmpty()) {
+        // Those who wait for this transaction now wait for its blockers too, which may pass them.
+        grantToQueue();
+      }
+    }
+    return await(request.transaction(), request.first());
+  }
+
+  /** Returns the outcome of a request that was made before, and looks for a deadlock. */
+  synchronized CompletableFuture<LockOutcome> await(long transaction, int first) {
+    Owner owner = owners.get(transaction);
+    if (owner == null || owner.lastRequest != first) {
+      return CompletableFuture.completedFuture(new LockOutcome.Forgotten());
+    }
+    owner.silentTicks = 0;
+    if (isOpen && !owner.held.isEmpty() && reaches(owner, owner, this::holdersAgainst)) {
+      withdraw(owner, new LockOutcome.Deadlock());
+      grantToQueue();
+    }
+    return owner.lastOutcome.copy();
+  }
+
+  /** Takes note of locks that an earlier keeper has granted, or that have expired here. */
+  synchronized void declare(HeldLocks locks, BooleanSupplier isGatewayAlive) {
+    Owner owner = ownerOf(locks.transaction(), isGatewayAlive);
+    if (owner != null) {
+      new TreeMap<>(locks.claims())
+          .forEach((number, claim) -> take(owner, number, claim, LongList.of(claim.items())));
+      grantToQueue();
     }
   }
 
-  private void unlock(Owner owner, int fromStep) {
-    for (LongList items : owner.locksByStep.tailMap(fromStep).values()) {
-      items.forEach(item -> holders.remove(item, owner));
+  /** Extends a transaction's lease, and returns how many of its claims the table has. */
+  synchronized int renew(long transaction) {
+    Owner owner = owners.get(transaction);
+    if (owner == null) {
+      return 0;
+    }
+    owner.silentTicks = 0;
+    return owner.held.size();
+  }
+
+  /** Counts one tick. Leases go by ticks, so that a pause of the keeper itself ends none. */
+  synchronized void expire() {
+    Map.copyOf(owners)
+        .forEach(
+            (transaction, owner) -> {
+              int silence = ++owner.silentTicks;
+              if (silence > LEASE_TICKS
+                  || (silence > LEASE_TICKS_IF_DOWN && !owner.isGatewayAlive.getAsBoolean())) {
+                apply(LockRelease.atEnd(transaction, LockRelease.IN_DOUBT, Map.of()));
+              }
+            });
+    grantToQueue();
+  }
+
+  synchronized void release(LockRelease release) {
+    if (release.endsTransaction()
+        && ended.add(release.transaction())
+        && ended.size() > REMEMBERED_ENDS) {
+      ended.removeFirstLong();
+    }
+    if (isOpen) {
+      apply(release);
+      grantToQueue();
+    } else {
+      deferred.add(release);
+    }
+  }
+
+  /** Returns null if the transaction has ended. */
+  private Owner ownerOf(long transaction, BooleanSupplier isGatewayAlive) {
+    return ended.contains(transaction)
+        ? null
+        : owners.computeIfAbsent(transaction, _ -> new Owner(isGatewayAlive));
+  }
+
+  private void apply(LockRelease release) {
+    Owner owner = owners.get(release.transaction());
+    if (owner == null) {
+      noteGap(release.version());
+      return;
+    }
+    if (release.from() <= owner.lastRequest && owner.lastRequest < release.to()) {
+      withdraw(owner, new LockOutcome.Forgotten());
+    }
+    Collection<Taken> released = owner.held.subMap(release.from(), release.to()).values();
+    if (release.version() != LockRelease.UNCHANGED) {
+      released.stream()
+          .collect(groupingBy(Taken::space))
+          .forEach((space, locks) -> noteChanges(space, locks, release));
+      changes.trim();
+    }
+    for (Taken taken : released) {
+      SpaceHolders<Owner> holders = spaces.get(taken.space());
+      holders.release(owner, taken);
+      if (holders.isEmpty()) {
+        spaces.remove(taken.space());
+      }
+    }
+    released.clear();
+    queue.stream()
+        .filter(waiter -> owner.equals(waiter.blocker))
+        .forEach(waiter -> waiter.blocker = null);
+    if (release.endsTransaction()) {
+      owners.remove(release.transaction());
+    }
+  }
+
+  private void noteGap(long version) {
+    changes.noteGap(version);
+    queue.forEach(waiter -> waiter.request.noteGap(version));
+  }
+
+  private void noteChanges(LockSpace space, List<Taken> locks, LockRelease release) {
+    LongList items = new LongArrayList();
+    locks.forEach(taken -> items.addAll(taken.items()));
+    boolean whole = locks.stream().anyMatch(Taken::whole);
+    RowSuccessors successors = release.successorsIn(space);
+    if (whole || !successors.known() || release.version() == LockRelease.IN_DOUBT) {
+      changes.noteGap(space, release.version());
+      queue.forEach(waiter -> waiter.request.noteDoubt(space, whole, items));
+    } else {
+      changes.add(space, items, release.version(), successors);
+      queue.forEach(waiter -> waiter.request.noteCommit(space, items, release.version(), changes));
+    }
+  }
+
+  private void withdraw(Owner owner, LockOutcome outcome) {
+    if (queue.remove(owner)) {
+      owner.request.outcome().complete(outcome);
+      owner.request = null;
+      owner.blocker = null;
     }
   }
 
   private void grantToQueue() {
-    for (Owner waiter : List.copyOf(queue)) {
-      boolean _ = tryGrant(waiter);
+    List.copyOf(queue).forEach(this::tryGrant);
+  }
+
+  private void tryGrant(Owner waiter) {
+    if (!isOpen || waiter.blocker != null) {
+      return;
+    }
+    waiter.blocker = holdersAgainst(waiter).stream().findAny().orElse(null);
+    if (waiter.blocker == null
+        && requestsAhead(waiter).allMatch(ahead -> reaches(ahead, waiter, this::allAgainst))) {
+      QueuedRequest request = waiter.request;
+      int number = request.first();
+      for (QueuedRequest.Wanted each : request.wanted()) {
+        take(waiter, number++, each.claim(), each.items());
+      }
+      queue.remove(waiter);
+      waiter.request = null;
+      request.grant();
     }
   }
 
-  private boolean tryGrant(Owner waiter) {
-    LockRequest request = waiter.request;
-    if (request.waits() && !blockersOf(waiter).isEmpty()) {
-      return false;
-    }
-    LongList taken = new LongArrayList();
-    boolean changed = false;
-    for (long item : request.items()) {
-      changed |= changedAt.get(item) > request.version();
-      if (holders.putIfAbsent(item, waiter) == null) {
-        taken.add(item);
+  private void take(Owner owner, int number, LockClaim claim, LongCollection items) {
+    owner.held.computeIfAbsent(
+        number,
+        _ ->
+            spaces
+                .computeIfAbsent(claim.space(), _ -> new SpaceHolders<>())
+                .take(owner, claim, items));
+  }
+
+  /** Returns the other transactions that hold what this one waits for. */
+  private Set<Owner> holdersAgainst(Owner waiter) {
+    Set<Owner> found = new HashSet<>();
+    if (waiter.request != null) {
+      for (QueuedRequest.Wanted each : waiter.request.wanted()) {
+        SpaceHolders<Owner> holders = spaces.get(each.space());
+        if (holders != null) {
+          holders.addHolders(each.items(), each.claim().whole(), found);
+        }
       }
     }
-    if (!taken.isEmpty()) {
-      waiter.locksByStep.put(request.step(), taken);
-    }
-    queue.remove(waiter);
-    waiter.outcome.complete(changed ? LockOutcome.GRANTED_AFTER_CHANGE : LockOutcome.GRANTED);
-    return true;
+    found.remove(waiter);
+    return found;
   }
 
-  private SequencedSet<Owner> blockersOf(Owner waiter) {
-    SequencedSet<Owner> blockers = new LinkedHashSet<>();
-    for (long item : waiter.request.items()) {
-      blockers.add(holders.getOrDefault(item, waiter));
-    }
-    blockers.remove(waiter);
-    return blockers;
+  private Stream<Owner> requestsAhead(Owner waiter) {
+    return waiter.request == null
+        ? Stream.empty()
+        : queue.stream()
+            .takeWhile(other -> !other.equals(waiter))
+            .filter(other -> other.request.conflictsWith(waiter.request));
   }
 
-  /** Unlocks what a blocked waiter should wait for no longer, and returns whether there was any. */
-  private boolean takeOverFor(Owner waiter) {
-    SequencedSet<Owner> blockers = blockersOf(waiter);
-    long now = nanoTime.getAsLong();
-    if (!blockers.contains(waiter.blocker)) {
-      waiter.blocker = blockers.getFirst();
-      waiter.blockedSince = now;
-    }
-    boolean overdue = now - waiter.blockedSince >= waiter.request.takeoverNanos();
-    boolean any = false;
-    for (Owner blocker : blockers) {
-      if (overdue
-          || !blocker.isAlive.getAsBoolean()
-          || waitsFor(blocker, waiter, new HashSet<>())) {
-        unlock(blocker, 0);
-        any = true;
-      }
-    }
-    return any;
+  private Set<Owner> allAgainst(Owner waiter) {
+    Set<Owner> found = holdersAgainst(waiter);
+    requestsAhead(waiter).forEach(found::add);
+    return found;
   }
 
-  private boolean waitsFor(Owner from, Owner target, Set<Owner> visited) {
-    return queue.contains(from)
-        && visited.add(from)
-        && blockersOf(from).stream()
-            .anyMatch(next -> next.equals(target) || waitsFor(next, target, visited));
+  /** Whether a path of one or more of these edges leads from one transaction to the other. */
+  private static boolean reaches(Owner from, Owner target, Function<Owner, Set<Owner>> edges) {
+    Set<Owner> visited = new HashSet<>();
+    Deque<Owner> unexplored = new ArrayDeque<>(List.of(from));
+    while (!unexplored.isEmpty() && !visited.contains(target)) {
+      edges.apply(unexplored.remove()).stream().filter(visited::add).forEach(unexplored::add);
+    }
+    return visited.contains(target);
   }
 }

@@ -1,92 +1,199 @@
 package org.geoquilt.cluster.lock;
 
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
-/** The row locks of one transaction, at its gateway. For one thread at a time. */
+/**
+ * The locks of one transaction, at its gateway. A statement {@linkplain #acquire acquires} locks
+ * once for each attempt, and then {@linkplain #settle settles} on the last ones.
+ *
+ * <p>A transaction that has too many pays for that itself, by lock escalation: it locks all rows of
+ * the table instead. Keys are not escalated, since bulk loads of one table would then wait for each
+ * other. It waits for further keys, but does not keep them.
+ *
+ * <p>One thread at a time calls the public methods.
+ */
 public final class TransactionLocks implements AutoCloseable {
-  /** A long run of inserts stops locking its keys, since each statement would pay for a call. */
-  private static final int MAX_OFFERS = 100;
+  /** A transaction may lock so many items of a space singly, however many others have. */
+  private static final int ASSURED_ITEMS = 1 << 10;
 
-  private final Supplier<LockServer> currentServer;
+  private final LockService service;
   private final long id = ThreadLocalRandom.current().nextLong();
 
-  /** There are several only if the cluster's lock server has changed during the transaction. */
-  private final Set<LockServer> asked = new HashSet<>();
+  /** The granted claims by their numbers. Other threads read it, under this object's monitor. */
+  private final NavigableMap<Integer, LockClaim> held = new TreeMap<>();
 
-  private int steps;
-  private int offers;
-  private long committedVersion;
+  private final Multiset<LockSpace> weights = HashMultiset.create();
+  private final Multiset<LockSpace> wholeSpaces = HashMultiset.create();
 
-  public TransactionLocks(Supplier<LockServer> currentServer) {
-    this.currentServer = currentServer;
+  /** The number of the next claim. */
+  private int next;
+
+  /** The claims from this number on belong to the statement at hand. */
+  private int unsettledFrom;
+
+  /** Of those, the ones from this number on end with the statement. */
+  private int momentaryFrom;
+
+  private long version = LockRelease.UNCHANGED;
+  private Map<Long, RowSuccessors> successors = Map.of();
+
+  TransactionLocks(LockService service) {
+    this.service = service;
+  }
+
+  long id() {
+    return id;
   }
 
   /**
-   * Waits for the locks, and returns whether the items are known to be unchanged since that
-   * version. They are not if the server is lost.
+   * Waits for locks, in place of any that are not settled. So a statement that restarts never waits
+   * while it holds rows, which could close a cycle among clients that all lock in one order.
    *
+   * @param lasting are held until the transaction ends
+   * @param momentary are held until the statement settles
+   * @param snapshot the version that the statement has read
    * @param checkpoint called while it waits; it throws to stop waiting
+   * @throws SqlException 40P01 if the wait would never end
    */
-  public boolean acquire(long[] items, long version, Duration takeover, Runnable checkpoint) {
-    if (items.length == 0) {
-      return true;
-    }
-    Runnable withdraw = savepoint();
-    LockRequest request =
-        new LockRequest(id, steps++, items, version, true, TimeUnit.NANOSECONDS.convert(takeover));
-    LockServer server = currentServer.get();
-    asked.add(server);
-    LockOutcome outcome = server.acquire(request);
-    try {
-      while (outcome == LockOutcome.WAITING) {
-        checkpoint.run();
-        outcome = server.acquire(request);
+  public LockOutcome.Grant acquire(
+      List<LockClaim> lasting, List<LockClaim> momentary, long snapshot, Runnable checkpoint) {
+    forget(unsettledFrom);
+    List<LockClaim> claims = new ArrayList<>();
+    List<LockClaim> brief = new ArrayList<>(needed(momentary));
+    for (LockClaim claim : needed(lasting)) {
+      if (hasRoomFor(claim)) {
+        claims.add(claim);
+      } else if (claim.space().isOfRows()) {
+        claims.add(LockClaim.ofAllRows(claim.space().table()));
+      } else {
+        brief.add(claim);
       }
+    }
+    claims.addAll(brief);
+    if (claims.isEmpty()) {
+      releaseFrom(unsettledFrom);
+      return new LockOutcome.Unchanged();
+    }
+    try {
+      LockOutcome.Grant grant = await(claims, snapshot, checkpoint);
+      momentaryFrom = next - brief.size();
+      return grant;
     } catch (RuntimeException stopped) {
-      withdraw.run();
+      releaseFrom(unsettledFrom);
       throw stopped;
     }
-    return outcome == LockOutcome.GRANTED;
   }
 
-  public boolean mayOffer() {
-    return offers < MAX_OFFERS;
+  private List<LockClaim> needed(List<LockClaim> claims) {
+    return claims.stream()
+        .filter(claim -> !claim.isEmpty() && !wholeSpaces.contains(claim.space()))
+        .toList();
   }
 
-  /** Takes those of the locks that are free, and waits for none. */
-  public void offer(long[] items) {
-    if (items.length > 0) {
-      offers++;
-      LockServer server = currentServer.get();
-      asked.add(server);
-      LockOutcome _ = server.acquire(new LockRequest(id, steps++, items, 0, false, 0));
+  private boolean hasRoomFor(LockClaim claim) {
+    int total = weights.count(claim.space()) + claim.weight();
+    return total <= ASSURED_ITEMS
+        || (total <= LockClaim.MAX_ITEMS && service.hasRoomFor(claim.weight()));
+  }
+
+  private LockOutcome.Grant await(List<LockClaim> claims, long snapshot, Runnable checkpoint) {
+    while (true) {
+      int first = next;
+      next += claims.size();
+      Runnable onGrant = () -> record(first, claims);
+      LockRequest request = new LockRequest(id, unsettledFrom, first, claims, snapshot);
+      LockOutcome outcome = service.ask(this, new LockProtocol.Acquire(request), onGrant);
+      while (outcome instanceof LockOutcome.Waiting) {
+        checkpoint.run();
+        outcome = service.ask(this, new LockProtocol.Await(id, first), onGrant);
+      }
+      if (outcome instanceof LockOutcome.Grant grant) {
+        return grant;
+      } else if (outcome instanceof LockOutcome.Deadlock) {
+        throw new SqlException(
+            SqlState.DEADLOCK_DETECTED,
+            "deadlock detected",
+            "This transaction and another each wait for a row or key that the other has locked."
+                + " Roll back, and run the transaction again.",
+            null);
+      }
+      forget(unsettledFrom);
+      checkpoint.run();
     }
+  }
+
+  /** Keeps the lasting locks of the last {@link #acquire}, and releases its momentary ones. */
+  public void settle() {
+    releaseFrom(momentaryFrom);
   }
 
   /** Returns what releases all the locks that are taken from now on. */
   public Runnable savepoint() {
-    int from = steps;
-    return () -> {
-      if (steps > from) {
-        asked.forEach(server -> server.release(new LockRelease(id, from, 0)));
-      }
-    };
+    int from = next;
+    return () -> releaseFrom(from);
   }
 
-  public void noteCommit(long version) {
-    committedVersion = version;
+  private void releaseFrom(int from) {
+    forget(from);
+    unsettledFrom = next;
+    momentaryFrom = next;
+    if (from < next) {
+      service.release(LockRelease.ofClaims(id, from, next));
+    }
   }
 
-  /** Releases all locks in the background, so that the client does not wait for that. */
+  private synchronized void record(int first, List<LockClaim> claims) {
+    int number = first;
+    for (LockClaim claim : claims) {
+      held.put(number++, claim);
+      weights.add(claim.space(), claim.weight());
+      wholeSpaces.add(claim.space(), claim.whole() ? 1 : 0);
+      service.count(claim.weight());
+    }
+  }
+
+  private synchronized void forget(int from) {
+    Collection<LockClaim> claims = held.tailMap(from).values();
+    for (LockClaim claim : claims) {
+      weights.remove(claim.space(), claim.weight());
+      wholeSpaces.remove(claim.space(), claim.whole() ? 1 : 0);
+      service.count(-claim.weight());
+    }
+    claims.clear();
+  }
+
+  synchronized HeldLocks held() {
+    return new HeldLocks(id, Map.copyOf(held));
+  }
+
+  synchronized int claimCount() {
+    return held.size();
+  }
+
+  /** Says that the transaction has committed, and which ids its updated rows have, by table. */
+  public void noteCommit(long committedVersion, Map<Long, RowSuccessors> updatedRows) {
+    version = committedVersion;
+    successors = updatedRows;
+  }
+
+  /** Says that the transaction may have committed. */
+  public void noteDoubt() {
+    version = LockRelease.IN_DOUBT;
+  }
+
   @Override
   public void close() {
-    LockRelease all = new LockRelease(id, 0, committedVersion);
-    asked.forEach(server -> Thread.startVirtualThread(() -> server.release(all)));
-    asked.clear();
+    service.release(LockRelease.atEnd(id, version, successors));
+    forget(0);
   }
 }

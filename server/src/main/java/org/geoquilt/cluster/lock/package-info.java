@@ -1,6 +1,10 @@
 /**
- * Row locks, which make the second of two changes to one row wait for the first. They are advisory:
- * every commit still validates its rows and keys, so a lost lock can cost a transaction the error
- * 40001, but never an update. See journal/row-locks.md.
+ * Locks on rows and on unique keys, by which the second of two writers waits for the first, as in
+ * PostgreSQL. One gateway, the keeper, has the lock table, and every gateway remembers what its own
+ * transactions hold, so that a new keeper can rebuild the table.
+ *
+ * <p>A transaction loses a lock only if its gateway and the keeper lose touch. Every commit still
+ * validates its rows and keys, so that can cost an error, but never an update. See
+ * journal/lock-queues.md.
  */
 package org.geoquilt.cluster.lock;

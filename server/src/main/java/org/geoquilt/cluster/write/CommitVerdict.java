@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import java.util.Map;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -7,7 +8,8 @@ import org.geoquilt.error.SqlState;
  * A committer's answer to a {@link SmallLoad}. After all but the first two, it has not committed.
  */
 sealed interface CommitVerdict {
-  record Committed(long version) implements CommitVerdict {}
+  /** It has committed. The map has the id of its first new row for each table, if that is known. */
+  record Committed(long version, Map<Long, Long> firstRowIds) implements CommitVerdict {}
 
   /** It may have committed, or may do so yet. The catalog's fence settles that. */
   record InDoubt() implements CommitVerdict {}

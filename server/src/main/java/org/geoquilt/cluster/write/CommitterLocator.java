@@ -11,9 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the gateway that commits small loads, or that keeps row locks, which is the first that is
- * up. It needs no election, since two committers are only slower than one. A gateway that has not
- * answered is passed over for a while. Thread-safe.
+ * Finds the gateway that commits small loads, which is the first that is up. It needs no election,
+ * since two committers are only slower than one. A gateway that has not answered is passed over for
+ * a while. Thread-safe.
  */
 final class CommitterLocator {
   private static final Logger LOG = LoggerFactory.getLogger(CommitterLocator.class);
@@ -31,15 +31,12 @@ final class CommitterLocator {
   }
 
   private final Members members;
-  private final String duty;
   private final Map<String, Backoff> backoffs = new ConcurrentHashMap<>();
 
   /** This gateway's name. It is null while it does not serve, and then commits its own loads. */
   private volatile String self;
 
-  /** The duty is for the log, such as "small loads". */
-  CommitterLocator(Members members, String duty) {
-    this.duty = duty;
+  CommitterLocator(Members members) {
     this.members = members;
   }
 
@@ -84,7 +81,7 @@ final class CommitterLocator {
     Duration length =
         again ? Comparators.min(last.length().multipliedBy(2), LONGEST_BACKOFF) : FIRST_BACKOFF;
     LOG.info(
-        "{} has failed, so {} go elsewhere for {} s", gateway.name(), duty, length.toSeconds());
+        "{} has failed, so small loads go elsewhere for {} s", gateway.name(), length.toSeconds());
     return new Backoff(gateway.incarnation(), System.nanoTime() + length.toNanos(), length);
   }
 }

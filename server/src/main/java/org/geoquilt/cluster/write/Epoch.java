@@ -1,6 +1,9 @@
 package org.geoquilt.cluster.write;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +18,6 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.write.PartSorter;
 
 /**
  * One attempt to commit some small loads as a single write: each table gets at most one part of
@@ -26,6 +28,7 @@ final class Epoch implements AutoCloseable {
   private final Transport transport;
   private final Map<Long, LoadRequest> requests = new LinkedHashMap<>();
   private final Map<Long, List<SmallLoad.Edit>> editsByTable = new TreeMap<>();
+  private final IdentityHashMap<SmallLoad.Edit, Long> firstRowIds = new IdentityHashMap<>();
   private final Lease lease;
   private final WriteSet writes;
   private final PartSorters sorters;
@@ -120,7 +123,11 @@ final class Epoch implements AutoCloseable {
     List<Batch> added = edits.stream().flatMap(edit -> edit.added().stream()).toList();
     if (!added.isEmpty()) {
       Batch rows = Batch.concat(schema.types(), added);
-      sorters.add(new PartSorters.Target(table.id(), false), schema, rows, PartSorter::append);
+      sorters.add(
+          new PartSorters.Target(table.id(), false),
+          schema,
+          rows,
+          PartSorters.numbering(first -> noteNumbered(edits, first)));
       statistics.add(table, rows).ifPresent(due -> writes.statistics().add(table.id(), due));
     }
     for (SmallLoad.Edit edit : edits) {
@@ -132,6 +139,21 @@ final class Epoch implements AutoCloseable {
             PartSorters.tombstonesOf(schema));
       }
     }
+  }
+
+  private void noteNumbered(List<SmallLoad.Edit> edits, long firstId) {
+    long next = firstId;
+    for (SmallLoad.Edit edit : edits) {
+      firstRowIds.put(edit, next);
+      next += edit.addedRows();
+    }
+  }
+
+  /** Returns, for each table, the id that the load's first new row has got. */
+  Map<Long, Long> firstRowIdsOf(SmallLoad load) {
+    return load.edits().stream()
+        .filter(firstRowIds::containsKey)
+        .collect(toMap(edit -> edit.table().id(), firstRowIds::get));
   }
 
   private Snapshot countKeyWrites(Snapshot next) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
@@ -144,7 +145,8 @@ final class EpochCommitter {
 
     private void commit() {
       if (!isEmpty()) {
-        settle(new CommitVerdict.Committed(epoch.commit(this::requireStillFit)));
+        long version = epoch.commit(this::requireStillFit);
+        settle(load -> new CommitVerdict.Committed(version, epoch.firstRowIdsOf(load)));
         epoch.reportTo(validator);
         epoch.close();
       }
@@ -185,15 +187,16 @@ final class EpochCommitter {
       }
     }
 
-    private void settle(CommitVerdict verdict) {
-      admitted.forEach(load -> byTicket.get(load.ticket().id()).verdict.complete(verdict));
+    private void settle(Function<SmallLoad, CommitVerdict> verdicts) {
+      admitted.forEach(
+          load -> byTicket.get(load.ticket().id()).verdict.complete(verdicts.apply(load)));
     }
 
     /** Any one load may be the cause, so each is left to commit, or to fail, by itself. */
     private void fail(Throwable failure) {
       failed = true;
       if (epoch != null && epoch.mayBeVisible()) {
-        settle(new CommitVerdict.InDoubt());
+        settle(_ -> new CommitVerdict.InDoubt());
       }
       if (!overtaken) {
         byTicket.values().forEach(each -> each.verdict.complete(new CommitVerdict.EpochFailed()));

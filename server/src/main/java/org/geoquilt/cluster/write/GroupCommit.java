@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.write;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -93,7 +94,8 @@ final class GroupCommit {
       SmallLoad load = describe(request, seen);
       CommitVerdict verdict = submit(load, locally);
       switch (verdict) {
-        case CommitVerdict.Committed(long version) -> {
+        case CommitVerdict.Committed(long version, Map<Long, Long> firstRowIds) -> {
+          firstRowIds.forEach(rows()::noteNumbered);
           return Optional.of(LoadRecord.committed(load.ticket().id(), version, load.request()));
         }
         case CommitVerdict.Refused(SqlState state, String message, String hint) ->
@@ -125,39 +127,57 @@ final class GroupCommit {
           catalog
               .fence()
               .resolve(load.ticket())
-              .<CommitVerdict>map(found -> new CommitVerdict.Committed(found.version()))
+              .<CommitVerdict>map(found -> new CommitVerdict.Committed(found.version(), Map.of()))
               .orElse(verdict);
     }
     mayBeVisible = verdict instanceof CommitVerdict.Committed;
     return verdict;
   }
 
-  private SmallLoad describe(LoadRequest request, Snapshot seen) {
+  private List<SmallLoad.Edit> edits(Snapshot seen) {
     UnsortedRows rows = rows();
-    List<SmallLoad.Edit> edits =
-        rows.tables().stream()
-            .map(
-                id ->
-                    new SmallLoad.Edit(
-                        SmallLoad.Definition.of(writes.edit(id).table()),
-                        rows.of(id, false),
-                        rows.of(id, true),
-                        seen.table(id).orElseThrow().deletions(),
-                        keys.checked(id)))
-            .toList();
+    return rows.tables().stream()
+        .map(
+            id ->
+                new SmallLoad.Edit(
+                    SmallLoad.Definition.of(writes.edit(id).table()),
+                    rows.of(id, false),
+                    rows.of(id, true),
+                    seen.table(id).orElseThrow().deletions(),
+                    keys.checked(id)))
+        .toList();
+  }
+
+  private SmallLoad describe(LoadRequest request, Snapshot seen) {
+    List<SmallLoad.Edit> edits = edits(seen);
     long added = edits.stream().mapToLong(SmallLoad.Edit::addedRows).sum();
     return new SmallLoad(
         catalog.fence().newTicket(),
         request.withRows(added),
         edits,
         writes.reads().byTable(),
-        rows.bytes());
+        rows().bytes());
   }
 
   /** Repeats the load's checks by queries. Returns false if only its own commit can tell. */
   private boolean checkAgain(SmallLoad load, Snapshot seen, Snapshot head, LoadQueries queries) {
     catalog.checkNotCommitted(load.request());
-    for (SmallLoad.Edit edit : load.edits()) {
+    return tryValidate(load.edits(), seen, head, queries);
+  }
+
+  /**
+   * Fails if a small load could not follow this pinned version. Returns false if only the queries
+   * of a {@link LoadCommitter} can tell.
+   */
+  boolean tryValidate(Snapshot head, LoadQueries queries) {
+    return sorters.unsorted().isPresent()
+        && writes.isBlank()
+        && tryValidate(edits(writes.base()), writes.base(), head, queries);
+  }
+
+  private boolean tryValidate(
+      List<SmallLoad.Edit> edits, Snapshot seen, Snapshot head, LoadQueries queries) {
+    for (SmallLoad.Edit edit : edits) {
       Optional<Table> now =
           head.table(edit.table().id())
               .filter(table -> SmallLoad.Definition.of(table).equals(edit.table()));

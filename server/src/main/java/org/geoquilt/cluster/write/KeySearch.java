@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
@@ -22,6 +23,7 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
 
@@ -49,6 +51,8 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
 
   /** To group a table costs less than to join it with more than this share of its rows. */
   private static final double LARGE_SHARE = 0.25;
+
+  private static final int MAX_REPORTED_DUPLICATES = 64;
 
   /**
    * Whether some of the table's rows have one of the values. Deleted rows may count, so true is
@@ -88,6 +92,38 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
 
   /** Fails with 23505 if two live rows of the table share one of the values. */
   void requireUnique(Wanted wanted) {
+    repeatedValues(wanted, 1)
+        .ifPresent(
+            values -> {
+              throw violation(values);
+            });
+  }
+
+  /** Looks for the same, and also for the committed rows that have such values. */
+  Optional<DuplicateKey> findDuplicate(Wanted wanted) {
+    return repeatedValues(wanted, MAX_REPORTED_DUPLICATES)
+        .map(values -> new DuplicateKey(violation(values), table.id(), committedRowsWith(values)));
+  }
+
+  private long[] committedRowsWith(Batch values) {
+    Plan rows =
+        new Scan(
+            table.id(),
+            table.name(),
+            PlanBuilder.concat(key.positions(), List.of(Scan.ROW_ID)),
+            PlanBuilder.concat(key.types(), List.of(Type.BIGINT)),
+            Expr.TRUE);
+    Plan found = semiJoin(rows, new Values(key.types(), values));
+    List<Batch> ids = new ArrayList<>();
+    queries.run(
+        new Project(found, List.of(PlanBuilder.lastColumn(found))),
+        only(table.withPending(List.of()), new Wanted.All()),
+        purpose(),
+        ids::add);
+    return SmallLoad.rowIds(ids);
+  }
+
+  private Optional<Batch> repeatedValues(Wanted wanted, int limit) {
     boolean large =
         wanted instanceof Wanted.Stored(List<Part> parts)
             && parts.stream().mapToLong(Part::rows).sum() >= LARGE_SHARE * table.rows();
@@ -97,13 +133,16 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
             PlanBuilder.positions(0, key.types().size()),
             List.of(PlanBuilder.call("count", Type.BIGINT)));
     Expr repeated = Expressions.call(">", PlanBuilder.lastColumn(groups), PlanBuilder.bigint(1));
-    Plan first = new Limit(PlanBuilder.filter(groups, repeated), 0, 1);
-    queries
-        .firstRows(first, only(table, wanted), purpose())
-        .ifPresent(
-            duplicate -> {
-              throw violation(duplicate);
-            });
+    Plan first = new Limit(PlanBuilder.filter(groups, repeated), 0, limit);
+    List<Batch> found = new ArrayList<>();
+    queries.run(first, only(table, wanted), purpose(), found::add);
+    return Optional.of(
+            Batch.concat(
+                key.types(),
+                found.stream()
+                    .map(rows -> rows.select(PlanBuilder.positions(0, key.types().size())))
+                    .toList()))
+        .filter(values -> values.size() > 0);
   }
 
   /** The key's columns of the rows that have a wanted value. A key with a NULL equals none. */
@@ -123,9 +162,9 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
   }
 
   private Plan semiJoin(Plan rows, Plan wanted) {
-    List<Expr> right = PlanBuilder.columns(key.types(), key.types().size());
-    return new Join(
-        JoinKind.SEMI, rows, wanted, Expr.and(equalities(PlanBuilder.columns(rows), right)));
+    List<Expr> left = PlanBuilder.columns(key.types(), 0);
+    List<Expr> right = PlanBuilder.columns(key.types(), rows.types().size());
+    return new Join(JoinKind.SEMI, rows, wanted, Expr.and(equalities(left, right)));
   }
 
   private static List<Expr> equalities(List<Expr> left, List<Expr> right) {

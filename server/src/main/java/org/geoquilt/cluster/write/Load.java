@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.lock.RowSuccessors;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -39,6 +40,7 @@ public final class Load implements AutoCloseable {
   private final LoadCommitter committer;
   private final GroupCommit group;
   private final DefinitionEdits ddl;
+  private final UpdatedRows updated = new UpdatedRows();
 
   /** The tables that are to be truncated, each with the snapshot whose rows must go. */
   private final Map<Long, Snapshot> truncations = new TreeMap<>();
@@ -116,12 +118,14 @@ public final class Load implements AutoCloseable {
     Runnable ofWrites = writes.savepoint();
     Runnable ofKeys = keys.savepoint();
     Runnable ofCommitter = committer.savepoint();
+    Runnable ofUpdated = updated.savepoint();
     Set<Long> keptTruncations = Set.copyOf(truncations.keySet());
     return () -> {
       ofWrites.run();
       ofSorters.run();
       ofKeys.run();
       ofCommitter.run();
+      ofUpdated.run();
       truncations.keySet().retainAll(keptTruncations);
     };
   }
@@ -177,7 +181,18 @@ public final class Load implements AutoCloseable {
 
   /** Adds valid rows, with all the table's columns. */
   public void append(long table, Batch rows) {
-    sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows);
+    appendUnnumbered(table, rows, _ -> {});
+  }
+
+  /** Adds rows that take the place of those with these ids, which the load deletes. */
+  public void appendUpdated(long table, Batch rows, long[] oldIds) {
+    if (rows.size() > 0) {
+      appendUnnumbered(table, rows, updated.add(table, oldIds));
+    }
+  }
+
+  private void appendUnnumbered(long table, Batch rows, LongConsumer onNumbered) {
+    sorters.addUnnumbered(new PartSorters.Target(table, false), schemaOf(table), rows, onNumbered);
     keys.noteRows(table, rows);
     recorded.ifPresent(items -> items.noteAdded(writes.edit(table).defined(), rows));
     if (sorters.unsorted().isPresent()) {
@@ -223,12 +238,12 @@ public final class Load implements AutoCloseable {
    * commit fails with 40001 if another load has deleted one of them since this one's snapshot.
    */
   public void delete(long table, Batch rows) {
-    sorters.add(new PartSorters.Target(table, true), schemaOf(table), rows);
-    recordDeleted(table, rows);
+    sorters.addUnnumbered(new PartSorters.Target(table, true), schemaOf(table), rows, _ -> {});
+    recorded.ifPresent(items -> items.noteDeleted(rows));
   }
 
   /** Runs a statement's write, and records the rows and keys that the statement must lock. */
-  public long recording(WrittenItems items, Supplier<Long> write) {
+  public <T> T recording(WrittenItems items, Supplier<T> write) {
     recorded = Optional.of(items);
     try {
       return write.get();
@@ -237,35 +252,68 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Records the ids of rows that the statement has deleted, here or on the workers. */
-  public void recordDeleted(long table, Batch rowIds) {
-    recorded.ifPresent(items -> items.noteDeleted(table, rowIds));
+  /** Returns what {@link #recording} fills just now. */
+  public Optional<WrittenItems> recorded() {
+    return recorded;
+  }
+
+  /** Says that rows of the table have got new ids, which the gateway has not seen. */
+  public void noteUpdateByWorkers(long table) {
+    updated.addUnknown(table);
+  }
+
+  /** Returns, by table, which ids the updated rows have. The load must have committed. */
+  public Map<Long, RowSuccessors> successors() {
+    return updated.byTable();
+  }
+
+  /** Returns the committed version on top of which the load puts its changes. */
+  public Snapshot base() {
+    return writes.base();
+  }
+
+  /** Fails with 40001 or 23505 if its rows or keys conflict with what is committed by now. */
+  public void validateNow(LoadQueries queries) {
+    try (SnapshotPin latest = catalog.pin()) {
+      keys.checkAhead(
+          () -> {
+            if (!group.tryValidate(latest.snapshot(), queries)) {
+              committer.validateNow(latest.snapshot(), queries);
+            }
+          });
+    }
   }
 
   /** Makes the commit fail with 40001 if others have by then changed one of these rows. */
   public void requireAtCommit(SkippedRows rows, LoadQueries queries) {
-    addCommitted(rows, writes.reads(), queries);
+    addCommitted(rows.table(), rows.ids(), writes.reads(), queries);
   }
 
-  /** Fails with 40001 if others have by now changed one of these rows. */
-  public void requireNow(SkippedRows rows, LoadQueries queries) {
+  /**
+   * Whether nobody else has by now changed any of these rows, which the load's base or itself has.
+   */
+  public boolean areLive(long table, long[] ids, LoadQueries queries) {
     ReadSet reads = new ReadSet();
-    addCommitted(rows, reads, queries);
+    addCommitted(table, ids, reads, queries);
+    if (reads.size() == 0) {
+      return true;
+    }
     try (SnapshotPin latest = catalog.pin()) {
-      reads.validate(latest.snapshot(), queries);
+      return reads.findLoss(latest.snapshot(), queries).isEmpty();
     }
   }
 
   /** Nobody else can change the load's own rows, so those are left out. */
-  private void addCommitted(SkippedRows rows, ReadSet reads, LoadQueries queries) {
-    Optional<Table> table = writes.base().table(rows.table());
-    if (table.isPresent()) {
-      reads.add(
-          table.get(),
-          writes.edit(rows.table()).addedRows() == 0
-              ? rows.ids()
-              : RowSearch.liveAmong(rows.ids(), table.get(), writes.base(), queries));
-    }
+  private void addCommitted(long id, long[] rows, ReadSet reads, LoadQueries queries) {
+    base()
+        .table(id)
+        .ifPresent(
+            table ->
+                reads.add(
+                    table,
+                    writes.edit(id).addedRows() == 0
+                        ? rows
+                        : RowSearch.liveAmong(rows, table, base(), queries)));
   }
 
   public GivenColumnValues givenValues() {
@@ -280,6 +328,7 @@ public final class Load implements AutoCloseable {
   /** Says that a key of the table is about to get values that did not come from its counter. */
   public void noteChosenKeys(long table) {
     keys.noteChosenValues(table);
+    recorded.ifPresent(WrittenItems::noteChosenKeys);
   }
 
   /** Runs an UPDATE that assigns to no column of any key, so that its keys need no check. */
@@ -288,11 +337,12 @@ public final class Load implements AutoCloseable {
   }
 
   /**
-   * Fails with 23505 if a key that was written since the last call occurs twice in what this load
-   * sees. It may then be rebased and checked again. The commit checks whatever this has not.
+   * Looks for a key that was written since the last call, and occurs twice in what this load sees.
+   * It may then be rebased and checked again. The commit checks whatever this has not.
    */
-  public void checkKeys(LoadQueries queries) {
-    keys.checkStatement(queries, () -> readable(committer.replicateSealed()), this::snapshot);
+  public Optional<DuplicateKey> findDuplicate(LoadQueries queries) {
+    return keys.checkStatement(
+        queries, () -> readable(committer.replicateSealed()), this::snapshot);
   }
 
   /** Takes the rows that were added since the last call for a sample of so many times as many. */

@@ -221,10 +221,24 @@ final class LoadCommitter {
     try (SnapshotPin pin = replicateAndPin(staged)) {
       // If an earlier attempt has committed meanwhile, its rows are no duplicates.
       catalog.checkNotCommitted(request);
-      RowConflicts.requireNone(writes, pin.snapshot(), queries);
-      writes.reads().validate(pin.snapshot(), queries);
-      keys.checkCommit(pin.snapshot(), queries);
+      searchForConflicts(pin.snapshot(), queries);
     }
+  }
+
+  /** Fails as the commit would, if its rows or keys conflict with what others have committed. */
+  void validateNow(Snapshot latest, LoadQueries queries) {
+    List<StagedPart> staged = seal();
+    if (needsQueries(latest)) {
+      try (SnapshotPin pin = replicateAndPin(staged)) {
+        searchForConflicts(pin.snapshot(), queries);
+      }
+    }
+  }
+
+  private void searchForConflicts(Snapshot head, LoadQueries queries) {
+    RowConflicts.requireNone(writes, head, queries);
+    writes.reads().validate(head, queries);
+    keys.checkCommit(head, queries);
   }
 
   /** Fails with 40001 if others have by now deleted a row that the load deletes. */

@@ -3,7 +3,6 @@ package org.geoquilt.cluster.write;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
@@ -16,7 +15,6 @@ public final class LoadFactory {
   private final LoadPreparation preparation;
   private final SortSpace room;
   private final RpcCommitters committers;
-  private final RpcLockServers lockServers;
   private final CommitterLocator locator;
 
   /** Loads that outgrow their share of the heap spill to the scratch directory. */
@@ -29,21 +27,14 @@ public final class LoadFactory {
     Map<String, Long> openBytes = new ConcurrentHashMap<>();
     EpochCommitter own =
         new EpochCommitter(catalog, preparation, () -> new EpochTransport(client, openBytes), room);
-    locator = new CommitterLocator(catalog.members(), "small loads");
+    locator = new CommitterLocator(catalog.members());
     committers = new RpcCommitters(locator, client, new EpochQueue(own));
-    lockServers = new RpcLockServers(client, catalog.members());
   }
 
   /** Lets the gateway of this name share one committer of small loads with the others. */
   public void serveOn(RpcServer server, String name) {
     committers.serveOn(server);
-    lockServers.serveOn(server, name);
     locator.setSelf(name);
-  }
-
-  /** Returns the locks of a new transaction, which the committer's gateway keeps. */
-  public TransactionLocks newLocks() {
-    return new TransactionLocks(lockServers::current);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
@@ -82,10 +83,22 @@ final class PartSorters implements AutoCloseable {
     return (sorter, rows) -> sorter.appendTombstones(rows, table.isOnGlobe());
   }
 
-  /** Adds tombstones, or rows that are yet to get their ids. The schema is always the table's. */
-  void add(Target target, SegmentSchema schema, Batch rows) {
-    if (rows.size() > 0 && (sorting || !unsorted.add(target, schema, rows))) {
-      add(target, schema, rows, target.tombstones() ? tombstonesOf(schema) : PartSorter::append);
+  /** Returns what appends rows, and tells the listener the first of their consecutive ids. */
+  static BiConsumer<PartSorter, Batch> numbering(LongConsumer onNumbered) {
+    return (sorter, rows) -> {
+      onNumbered.accept(sorter.nextRowId());
+      sorter.append(rows);
+    };
+  }
+
+  /**
+   * Adds tombstones, or rows that are yet to get their ids. The schema is always the table's.
+   *
+   * @param onNumbered is told the first of those ids, and again if they change
+   */
+  void addUnnumbered(Target target, SegmentSchema schema, Batch rows, LongConsumer onNumbered) {
+    if (rows.size() > 0 && (sorting || !unsorted.add(target, schema, rows, onNumbered))) {
+      add(target, schema, rows, target.tombstones() ? tombstonesOf(schema) : numbering(onNumbered));
     }
   }
 
@@ -136,7 +149,11 @@ final class PartSorters implements AutoCloseable {
   private void startSorting() {
     if (!sorting) {
       sorting = true;
-      unsorted.drain().forEach(entry -> add(entry.target(), entry.schema(), entry.rows()));
+      unsorted
+          .drain()
+          .forEach(
+              entry ->
+                  addUnnumbered(entry.target(), entry.schema(), entry.rows(), entry.onNumbered()));
     }
   }
 

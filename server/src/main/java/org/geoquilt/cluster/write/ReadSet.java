@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 
@@ -68,15 +69,25 @@ final class ReadSet {
 
   /** Fails with 40001 if this snapshot, which must be pinned, lacks one of the rows. */
   void validate(Snapshot head, LoadQueries queries) {
+    findLoss(head, queries)
+        .ifPresent(
+            table -> {
+              throw GroupCommit.rowConflict(table);
+            });
+  }
+
+  /** Returns a table that lacks one of the rows in this pinned snapshot. */
+  Optional<Table> findLoss(Snapshot head, LoadQueries queries) {
     for (Rows rows : byTable()) {
       if (hasLostRows(rows.table(), head)) {
         Table now = head.table(rows.table()).orElseThrow();
         if (RowSearch.liveAmong(rows.ids(), now, head, queries).length < rows.ids().length) {
-          throw GroupCommit.rowConflict(now);
+          return Optional.of(now);
         }
         validatedAt.put(now.id(), now.deletions());
       }
     }
+    return Optional.empty();
   }
 
   /** Returns what forgets the rows that are added from now on. */

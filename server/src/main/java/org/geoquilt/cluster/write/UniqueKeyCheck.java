@@ -137,13 +137,14 @@ final class UniqueKeyCheck implements AutoCloseable {
   }
 
   /**
-   * Fails with 23505 if a key that was written since the last call occurs twice in what the load
-   * sees. It may then be called again, on a later snapshot.
+   * Looks for a key that was written since the last call, and occurs twice in what the load sees.
+   * If it finds one, it may be called again, on a later snapshot.
    *
    * @param sealed gives what the load sees, but for the rows that are in no part yet
    * @param whole gives all that it sees
    */
-  void checkStatement(LoadQueries queries, Supplier<Snapshot> sealed, Supplier<Snapshot> whole) {
+  Optional<DuplicateKey> checkStatement(
+      LoadQueries queries, Supplier<Snapshot> sealed, Supplier<Snapshot> whole) {
     for (Map.Entry<Long, Progress> each : progress.entrySet()) {
       long id = each.getKey();
       Unchecked unchecked = each.getValue().unchecked;
@@ -152,12 +153,16 @@ final class UniqueKeyCheck implements AutoCloseable {
         if (table != null
             && hasKeys(writes.edit(id))
             && (unchecked == Unchecked.ALL_ROWS || mayRepeat(table, queries, sealed))) {
-          searchExactly(id, unchecked, queries, whole.get());
+          Optional<DuplicateKey> found = searchExactly(id, unchecked, queries, whole.get());
+          if (found.isPresent()) {
+            return found;
+          }
         }
         each.setValue(new Progress(each.getValue().seen, true, Unchecked.NONE));
       }
       filter(id).endStatement();
     }
+    return Optional.empty();
   }
 
   private boolean mayRepeat(Table table, LoadQueries queries, Supplier<Snapshot> sealed) {
@@ -196,17 +201,23 @@ final class UniqueKeyCheck implements AutoCloseable {
                 });
   }
 
-  private void searchExactly(long id, Unchecked unchecked, LoadQueries queries, Snapshot snapshot) {
+  private Optional<DuplicateKey> searchExactly(
+      long id, Unchecked unchecked, LoadQueries queries, Snapshot snapshot) {
     Table table = snapshot.table(id).orElseThrow();
     List<Part> own = withRows(writes.edit(id).added());
     for (UniqueKey key : table.rows() > 1 ? UniqueKey.of(table) : List.<UniqueKey>of()) {
-      new KeySearch(queries, snapshot, table, key)
-          .requireUnique(
-              unchecked == Unchecked.ALL_ROWS
-                  ? new Wanted.All()
-                  : filter(id).statementKeys(key, own));
+      Optional<DuplicateKey> found =
+          new KeySearch(queries, snapshot, table, key)
+              .findDuplicate(
+                  unchecked == Unchecked.ALL_ROWS
+                      ? new Wanted.All()
+                      : filter(id).statementKeys(key, own));
+      if (found.isPresent()) {
+        return found;
+      }
     }
     filter(id).completeWith(own);
+    return Optional.empty();
   }
 
   /** Whether {@link #checkCommit} must search before the load may follow this version. */
@@ -268,6 +279,19 @@ final class UniqueKeyCheck implements AutoCloseable {
       } else if (unchecked == Unchecked.NEW_ROWS || search.findsAny(own, since)) {
         search.requireUnique(own);
       }
+    }
+  }
+
+  /**
+   * Runs checks against a version that is later than the load's base, and keeps no note of them.
+   * The keys of later statements have yet to be checked against the commits in between.
+   */
+  void checkAhead(Runnable checks) {
+    Map<Long, Progress> kept = Map.copyOf(progress);
+    try {
+      checks.run();
+    } finally {
+      progress.putAll(kept);
     }
   }
 

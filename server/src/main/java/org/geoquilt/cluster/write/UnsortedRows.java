@@ -2,6 +2,7 @@ package org.geoquilt.cluster.write;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.storage.SegmentSchema;
@@ -21,6 +22,7 @@ final class UnsortedRows {
       PartSorters.Target target,
       SegmentSchema schema,
       Batch rows,
+      LongConsumer onNumbered,
       long totalRows,
       long totalBytes) {}
 
@@ -28,14 +30,15 @@ final class UnsortedRows {
   private List<Entry> entries = new ArrayList<>();
 
   /** Returns false, and keeps nothing, if the load would no longer be small. */
-  boolean add(PartSorters.Target target, SegmentSchema schema, Batch rows) {
+  boolean add(
+      PartSorters.Target target, SegmentSchema schema, Batch rows, LongConsumer onNumbered) {
     if (rows() + rows.size() > MAX_ROWS) {
       return false;
     }
     Batch flat = rows.flat();
     long bytes = bytes() + HeapSize.of(flat);
     return bytes <= MAX_BYTES
-        && entries.add(new Entry(target, schema, flat, rows() + rows.size(), bytes));
+        && entries.add(new Entry(target, schema, flat, onNumbered, rows() + rows.size(), bytes));
   }
 
   long rows() {
@@ -56,6 +59,17 @@ final class UnsortedRows {
         .filter(entry -> entry.target().equals(target))
         .map(Entry::rows)
         .toList();
+  }
+
+  /** Says that an epoch has given the table's new rows consecutive ids, from this one on. */
+  void noteNumbered(long table, long firstId) {
+    long next = firstId;
+    for (Entry entry : entries) {
+      if (entry.target().equals(new PartSorters.Target(table, false))) {
+        entry.onNumbered().accept(next);
+        next += entry.rows().size();
+      }
+    }
   }
 
   /** Returns all the entries, and keeps none. */

@@ -1,60 +1,63 @@
 package org.geoquilt.cluster.write;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.lock.LockClaim;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 
-/** What one statement must lock: hashes of the rows that it deletes and the keys that it adds. */
+/** What one statement must lock in its table: the rows that it deletes, and the keys it adds. */
 public final class WrittenItems {
-  /** A statement that deletes or adds more rows takes no locks. */
-  public static final int MAX_ROWS = 1 << 15;
+  private final long table;
+  private final LongList rows = new LongArrayList();
+  private final LongList keys = new LongArrayList();
+  private boolean hasUnlistedRows;
+  private boolean hasChosenKeys;
 
-  private final LongList items = new LongArrayList();
-  private long deletedRows;
-  private long addedRows;
+  public WrittenItems(long table) {
+    this.table = table;
+  }
 
   /** The first column has the rows' ids. */
-  void noteDeleted(long table, Batch rows) {
-    deletedRows += rows.size();
-    if (areFew()) {
-      long[] ids = ((LongVector) rows.column(0).flat()).values();
-      for (int row = 0; row < rows.size(); row++) {
-        items.add(combine(table, ids[row]));
+  public void noteDeleted(Batch deleted) {
+    hasUnlistedRows |= rows.size() + deleted.size() > LockClaim.MAX_ITEMS;
+    if (!hasUnlistedRows) {
+      rows.addElements(
+          rows.size(), ((LongVector) deleted.column(0).flat()).values(), 0, deleted.size());
+    }
+  }
+
+  /** Says that the statement has deleted rows whose ids are not known. */
+  public void noteUnlistedRows() {
+    hasUnlistedRows = true;
+  }
+
+  /** Only so many keys are listed as one transaction can lock. */
+  void noteAdded(Table defined, Batch added) {
+    for (UniqueKey key : UniqueKey.of(defined)) {
+      if (keys.size() < LockClaim.MAX_ITEMS) {
+        key.hashes(added).limit(LockClaim.MAX_ITEMS - keys.size()).forEach(keys::add);
       }
     }
   }
 
-  public void noteSkipped(SkippedRows rows) {
-    deletedRows += rows.ids().length;
-    if (areFew()) {
-      for (long id : rows.ids()) {
-        items.add(combine(rows.table(), id));
-      }
-    }
+  void noteChosenKeys() {
+    hasChosenKeys = true;
   }
 
-  void noteAdded(Table table, Batch rows) {
-    addedRows += rows.size();
-    if (areFew()) {
-      for (UniqueKey key : UniqueKey.of(table)) {
-        long space = combine(table.id(), key.positions().hashCode());
-        key.hashes(rows).forEach(hash -> items.add(combine(space, hash)));
-      }
-    }
+  /** Whether any key has a value that did not come fresh from a counter. */
+  public boolean hasChosenKeys() {
+    return hasChosenKeys;
   }
 
-  private static long combine(long space, long value) {
-    return HashCommon.murmurHash3(space) + value;
+  public LockClaim rows() {
+    return hasUnlistedRows
+        ? LockClaim.ofAllRows(table)
+        : LockClaim.ofRows(table, rows.toLongArray());
   }
 
-  private boolean areFew() {
-    return Math.max(deletedRows, addedRows) <= MAX_ROWS;
-  }
-
-  public long[] toArray() {
-    return areFew() ? items.toLongArray() : new long[0];
+  public LockClaim keys() {
+    return LockClaim.ofKeys(table, keys.toLongArray());
   }
 }

@@ -20,6 +20,7 @@ public final class Backend {
   private final BackendStatus identity;
   private final Target target;
   private volatile BackendStatus.Work work;
+  private volatile boolean waitsForLock;
 
   /** Whether it counts against its user's connection limit. */
   volatile boolean counted;
@@ -76,6 +77,11 @@ public final class Backend {
             now());
   }
 
+  /** Says whether its statement waits for another transaction just now. */
+  public void setWaitsForLock(boolean waits) {
+    waitsForLock = waits;
+  }
+
   BackendStatus status() {
     return new BackendStatus(
         identity.pid(),
@@ -84,6 +90,7 @@ public final class Backend {
         identity.database(),
         identity.address(),
         identity.started(),
-        work);
+        work,
+        waitsForLock);
   }
 }

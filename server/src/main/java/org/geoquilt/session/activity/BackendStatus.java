@@ -12,7 +12,8 @@ public record BackendStatus(
     String database,
     String address,
     long started,
-    Work work) {
+    Work work,
+    boolean waitsForLock) {
   /** What it is doing, or did last. */
   public record Work(
       String applicationName,

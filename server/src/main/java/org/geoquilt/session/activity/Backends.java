@@ -90,7 +90,8 @@ public final class Backends {
     while (true) {
       int pid = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
       Backend backend =
-          new Backend(new BackendStatus(pid, gateway, user, database, address, now, idle), target);
+          new Backend(
+              new BackendStatus(pid, gateway, user, database, address, now, idle, false), target);
       if (open.putIfAbsent(pid, backend) == null) {
         return backend;
       }

@@ -54,6 +54,10 @@ public final class SignalFunctions implements AutoCloseable {
     return callbacks;
   }
 
+  public Backend backend() {
+    return own;
+  }
+
   public int pid() {
     return own.pid();
   }

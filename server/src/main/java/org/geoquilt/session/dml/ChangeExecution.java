@@ -2,18 +2,18 @@ package org.geoquilt.session.dml;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
@@ -33,8 +33,11 @@ public final class ChangeExecution {
   private final Runnable checkpoint;
   private final Load load;
   private final Table table;
+  private final StatementLocks locks;
   private final boolean inBlock;
   private boolean isOutdated;
+
+  /** It is present once an upsert has run. */
   private Optional<SkippedRows> skipped = Optional.empty();
 
   public ChangeExecution(
@@ -45,6 +48,7 @@ public final class ChangeExecution {
     this.checkpoint = checkpoint;
     load = context.transaction().load(verb(statement));
     table = DmlStatements.target(context, statement.table());
+    locks = new StatementLocks(context, load, checkpoint);
   }
 
   private static String verb(Statement.Change change) {
@@ -58,35 +62,63 @@ public final class ChangeExecution {
   }
 
   public ChangeResult run() {
+    // Subqueries go on reading this snapshot, even if the load moves to a later one after a wait.
+    try (SnapshotPin _ = context.transaction().pin().orElseThrow().share()) {
+      return runPinned();
+    }
+  }
+
+  private ChangeResult runPinned() {
     String command = verb(statement).equals("INSERT") ? "INSERT 0" : verb(statement);
     if (!(statement instanceof Statement.Returning clause)) {
       long count = write(statement, Optional.empty());
       return new ChangeResult(command, count, List.of(), List.of(), List.of(), isOutdated);
     }
     Returning returning = new Returning(context, clause.outputs(), table);
-    long count = write(clause.change(), Optional.of(returning::keep));
+    long count = write(clause.change(), Optional.of(returning));
     return returning.result(command, count, isOutdated, checkpoint);
   }
 
-  private long write(Statement.Change change, Optional<Consumer<Batch>> changedRows) {
-    Transaction transaction = context.transaction();
-    Supplier<Long> write = prepare(change, changedRows);
-    WrittenItems written = new WrittenItems();
-    long count;
-    if (!(change instanceof Statement.Insert)) {
-      count = load.recording(written, write);
-      skipped.ifPresent(written::noteSkipped);
-      isOutdated = !transaction.lock(written.toArray(), checkpoint);
-    } else if (inBlock && transaction.locks().mayOffer()) {
-      // An insert waits for nobody, but an upsert of one of its keys must wait for its block.
-      count = load.recording(written, write);
-      transaction.locks().offer(written.toArray());
-    } else {
-      count = write.get();
+  private long write(Statement.Change change, Optional<Returning> returning) {
+    if (change instanceof Statement.Update || change instanceof Statement.Delete) {
+      return writeAndRecheck(change, returning);
     }
-    if (!isOutdated) {
-      skipped.ifPresent(transaction::checkSkipped);
-      transaction.checkKeys();
+    WrittenItems written = new WrittenItems(table.id());
+    long count = load.recording(written, prepare(change, returning));
+    if (change instanceof Statement.Insert) {
+      locks.finishInsert(written, inBlock);
+    } else {
+      isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;
+    }
+    return count;
+  }
+
+  /** Runs an UPDATE or a DELETE, and once more as a {@link RowRecheck} if its rows have changed. */
+  private long writeAndRecheck(Statement.Change change, Optional<Returning> returning) {
+    Transaction transaction = context.transaction();
+    RowRecheck recheck = new RowRecheck(plan(change), transaction.contents());
+    Supplier<Long> first =
+        prepareWrite(change, recheck.changes(), Optional.of(recheck.before()), returning);
+    Runnable undo = load.savepoint();
+    WrittenItems written = new WrittenItems(table.id());
+    long count = load.recording(written, first);
+    if (!(locks.finishChange(written, skipped) instanceof StatementLocks.Outdated outdated)) {
+      return count;
+    }
+    isOutdated = true;
+    Optional<RowChanges> narrowed = outdated.candidates().flatMap(recheck::narrowedTo);
+    if (narrowed.isEmpty()) {
+      return count;
+    }
+    undo.run();
+    returning.ifPresent(Returning::clear);
+    context.invalidShapes().reset();
+    transaction.moveToLatestSnapshot();
+    Optional<Snapshot> snapshot = recheck.snapshotWith(transaction.contents());
+    if (snapshot.isPresent()) {
+      written = new WrittenItems(table.id());
+      count = load.recording(written, prepareWrite(change, narrowed.get(), snapshot, returning));
+      isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;
     }
     return count;
   }
@@ -95,49 +127,65 @@ public final class ChangeExecution {
    * Plans a change and fixes the snapshot that it reads. The result makes the change, and returns
    * the number of rows.
    */
-  private Supplier<Long> prepare(Statement.Change change, Optional<Consumer<Batch>> changedRows) {
-    if (!(change instanceof Statement.Insert || change instanceof Statement.Delete)) {
-      context.transaction().checkCanUpdate(table);
-    }
+  private Supplier<Long> prepare(Statement.Change change, Optional<Returning> returning) {
     return switch (change) {
-      case Statement.Insert insert -> prepareWrite(insert, RowChanges.Kind.INSERT, changedRows);
-      case Statement.Delete delete -> {
-        context.transaction().noteDeletionFrom(table);
-        yield prepareWrite(delete, RowChanges.Kind.DELETE, changedRows);
-      }
-      case Statement.Update update -> {
-        Supplier<Long> write = prepareWrite(update, RowChanges.Kind.UPDATE, changedRows);
-        yield DuplicateKeys.arePossibleByUpdate(table, update.columns())
-            ? write
-            : () -> load.keepingKeys(write);
-      }
-      case Statement.Upsert upsert -> {
-        UpsertExecution execution =
-            new UpsertExecution(
-                context, load, table, upsert, checkpoint, changedRows.orElse(_ -> {}));
-        yield () -> {
-          long count = execution.run();
-          skipped = Optional.of(execution.skipped()).filter(rows -> rows.ids().length > 0);
-          return count;
-        };
-      }
+      case Statement.Insert _, Statement.Delete _, Statement.Update _ ->
+          prepareWrite(change, plan(change), Optional.empty(), returning);
+      case Statement.Upsert upsert -> prepareUpsert(upsert, returning);
       case Statement.Merge merge -> prepareMerge(merge);
       case Statement.Returning _ -> throw new IllegalArgumentException("RETURNING is not nested");
     };
   }
 
-  private Supplier<Long> prepareWrite(
-      Statement.Change change, RowChanges.Kind kind, Optional<Consumer<Batch>> changedRows) {
-    RowChanges changes = RowChanges.of(table, kind, context.plan(change).plan());
+  /** Plans an INSERT, an UPDATE or a DELETE. */
+  private RowChanges plan(Statement.Change change) {
+    RowChanges.Kind kind = RowChanges.Kind.INSERT;
+    if (change instanceof Statement.Update) {
+      kind = RowChanges.Kind.UPDATE;
+      context.transaction().checkCanUpdate(table);
+    } else if (change instanceof Statement.Delete) {
+      kind = RowChanges.Kind.DELETE;
+      context.transaction().noteDeletionFrom(table);
+    }
+    return RowChanges.of(table, kind, context.plan(change).plan());
+  }
 
-    WriteExecution execution = new WriteExecution(context, load, changes, checkpoint);
-    return changedRows.isEmpty()
-        ? execution::run
-        : () -> execution.throughGateway((_, stored) -> changedRows.get().accept(stored));
+  private Supplier<Long> prepareWrite(
+      Statement.Change change,
+      RowChanges changes,
+      Optional<Snapshot> snapshot,
+      Optional<Returning> returning) {
+    WriteExecution execution = new WriteExecution(context, load, changes, snapshot, checkpoint);
+    Supplier<Long> write =
+        returning.isEmpty()
+            ? execution::run
+            : () -> execution.throughGateway((_, stored) -> returning.get().keep(stored));
+    return change instanceof Statement.Update update
+            && !DuplicateKeys.arePossibleByUpdate(table, update.columns())
+        ? () -> load.keepingKeys(write)
+        : write;
+  }
+
+  private Supplier<Long> prepareUpsert(Statement.Upsert upsert, Optional<Returning> returning) {
+    context.transaction().checkCanUpdate(table);
+    UpsertExecution execution =
+        new UpsertExecution(
+            context,
+            load,
+            table,
+            upsert,
+            checkpoint,
+            rows -> returning.ifPresent(clause -> clause.keep(rows)));
+    return () -> {
+      long count = execution.run();
+      skipped = Optional.of(execution.skipped());
+      return count;
+    };
   }
 
   /** All the actions are prepared before the first runs, so that none sees another's changes. */
   private Supplier<Long> prepareMerge(Statement.Merge merge) {
+    context.transaction().checkCanUpdate(table);
     PlannedQuery _ = context.plan(merge);
     List<Supplier<Long>> actions =
         merge.actions().stream().map(action -> prepare(action, Optional.empty())).toList();

@@ -14,6 +14,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.format.copy.CopyReader;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -42,7 +43,16 @@ public final class DmlStatements {
   }
 
   public StatementResult truncate(Statement.Truncate truncate) {
-    context.transaction().truncate(truncate.tables(), name -> truncated(name).id());
+    context
+        .transaction()
+        .truncate(
+            truncate.tables(),
+            name -> truncated(name).id(),
+            load ->
+                truncate.tables().stream()
+                    .map(this::truncated)
+                    .toList()
+                    .forEach(new StatementLocks(context, load, checkpoint)::lockAllRows));
     if (truncate.restart()) {
       Load load = context.transaction().load("TRUNCATE");
       for (TableName name : truncate.tables()) {
@@ -92,8 +102,13 @@ public final class DmlStatements {
             rules.checker(),
             NewRowPolicies.of(context, table, Policy.Command.INSERT),
             context.invalidShapes());
-    return copyIn(reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked))
-        .andThen(context.transaction()::checkKeys);
+    WrittenItems written = new WrittenItems(table.id());
+    return copyIn(
+            reader,
+            context,
+            checkpoint,
+            rows -> load.recording(written, () -> sink.append(rules.complete(rows), unchecked)))
+        .andThen(() -> new StatementLocks(context, load, checkpoint).finishInsert(written, false));
   }
 
   static StatementResult.CopyIn copyIn(

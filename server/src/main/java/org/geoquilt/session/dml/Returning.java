@@ -88,6 +88,12 @@ final class Returning {
     changed.add(new Batch(rows.size(), columns));
   }
 
+  /** Forgets the rows so far, whose changes were taken back. */
+  void clear() {
+    changed.clear();
+    bytes = 0;
+  }
+
   private void count(Batch rows) {
     bytes += HeapSize.of(rows);
     if (bytes > MAX_BYTES) {

@@ -50,6 +50,15 @@ record RowChanges(Table table, Kind kind, Plan plan, Map<Integer, Long> numbered
         input, PlanBuilder.concat(project.expressions(), List.of(PlanBuilder.lastColumn(input))));
   }
 
+  /** Returns the part of the plan that chooses the rows, without what computes their values. */
+  Plan selection() {
+    Plan rows = plan;
+    while (rows instanceof Project project) {
+      rows = project.input();
+    }
+    return rows;
+  }
+
   boolean adds() {
     return kind != Kind.DELETE;
   }

@@ -59,12 +59,14 @@ final class RowSink {
     if (!changes.adds()) {
       return rows.select(PlanBuilder.positions(changes.endOfOldRow(), rows.columns().size()));
     }
-    if (shift.isEmpty()) {
+    if (shift.isEmpty() && !changes.removes()) {
       return append(rows.select(added), added);
     }
     Batch stored = finish(rows.select(added), added);
     long[] oldIds = ((LongVector) rows.column(changes.oldId()).flat()).values();
-    load.append(table.id(), stored, shift.get().of(oldIds));
+    shift.ifPresentOrElse(
+        ids -> load.append(table.id(), stored, ids.of(oldIds)),
+        () -> load.appendUpdated(table.id(), stored, oldIds));
     invalidShapes.add(checker.countInvalidShapes(stored));
     return stored;
   }

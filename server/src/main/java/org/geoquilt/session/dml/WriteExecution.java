@@ -15,6 +15,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.lock.LockClaim;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.cluster.write.WrittenItems;
@@ -146,15 +147,25 @@ final class WriteExecution {
     return rows.orElseGet(() -> throughGateway((_, _) -> {}));
   }
 
-  /** The workers do not say which rows they have deleted, so a query finds those to lock. */
+  /**
+   * The workers do not say which rows they have deleted, so a query finds those to lock, unless it
+   * might find others.
+   */
   private void recordDeleted(long count) {
-    if (changes.removes() && count > 0 && count <= WrittenItems.MAX_ROWS) {
+    if (!changes.removes() || count == 0) {
+      return;
+    } else if (changes.adds()) {
+      load.noteUpdateByWorkers(changes.table().id());
+    }
+    if (count <= LockClaim.MAX_ITEMS && Determinism.isRepeatable(changes.selection())) {
       Plan ids =
           new Project(
               changes.plan(), List.of(PlanBuilder.columns(changes.plan()).get(changes.oldId())));
       drain(
           Optimizer.plan(ids, request.snapshot()),
-          rows -> load.recordDeleted(changes.table().id(), rows));
+          rows -> load.recorded().ifPresent(items -> items.noteDeleted(rows)));
+    } else {
+      load.recorded().ifPresent(WrittenItems::noteUnlistedRows);
     }
   }
 
@@ -184,10 +195,14 @@ final class WriteExecution {
         : rows;
   }
 
-  /** It is not tried where finding too many rows would cost as much as finding all. */
+  /**
+   * It is not tried where finding too many rows would cost as much as finding all, unless all rows
+   * of the table would then have to be locked.
+   */
   private OptionalLong ifFew() {
     long few = Long.parseLong(context.setting(Setting.SMALL_WRITE));
-    if (few == 0 || (!changes.keepsOrder() && WritePlacement.blocks(distributed))) {
+    boolean mustSeeIds = changes.removes() && !Determinism.isRepeatable(changes.selection());
+    if (few == 0 || (!changes.keepsOrder() && !mustSeeIds && WritePlacement.blocks(distributed))) {
       return OptionalLong.empty();
     }
     long each = Math.max(few / Math.max(1, load.workers().size()), Math.min(few, ROWS_OF_ANY_TASK));

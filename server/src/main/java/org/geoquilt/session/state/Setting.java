@@ -38,8 +38,6 @@ public record Setting(
   static final String LOCK_TIMEOUT = "lock_timeout";
 
   /** How long a statement waits for one transaction's row locks, before it takes them away. */
-  static final String LOCK_TAKEOVER = "geoquilt.lock_takeover_timeout";
-
   public static final String GATHER_ROWS = "geoquilt.gather_rows";
 
   /**
@@ -100,7 +98,6 @@ public record Setting(
               // There
               // is no gain to measure; see journal/row-locks.md.
               free(LOCK_TIMEOUT, "0", DURATION.pattern()),
-              free(LOCK_TAKEOVER, "10s", DURATION.pattern()),
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
@@ -250,7 +247,6 @@ public record Setting(
     return name.equals(STATEMENT_TIMEOUT)
         || name.equals(IDLE_TIMEOUT)
         || name.equals(LOCK_TIMEOUT)
-        || name.equals(LOCK_TAKEOVER)
         || name.equals(BUSY_TIMEOUT);
   }
 

@@ -1,12 +1,13 @@
 package org.geoquilt.session.state;
 
 import static java.util.stream.Collectors.toSet;
-import org.geoquilt.catalog.Relation;
-import org.geoquilt.catalog.Namespace;
-import java.util.Set;
+
 import com.google.common.collect.Sets;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load;
@@ -78,14 +79,15 @@ public final class TemporaryTables {
 
   /**
    * Fails if a name would mean a lasting relation in an imported snapshot where it means a
-   * temporary one today, or the other way round. Temporary relations are part of each snapshot,
-   * and the session may have created, renamed or dropped some since the export.
+   * temporary one today, or the other way round. Temporary relations are part of each snapshot, and
+   * the session may have created, renamed or dropped some since the export.
    */
   public void requireSameHiding(Snapshot imported, Snapshot latest) {
     Namespace then = imported.namespace();
     for (String name : Sets.symmetricDifference(namesIn(imported), namesIn(latest))) {
       if (then.schemas().stream()
-          .anyMatch(other -> !other.isTemporary() && then.relation(other.oid(), name).isPresent())) {
+          .anyMatch(
+              other -> !other.isTemporary() && then.relation(other.oid(), name).isPresent())) {
         throw SqlException.unsupported(
             "importing a snapshot in which \"" + name + "\" would mean another relation",
             "This session has created or dropped a temporary relation of that name since the"
@@ -97,7 +99,9 @@ public final class TemporaryTables {
   private Set<String> namesIn(Snapshot snapshot) {
     return schema == null
         ? Set.of()
-        : snapshot.namespace().relationsIn(schema.oid()).stream().map(Relation::name).collect(toSet());
+        : snapshot.namespace().relationsIn(schema.oid()).stream()
+            .map(Relation::name)
+            .collect(toSet());
   }
 
   public void dropAll() {

@@ -1,6 +1,5 @@
 package org.geoquilt.session.state;
 
-import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadQueries;
-import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -80,7 +78,7 @@ public final class Transaction implements AutoCloseable {
     this.services = services;
     this.settings = settings;
     audit = new TransactionAudit(access);
-    locks = services.loader().newLocks();
+    locks = services.locks().begin();
     label = new TransactionLabel(services.catalog(), settings, access.name());
     snapshots = new TransactionSnapshots(access::pin, this::readFrom);
     settings.beginTransaction();
@@ -176,7 +174,10 @@ public final class Transaction implements AutoCloseable {
         .text(services.catalog().users().known().secret());
   }
 
-  /** Takes over an exported snapshot, and with it the time that {@code now()} gives. The check may throw to refuse it. */
+  /**
+   * Takes over an exported snapshot, and with it the time that {@code now()} gives. The check may
+   * throw to refuse it.
+   */
   public void importSnapshot(String name, Consumer<Snapshot> check) {
     if (pin().isPresent()) {
       throw new SqlException(
@@ -294,39 +295,29 @@ public final class Transaction implements AutoCloseable {
     return locks;
   }
 
-  /** Waits for the locks of the statement at hand, and returns false if it must be run again. */
-  public boolean lock(long[] items, Runnable checkpoint) {
-    Duration timeout = settings.duration(Setting.LOCK_TIMEOUT);
-    Stopwatch waited = Stopwatch.createStarted();
-    Runnable whileWaiting =
-        () -> {
-          checkpoint.run();
-          if (timeout.isPositive() && waited.elapsed().compareTo(timeout) >= 0) {
-            throw new SqlException(
-                SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-          }
-        };
-    Duration takeover = settings.duration(Setting.LOCK_TAKEOVER);
-    return locks.acquire(items, snapshots.current().version(), takeover, whileWaiting)
-        || isRepeatable();
+  /** Returns how long a statement may wait for a lock. Zero means that there is no limit. */
+  public Duration lockTimeout() {
+    return settings.duration(Setting.LOCK_TIMEOUT);
   }
 
-  /** Makes sure that an upsert has not skipped a row because of a state that is gone. */
-  public void checkSkipped(SkippedRows rows) {
-    if (isRepeatable()) {
-      load.requireNow(rows, queries);
-    }
-    if (rows.compared()) {
-      keep((long) Long.BYTES * rows.ids().length);
-      load.requireAtCommit(rows, queries);
-    }
+  public LoadQueries loadQueries() {
+    return queries;
   }
 
-  /** Fails with 23505 if the statement at hand has written a duplicate key. */
+  /** Lets a READ COMMITTED statement that has waited for others see what they have committed. */
+  public void moveToLatestSnapshot() {
+    snapshots.outdate();
+    snapshots.current();
+  }
+
+  /** Fails with 23505 if the definition at hand has left a duplicate key. */
   public void checkKeys() {
-    if (load != null) {
-      load.checkKeys(queries);
-    }
+    begunLoad()
+        .flatMap(begun -> begun.findDuplicate(queries))
+        .ifPresent(
+            duplicate -> {
+              throw duplicate.violation();
+            });
   }
 
   /** Returns the error to report for a failed statement; see {@link TransactionLabel#explain}. */
@@ -377,9 +368,11 @@ public final class Transaction implements AutoCloseable {
    * Removes every row that was committed before now. If the snapshot lacks some, it is exchanged
    * for a later one, unless REPEATABLE READ has already shown it to the client.
    */
-  public void truncate(List<TableName> tables, ToLongFunction<TableName> ids) {
+  public void truncate(
+      List<TableName> tables, ToLongFunction<TableName> ids, Consumer<Load> lockTables) {
     boolean mayExchange = !isRepeatable() || pin().isEmpty();
     Load begun = load("TRUNCATE TABLE");
+    lockTables.accept(begun);
     for (TableName table : tables) {
       if (begun.prepareTruncation(ids.applyAsLong(table)).isPresent() && mayExchange) {
         snapshots.outdate();
@@ -492,10 +485,13 @@ public final class Transaction implements AutoCloseable {
     String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
       LoadRecord stored = load.commit(request, queries);
-      locks.noteCommit(stored.version());
+      locks.noteCommit(stored.version(), load.successors());
       LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
       services.activity().loaded(stored.rows());
     } catch (SqlException e) {
+      if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        locks.noteDoubt();
+      }
       LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
       throw e;
     }

@@ -6,6 +6,11 @@ import java.util.function.Consumer;
 public final class InvalidShapeCount {
   private long count;
 
+  /** Starts again, for a statement whose rows were taken back. */
+  public void reset() {
+    count = 0;
+  }
+
   public void add(long shapes) {
     count += shapes;
   }

@@ -25,6 +25,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.NewObjects;
+import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
@@ -154,6 +155,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     } finally {
       rights = own;
     }
+  }
+
+  /** Returns its session as others see it. */
+  public Backend backend() {
+    return signals.backend();
   }
 
   public Transaction transaction() {

@@ -1,31 +1,55 @@
 package org.geoquilt.cluster.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.geoquilt.cluster.lock.LockOutcome.GRANTED;
-import static org.geoquilt.cluster.lock.LockOutcome.GRANTED_AFTER_CHANGE;
-import static org.geoquilt.cluster.lock.LockOutcome.WAITING;
 
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LockTableTest {
   private static final long ANN = 1;
   private static final long BOB = 2;
   private static final long EVE = 3;
+  private static final long TABLE = 9;
   private static final long VERSION = 50;
-  private static final long TAKEOVER = 10;
+  private static final LockOutcome GRANTED = new LockOutcome.Unchanged();
+  private static final LockOutcome UNCERTAIN = new LockOutcome.Uncertain();
+  private static final LockOutcome WAITING = new LockOutcome.Waiting();
 
   private final Set<Long> dead = new HashSet<>();
-  private long now;
-  private final LockTable table = new LockTable(() -> now);
+  private LockTable table = new LockTable();
 
-  private LockOutcome acquire(long transaction, int step, long... items) {
-    return send(new LockRequest(transaction, step, items, VERSION, true, TAKEOVER));
+  @BeforeEach
+  void open() {
+    table.open(VERSION);
+  }
+
+  private LockOutcome acquire(long transaction, int number, long... rows) {
+    return acquire(transaction, number, LockClaim.ofRows(TABLE, rows));
+  }
+
+  private LockOutcome acquire(long transaction, int number, LockClaim claim) {
+    return send(new LockRequest(transaction, number, number, List.of(claim), VERSION));
   }
 
   private LockOutcome send(LockRequest request) {
     return table.acquire(request, () -> !dead.contains(request.transaction())).getNow(WAITING);
+  }
+
+  private void end(long transaction, long version) {
+    table.release(LockRelease.atEnd(transaction, version, Map.of()));
+  }
+
+  private void tick(int times, long... renewed) {
+    for (int tick = 0; tick < times; tick++) {
+      Arrays.stream(renewed).forEach(table::renew);
+      table.expire();
+    }
   }
 
   @Test
@@ -34,51 +58,96 @@ class LockTableTest {
     assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
     assertThat(acquire(EVE, 0, 7)).isEqualTo(WAITING);
     assertThat(acquire(ANN, 1, 7, 8)).isEqualTo(GRANTED);
-    table.release(new LockRelease(ANN, 0, 0));
+    end(ANN, 0);
     assertThat(acquire(EVE, 0, 7)).isEqualTo(WAITING);
     assertThat(acquire(BOB, 0, 7)).isEqualTo(GRANTED);
   }
 
   @Test
+  void testOnlyItsBlockerPassesAWaiter() {
+    acquire(ANN, 0, 7);
+    assertThat(acquire(BOB, 0, 7, 8, 9)).isEqualTo(WAITING);
+    assertThat(acquire(EVE, 0, 8)).isEqualTo(WAITING);
+    assertThat(acquire(ANN, 1, 9)).isEqualTo(GRANTED);
+    table.release(LockRelease.ofClaims(BOB, 0, 1));
+    assertThat(acquire(EVE, 0, 8)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void testPlaceInQueueCausesNoDeadlock() {
+    acquire(ANN, 0, 7);
+    acquire(EVE, 0, 9);
+    assertThat(acquire(BOB, 0, 7, 8)).isEqualTo(WAITING);
+    assertThat(acquire(EVE, 1, 8)).isEqualTo(WAITING);
+    assertThat(acquire(ANN, 1, 9)).isEqualTo(WAITING);
+    assertThat(acquire(EVE, 1, 8)).isEqualTo(GRANTED);
+  }
+
+  @Test
   void testOnlyCommitAfterSnapshotOutdatesIt() {
     acquire(ANN, 0, 7);
-    table.release(new LockRelease(ANN, 0, VERSION));
+    end(ANN, VERSION);
     assertThat(acquire(BOB, 0, 7)).isEqualTo(GRANTED);
-    table.release(new LockRelease(BOB, 0, VERSION + 1));
+    end(BOB, VERSION + 1);
     assertThat(acquire(EVE, 0, 8)).isEqualTo(GRANTED);
-    assertThat(acquire(EVE, 1, 7)).isEqualTo(GRANTED_AFTER_CHANGE);
+    assertThat(acquire(EVE, 1, 7)).isInstanceOf(LockOutcome.Changed.class);
+  }
+
+  @Test
+  void testForgottenChangeIsNotTakenForNone() {
+    acquire(ANN, 0, LongStream.rangeClosed(0, RecentChanges.MAX_ITEMS).toArray());
+    assertThat(acquire(BOB, 0, 0)).isEqualTo(WAITING);
+    end(ANN, VERSION + 1);
+    assertThat(acquire(BOB, 0, 0)).isInstanceOf(LockOutcome.Changed.class);
+    assertThat(acquire(EVE, 0, 1)).isEqualTo(UNCERTAIN);
+  }
+
+  @Test
+  void testWaitersFollowAnUpdatedRowInTheirOrder() {
+    acquire(ANN, 0, 7);
+    acquire(BOB, 0, 7);
+    acquire(EVE, 0, 7);
+    RowSuccessors moved = new RowSuccessors(new long[] {7}, new long[] {17}, true);
+    table.release(LockRelease.atEnd(ANN, VERSION + 1, Map.of(TABLE, moved)));
+    assertThat(((LockOutcome.Changed) acquire(BOB, 0, 7)).successors()).containsExactly(17);
+    assertThat(acquire(4, 0, 17)).isEqualTo(WAITING);
+    assertThat(send(new LockRequest(BOB, 0, 1, List.of(LockClaim.ofRows(TABLE, 17)), VERSION + 1)))
+        .isEqualTo(GRANTED);
+    end(BOB, 0);
+    assertThat(acquire(4, 0, 17)).isEqualTo(WAITING);
+    assertThat(acquire(EVE, 0, 7)).isInstanceOf(LockOutcome.Changed.class);
   }
 
   @Test
   void testPartialReleaseKeepsEarlierLocks() {
     acquire(ANN, 0, 7);
     acquire(ANN, 1, 7, 8);
-    table.release(new LockRelease(ANN, 1, 0));
+    table.release(LockRelease.ofClaims(ANN, 1, 2));
     assertThat(acquire(BOB, 0, 8)).isEqualTo(GRANTED);
     assertThat(acquire(BOB, 1, 7)).isEqualTo(WAITING);
   }
 
   @Test
-  void testTakeoverTimeStartsAnewWithEachHolder() {
+  void testLockLastsExactlyAsLongAsItIsRenewed() {
     acquire(ANN, 0, 7);
     acquire(BOB, 0, 7);
-    acquire(EVE, 0, 7);
-    now = TAKEOVER;
-    assertThat(acquire(BOB, 0, 7)).isEqualTo(GRANTED);
-    assertThat(acquire(EVE, 0, 7)).isEqualTo(WAITING);
-    table.release(new LockRelease(ANN, 0, 0));
-    assertThat(acquire(EVE, 0, 7)).isEqualTo(WAITING);
+    tick(10_000, ANN, BOB);
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
+    tick(LockTable.LEASE_TICKS, BOB);
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(UNCERTAIN);
   }
 
   @Test
-  void testRequestThatClosesCycleGoesOn() {
+  void testRequestThatClosesCycleFails() {
     acquire(ANN, 0, 7);
     acquire(BOB, 0, 8);
     acquire(EVE, 0, 9);
     assertThat(acquire(ANN, 1, 8)).isEqualTo(WAITING);
     assertThat(acquire(BOB, 1, 9)).isEqualTo(WAITING);
-    assertThat(acquire(EVE, 1, 7)).isEqualTo(GRANTED);
+    assertThat(acquire(EVE, 1, 7)).isEqualTo(new LockOutcome.Deadlock());
     assertThat(acquire(BOB, 1, 9)).isEqualTo(WAITING);
+    end(EVE, 0);
+    assertThat(acquire(BOB, 1, 9)).isEqualTo(GRANTED);
   }
 
   @Test
@@ -86,15 +155,41 @@ class LockTableTest {
     acquire(ANN, 0, 7);
     assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
     dead.add(ANN);
-    assertThat(acquire(BOB, 0, 7)).isEqualTo(GRANTED);
+    tick(LockTable.LEASE_TICKS_IF_DOWN + 1, BOB);
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(UNCERTAIN);
   }
 
   @Test
-  void testOfferTakesOnlyFreeLocks() {
+  void testWholeTableConflictsWithItsRowsButNotWithItsKeys() {
     acquire(ANN, 0, 7);
-    assertThat(send(new LockRequest(BOB, 0, new long[] {7, 8}, 0, false, 0))).isEqualTo(GRANTED);
-    table.release(new LockRelease(ANN, 0, 0));
-    assertThat(acquire(EVE, 0, 7)).isEqualTo(GRANTED);
-    assertThat(acquire(EVE, 1, 8)).isEqualTo(WAITING);
+    assertThat(acquire(BOB, 0, LockClaim.ofAllRows(TABLE))).isEqualTo(WAITING);
+    end(ANN, 0);
+    assertThat(acquire(BOB, 0, LockClaim.ofAllRows(TABLE))).isEqualTo(GRANTED);
+    assertThat(acquire(EVE, 0, LockClaim.ofKeys(TABLE, 7))).isEqualTo(GRANTED);
+    assertThat(acquire(EVE, 1, LockClaim.ofRows(TABLE + 1, 7))).isEqualTo(GRANTED);
+    assertThat(acquire(EVE, 2, 8)).isEqualTo(WAITING);
+    end(BOB, VERSION + 1);
+    assertThat(acquire(EVE, 2, 8)).isEqualTo(UNCERTAIN);
+  }
+
+  @Test
+  void testNewKeeperGrantsNothingBeforeLocksAreDeclared() {
+    table = new LockTable();
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
+    assertThat(acquire(EVE, 0, 8)).isEqualTo(WAITING);
+    table.release(LockRelease.ofClaims(ANN, 1, 2));
+    table.declare(
+        new HeldLocks(ANN, Map.of(0, LockClaim.ofRows(TABLE, 7), 1, LockClaim.ofRows(TABLE, 8))),
+        () -> true);
+    table.open(VERSION + 1);
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
+    assertThat(acquire(EVE, 0, 8)).isEqualTo(UNCERTAIN);
+  }
+
+  @Test
+  void testLateRequestOfEndedTransactionTakesNoLock() {
+    end(ANN, 0);
+    assertThat(acquire(ANN, 0, 7)).isEqualTo(new LockOutcome.Forgotten());
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(GRANTED);
   }
 }

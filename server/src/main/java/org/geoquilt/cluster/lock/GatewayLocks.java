@@ -1,0 +1,139 @@
+package org.geoquilt.cluster.lock;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.runtime.Checkpoint;
+
+/**
+ * The locks of one gateway's transactions. It is their record, of which the keeper has a leased
+ * copy: the gateway renews the leases, repeats releases that got no answer, and declares whatever
+ * the keeper lacks. Thread-safe.
+ */
+public final class GatewayLocks {
+  /** The pause between calls of {@link #renew}, and between those of {@link #maintainKeeper}. */
+  public static final Duration TICK = Duration.ofMillis(500);
+
+  /** Beyond so many locks at one gateway, only transactions that have few get more single ones. */
+  private static final int MAX_ITEMS = 1 << 19;
+
+  private final KeeperElection keeper;
+  private final Map<Long, TransactionLocks> open = new ConcurrentHashMap<>();
+  private final Set<LockRelease> unanswered = ConcurrentHashMap.newKeySet();
+  private final AtomicLong items = new AtomicLong();
+
+  public GatewayLocks(String gateway, Catalog catalog, RpcClient client) {
+    keeper = new KeeperElection(gateway, catalog, client, () -> declaration(open.keySet()));
+  }
+
+  public void serveOn(RpcServer server) {
+    keeper.serveOn(server);
+  }
+
+  /** Returns the locks of a new transaction. They cost nothing until it asks for one. */
+  public TransactionLocks begin() {
+    return new TransactionLocks(new Service());
+  }
+
+  private final class Service implements LockService {
+    @Override
+    public LockOutcome ask(
+        TransactionLocks transaction, LockProtocol.Operation request, Runnable onGrant) {
+      open.put(transaction.id(), transaction);
+      Optional<KeeperElection.Answer> answer = callUnlessOutOfReach(request);
+      LockOutcome outcome =
+          answer
+              .map(given -> ((LockProtocol.Decided) given.reply()).outcome())
+              .orElseGet(LockOutcome.Uncertain::new);
+      if (outcome instanceof LockOutcome.Grant) {
+        onGrant.run();
+      }
+      return answer.isEmpty() || keeper.isCurrent(answer.get().term())
+          ? outcome
+          : new LockOutcome.Forgotten();
+    }
+
+    @Override
+    public void release(LockRelease release) {
+      if (!release.endsTransaction()) {
+        send(release);
+      } else if (open.remove(release.transaction()) != null) {
+        // The client does not wait for this. If it is lost, the lease ends the locks.
+        Thread.startVirtualThread(() -> send(release));
+      }
+    }
+
+    @Override
+    public boolean hasRoomFor(long more) {
+      return items.get() + more <= MAX_ITEMS;
+    }
+
+    @Override
+    public void count(long more) {
+      items.addAndGet(more);
+    }
+  }
+
+  private void send(LockRelease release) {
+    if (callUnlessOutOfReach(new LockProtocol.Release(List.of(release))).isEmpty()) {
+      unanswered.add(release);
+    }
+  }
+
+  /** Only {@link #renew} keeps trying a keeper that is out of reach, so no client waits for it. */
+  private Optional<KeeperElection.Answer> callUnlessOutOfReach(LockProtocol.Operation operation) {
+    // A cancellation in the middle of a call would be taken for a failure of the keeper.
+    return keeper.isOutOfReach()
+        ? Optional.empty()
+        : Checkpoint.during(() -> {}, () -> keeper.call(operation));
+  }
+
+  /** Brings the keeper's copy up to date, and extends its leases. */
+  public void renew() {
+    List<LockRelease> releases = List.copyOf(unanswered);
+    if (!releases.isEmpty()) {
+      boolean answered = keeper.call(new LockProtocol.Release(releases)).isPresent();
+      releases.stream()
+          .filter(release -> answered || !open.containsKey(release.transaction()))
+          .forEach(unanswered::remove);
+    }
+    Map<Long, Integer> claims = new HashMap<>();
+    open.forEach((id, transaction) -> claims.put(id, transaction.claimCount()));
+    if (!claims.isEmpty() || keeper.isOutOfReach()) {
+      keeper
+          .call(new LockProtocol.Renew(claims))
+          .map(answer -> declaration(((LockProtocol.Done) answer.reply()).toDeclare()))
+          .filter(declaration -> !declaration.locks().isEmpty())
+          .ifPresent(this::declare);
+    }
+  }
+
+  /** If this fails, the next renewal finds the same locks missing. */
+  private void declare(LockProtocol.Declare declaration) {
+    Optional<KeeperElection.Answer> _ = keeper.call(declaration);
+  }
+
+  /** Does the keeper's periodic work, if this gateway is the keeper. */
+  public void maintainKeeper() {
+    keeper.maintain();
+  }
+
+  private LockProtocol.Declare declaration(Collection<Long> transactions) {
+    return new LockProtocol.Declare(
+        transactions.stream()
+            .map(open::get)
+            .filter(Objects::nonNull)
+            .map(TransactionLocks::held)
+            .toList());
+  }
+}

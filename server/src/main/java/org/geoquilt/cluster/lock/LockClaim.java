@@ -1,0 +1,35 @@
+package org.geoquilt.cluster.lock;
+
+/**
+ * Exclusive locks on some items of one space.
+ *
+ * @param whole whether it covers every item of the space, and so lists none
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record LockClaim(LockSpace space, long[] items, boolean whole) {
+  /** A transaction locks at most so many items of one space singly. */
+  public static final int MAX_ITEMS = 1 << 17;
+
+  /** A claim takes at least as much memory as so many items do. */
+  private static final int LEAST_WEIGHT = 4;
+
+  public static LockClaim ofRows(long table, long... ids) {
+    return new LockClaim(new LockSpace(table, LockSpace.Kind.ROWS), ids, false);
+  }
+
+  public static LockClaim ofAllRows(long table) {
+    return new LockClaim(new LockSpace(table, LockSpace.Kind.ROWS), new long[0], true);
+  }
+
+  public static LockClaim ofKeys(long table, long... hashes) {
+    return new LockClaim(new LockSpace(table, LockSpace.Kind.KEYS), hashes, false);
+  }
+
+  boolean isEmpty() {
+    return !whole && items.length == 0;
+  }
+
+  int weight() {
+    return Math.max(LEAST_WEIGHT, items.length);
+  }
+}

@@ -1,0 +1,51 @@
+package org.geoquilt.metadata;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/** The catalog's entry that names the keeper of row locks. It changes by compare-and-set. */
+public final class LockKeeperRegister {
+  private static final String PATH =
+      CatalogEntries.escapedPath(CatalogEntries.NOTES, "lock-keeper");
+
+  private final CatalogEntries entries;
+
+  LockKeeperRegister(CatalogEntries entries) {
+    this.entries = entries;
+  }
+
+  /** Returns a recent term. */
+  public LockKeeperTerm read() {
+    return termOf(entry());
+  }
+
+  /** Returns whether the next term is known to have followed directly on the expected one. */
+  public boolean tryReplace(LockKeeperTerm expected, LockKeeperTerm next) {
+    Optional<CatalogEntries.Read<CatalogProto.LockKeeper>> old = entry();
+    byte[] data =
+        CatalogEntries.encode(
+            CatalogProto.LockKeeper.newBuilder()
+                .setTerm(next.number())
+                .setGateway(next.gateway())
+                .build());
+    return termOf(old).equals(expected)
+        && entries.apply(
+            List.of(
+                old.isPresent()
+                    ? new StoreOperation.Replace(PATH, data, old.get().revision())
+                    : new StoreOperation.Create(PATH, data, false)));
+  }
+
+  private Optional<CatalogEntries.Read<CatalogProto.LockKeeper>> entry() {
+    return entries.read(PATH, CatalogProto.LockKeeper.parser());
+  }
+
+  private static LockKeeperTerm termOf(
+      Optional<CatalogEntries.Read<CatalogProto.LockKeeper>> entry) {
+    return entry
+        .map(read -> new LockKeeperTerm(read.value().getTerm(), read.value().getGateway()))
+        .orElse(LockKeeperTerm.NONE);
+  }
+}

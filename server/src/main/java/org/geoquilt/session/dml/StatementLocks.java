@@ -1,0 +1,214 @@
+package org.geoquilt.session.dml;
+
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.lock.LockClaim;
+import org.geoquilt.cluster.lock.LockOutcome;
+import org.geoquilt.cluster.write.DuplicateKey;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.LoadQueries;
+import org.geoquilt.cluster.write.SkippedRows;
+import org.geoquilt.cluster.write.WrittenItems;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.activity.Backend;
+import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.StatementContext;
+
+/**
+ * How one statement waits for other writers of its table. A statement does not know its rows and
+ * keys until it has run, so it locks them afterwards, and then asks whether it has read their
+ * latest state. The keeper of locks mostly knows that, and queries tell where it does not.
+ */
+final class StatementLocks {
+  /** A statement fails with 23505 after it has seen so many of its duplicates go away. */
+  private static final int MAX_VANISHED_DUPLICATES = 100;
+
+  /** Whether a change of rows can stay as it is. */
+  sealed interface Verdict {}
+
+  record Current() implements Verdict {}
+
+  /**
+   * It must be undone, and run again on a later snapshot.
+   *
+   * @param candidates the ids that its rows had or have got since, if those are known
+   */
+  record Outdated(Optional<long[]> candidates) implements Verdict {}
+
+  private final StatementContext context;
+  private final Transaction transaction;
+  private final Load load;
+  private final Runnable checkpoint;
+
+  StatementLocks(StatementContext context, Load load, Runnable checkpoint) {
+    this.context = context;
+    this.load = load;
+    this.checkpoint = checkpoint;
+    transaction = context.transaction();
+  }
+
+  /** Waits until no other transaction has changed a row of the table, and keeps it that way. */
+  void lockAllRows(Table table) {
+    LockOutcome.Grant _ = acquire(List.of(LockClaim.ofAllRows(table.id())), List.of());
+    transaction.locks().settle();
+  }
+
+  /**
+   * Ends an INSERT or a COPY. It looks for duplicates before it locks its keys, because the
+   * transaction that has deleted such a row may be about to insert it again.
+   *
+   * @param locksDrawnKeys whether to lock even keys that came fresh from a counter
+   */
+  void finishInsert(WrittenItems written, boolean locksDrawnKeys) {
+    checkKeys();
+    if (written.hasChosenKeys() || locksDrawnKeys) {
+      LockOutcome.Grant grant = acquire(List.of(written.keys()), List.of());
+      transaction.locks().settle();
+      if (grant instanceof LockOutcome.Changed) {
+        load.validateNow(transaction.loadQueries());
+      }
+    }
+  }
+
+  /**
+   * Ends an attempt at any other change. Under REPEATABLE READ, it fails with 40001 where it would
+   * be outdated.
+   */
+  Verdict finishChange(WrittenItems written, Optional<SkippedRows> skipped) {
+    List<LockClaim> lasting = new ArrayList<>(List.of(written.rows(), written.keys()));
+    List<LockClaim> momentary = new ArrayList<>();
+    skipped.ifPresent(rows -> (rows.compared() ? lasting : momentary).add(claimOf(rows)));
+    LockOutcome.Grant grant = acquire(lasting, momentary);
+    if (transaction.isRepeatable()) {
+      if (!areLive(skipped)
+          || !(grant instanceof LockOutcome.Unchanged || isValid(skipped.isPresent()))) {
+        throw concurrentUpdate();
+      }
+    } else if (grant instanceof LockOutcome.Changed(long[] successors)) {
+      return new Outdated(
+          Optional.of(written.rows())
+              .filter(rows -> !rows.whole())
+              .map(
+                  rows ->
+                      LongStream.concat(Arrays.stream(rows.items()), Arrays.stream(successors))
+                          .toArray()));
+    } else if (grant instanceof LockOutcome.Uncertain
+        && !(areLive(skipped) && isValid(skipped.isPresent()))) {
+      return new Outdated(Optional.empty());
+    }
+    transaction.locks().settle();
+    skipped.filter(SkippedRows::compared).ifPresent(this::requireAtCommit);
+    checkKeys();
+    return new Current();
+  }
+
+  private static LockClaim claimOf(SkippedRows rows) {
+    return rows.ids().length > LockClaim.MAX_ITEMS
+        ? LockClaim.ofAllRows(rows.table())
+        : LockClaim.ofRows(rows.table(), rows.ids());
+  }
+
+  private void requireAtCommit(SkippedRows rows) {
+    transaction.keep((long) Long.BYTES * rows.ids().length);
+    load.requireAtCommit(rows, transaction.loadQueries());
+  }
+
+  private boolean areLive(Optional<SkippedRows> skipped) {
+    return skipped
+        .map(rows -> load.areLive(rows.table(), rows.ids(), transaction.loadQueries()))
+        .orElse(true);
+  }
+
+  /**
+   * Whether the load could commit just now. A key that another has inserted fails the statement
+   * with 23505, unless it is an upsert, which would have handled that key had it seen it.
+   */
+  private boolean isValid(boolean isUpsert) {
+    try {
+      load.validateNow(transaction.loadQueries());
+      return true;
+    } catch (SqlException failure) {
+      if (failure.state() == SqlState.SERIALIZATION_FAILURE
+          || (isUpsert
+              && failure.state() == SqlState.UNIQUE_VIOLATION
+              && load.findDuplicate(transaction.loadQueries()).isEmpty())) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * Fails with 23505 for a duplicate, but first waits for whoever may be deleting the other row.
+   */
+  private void checkKeys() {
+    LoadQueries queries = transaction.loadQueries();
+    Optional<DuplicateKey> found = load.findDuplicate(queries);
+    for (int vanished = 0; found.isPresent(); vanished++) {
+      DuplicateKey duplicate = found.get();
+      LockOutcome.Grant grant =
+          acquire(List.of(), List.of(LockClaim.ofRows(duplicate.table(), duplicate.storedRows())));
+      if (grant instanceof LockOutcome.Unchanged
+          || vanished == MAX_VANISHED_DUPLICATES
+          || load.areLive(duplicate.table(), duplicate.storedRows(), queries)) {
+        throw duplicate.violation();
+      } else if (transaction.isRepeatable()) {
+        load.validateNow(queries);
+        throw concurrentUpdate();
+      }
+      transaction.moveToLatestSnapshot();
+      found = load.findDuplicate(queries);
+    }
+    transaction.locks().settle();
+  }
+
+  private static SqlException concurrentUpdate() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: another transaction has changed the same row",
+        "Nothing was changed. Run the transaction again.",
+        null);
+  }
+
+  /** Nobody else can write to a temporary table, or to one that this transaction has created. */
+  private List<LockClaim> contested(List<LockClaim> claims) {
+    Snapshot base = load.base();
+    return claims.stream()
+        .filter(
+            claim ->
+                base.table(claim.space().table())
+                    .filter(table -> !base.namespace().isTemporary(table))
+                    .isPresent())
+        .toList();
+  }
+
+  private LockOutcome.Grant acquire(List<LockClaim> lasting, List<LockClaim> momentary) {
+    Duration timeout = transaction.lockTimeout();
+    Stopwatch waited = Stopwatch.createStarted();
+    Backend backend = context.backend();
+    Runnable whileWaiting =
+        () -> {
+          backend.setWaitsForLock(true);
+          checkpoint.run();
+          if (timeout.isPositive() && waited.elapsed().compareTo(timeout) >= 0) {
+            throw new SqlException(
+                SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+          }
+        };
+    try {
+      return transaction
+          .locks()
+          .acquire(contested(lasting), contested(momentary), load.base().version(), whileWaiting);
+    } finally {
+      backend.setWaitsForLock(false);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A writer waits for the holder of its rows and keys, and then does what PostgreSQL does. */
+class LockWaitsTest {
+  private static final TestCluster CLUSTER = new TestCluster(3, 2);
+  private static final String INCREMENT = "UPDATE t SET n = n + 1";
+  private static final String IMPATIENT = "SET LOCAL lock_timeout = 1; ";
+
+  private SqlClient ann;
+  private SqlClient bob;
+  private SqlClient eve;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    connectTo(1, 2);
+    ann.run(
+        """
+        DROP TABLE IF EXISTS t, plain, large;
+        CREATE TABLE t (id int PRIMARY KEY, n int);
+        INSERT INTO t VALUES (1, 1), (2, 2);
+        CREATE TABLE plain AS TABLE t
+        """);
+  }
+
+  private void connectTo(int first, int second) throws SQLException {
+    ann = new SqlClient(CLUSTER.connect(first));
+    bob = new SqlClient(CLUSTER.connect(second));
+    eve = new SqlClient(CLUSTER.connect(second));
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+    bob.close();
+    eve.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  /** Starts a statement, and returns once so many sessions wait for a lock, itself among them. */
+  private Future<List<String>> startWaiting(SqlClient client, String sql, int waiters) {
+    FutureTask<List<String>> task = new FutureTask<>(() -> client.run(sql));
+    Thread.startVirtualThread(task);
+    String count = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+    TestCluster.await(() -> task.isDone() || ann.sees(count, Integer.toString(waiters)));
+    assertThat(task).isNotDone();
+    return task;
+  }
+
+  private static String stateOf(Future<?> statement) throws InterruptedException {
+    try {
+      statement.get();
+      return "ok";
+    } catch (ExecutionException failed) {
+      return ((SQLException) failed.getCause()).getSQLState();
+    }
+  }
+
+  private String rowsOf(String table) throws SQLException {
+    return String.join(" ", ann.run("TABLE " + table + " ORDER BY id, n"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "INSERT INTO t VALUES (3, 3) # COMMIT # INSERT INTO t VALUES (3, 0) # 23505 # 1|1 2|2 3|3",
+        "INSERT INTO t VALUES (3, 3) # COMMIT # BEGIN; INSERT INTO t VALUES (3, 0) # 23505 # 1|1 2|2 3|3",
+        "INSERT INTO t VALUES (3, 3) # ROLLBACK # INSERT INTO t VALUES (3, 0) # ok # 1|1 2|2 3|0",
+        "DELETE FROM t # COMMIT # INSERT INTO t VALUES (1, 0) # ok # 1|0",
+        "DELETE FROM t # ROLLBACK # INSERT INTO t VALUES (1, 0) # 23505 # 1|1 2|2",
+        "DELETE FROM t # INSERT INTO t VALUES (1, 9); COMMIT # INSERT INTO t VALUES (1, 0) # 23505 # 1|9",
+        "DELETE FROM t WHERE id = 1 # COMMIT # UPDATE t SET id = 1 WHERE id = 2 # ok # 1|2",
+        INCREMENT + " # COMMIT # TRUNCATE t; INSERT INTO t VALUES (7, 7) # ok # 7|7",
+        "TRUNCATE t; INSERT INTO t VALUES (1, 7) # COMMIT # " + INCREMENT + " # ok # 1|8",
+        INCREMENT
+            + " # COMMIT # BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t # 40001 # 1|2 2|3"
+      })
+  void testHolderCommitsWhateverTheWaiterWants(
+      String first, String end, String second, String state, String rows) throws Exception {
+    ann.run("BEGIN; " + first);
+    Future<?> waiting = startWaiting(bob, second, 1);
+    ann.run(end);
+    assertThat(stateOf(waiting)).isEqualTo(state);
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "UPDATE @ SET n = n + 1 # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
+        "UPDATE @ SET n = n + 1; TABLE @ # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
+        "DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (2, 2) # DELETE FROM @ WHERE n = 2 # 1|1 2|2",
+        "UPDATE @ SET id = id + 2; UPDATE @ SET id = id + 2; INSERT INTO @ VALUES (1, 0) # UPDATE @ SET n = n + 10 # 1|0 5|11 6|12",
+        "UPDATE @ SET n = 5 WHERE id = 1 # UPDATE @ SET n = n * (SELECT sum(n) FROM @) # 1|15 2|6",
+        "UPDATE @ SET n = n + 2 # UPDATE @ SET n = @.n * 10 + o.n FROM @ o WHERE o.id <> @.id # 1|32 2|41"
+      })
+  void testWaiterTestsAgainOnlyTheRowsThatItFound(String first, String second, String rows)
+      throws Exception {
+    for (String table : List.of("t", "plain")) {
+      ann.run("BEGIN; " + first.replace("@", table));
+      Future<?> waiting = startWaiting(bob, second.replace("@", table), 1);
+      ann.run("COMMIT");
+      waiting.get();
+      assertThat(rowsOf(table)).as(table).isEqualTo(rows);
+    }
+  }
+
+  @Test
+  void testLaterWriterDoesNotPassOneThatWantsManyRows() throws Exception {
+    ann.run("BEGIN; UPDATE plain SET n = 3 WHERE id = 1");
+    Future<?> all = startWaiting(bob, "UPDATE plain SET n = n * 10", 1);
+    Future<?> one = startWaiting(eve, "UPDATE plain SET n = n + 1 WHERE id = 2", 2);
+    ann.run("COMMIT");
+    all.get();
+    one.get();
+    assertThat(rowsOf("plain")).isEqualTo("1|30 2|21");
+  }
+
+  @Test
+  void testDeadlockFailsTheStatementThatClosesIt() throws Exception {
+    ann.run("BEGIN; " + INCREMENT + " WHERE id = 1");
+    bob.run("BEGIN; UPDATE t SET n = 20 WHERE id = 2");
+    Future<?> waiting = startWaiting(bob, "UPDATE t SET n = n * 10 WHERE id = 1; COMMIT", 1);
+    assertThat(ann.failure(INCREMENT + " WHERE id = 2")).isEqualTo("40P01");
+    waiting.get();
+    ann.run("ROLLBACK");
+    assertThat(rowsOf("t")).isEqualTo("1|10 2|20");
+  }
+
+  @Test
+  void testLargeStatementNeitherTakesNorLosesALock() throws Exception {
+    ann.run("CREATE TABLE large AS SELECT id, 0 AS n FROM generate_series(1, 140000) id");
+    ann.run("BEGIN; UPDATE large SET n = 1 WHERE id = 1");
+    Future<?> waiting = startWaiting(bob, "BEGIN; UPDATE large SET n = n + 1", 1);
+    ann.run("UPDATE large SET n = 1 WHERE id = 2; COMMIT");
+    waiting.get();
+    assertThat(eve.failure(IMPATIENT + "DELETE FROM large WHERE id = 3")).isEqualTo("55P03");
+    eve.run("INSERT INTO large VALUES (0, 5)");
+    bob.run("COMMIT");
+    assertThat(ann.run("SELECT sum(n) FROM large")).containsExactly("140007");
+  }
+
+  @Test
+  void testOthersBatchesCostNoLock() throws Exception {
+    ann.run("CREATE TABLE large (id int PRIMARY KEY, tag int UNIQUE)");
+    ann.run("BEGIN; " + INCREMENT);
+    eve.run("BEGIN");
+    for (int from = 0; from < 300_000; from += 25_000) {
+      eve.run(
+          "INSERT INTO large SELECT i, i FROM generate_series(%d, %d) i"
+              .formatted(from, from + 24_999));
+    }
+    assertThat(bob.failure(IMPATIENT + INCREMENT)).isEqualTo("55P03");
+    bob.run("INSERT INTO large VALUES (-1, -1)");
+    ann.run("COMMIT");
+  }
+
+  @Test
+  void testCopyLocksItsKeys() throws Exception {
+    ann.run("BEGIN");
+    ann.copy("t", "3,3\n");
+    assertThat(bob.failure(IMPATIENT + "INSERT INTO t VALUES (3, 0)")).isEqualTo("55P03");
+    ann.run("COMMIT");
+  }
+
+  @Test
+  void testLocksOutliveTheirKeeper() throws Exception {
+    ann.run("UPDATE plain SET n = 0");
+    int keeper =
+        Integer.parseInt(CLUSTER.catalog().lockKeeper().read().gateway().replaceAll("\\D", ""));
+    disconnect();
+    connectTo(keeper % 3 + 1, (keeper + 1) % 3 + 1);
+    ann.run("BEGIN; " + INCREMENT);
+    Future<?> waiting = startWaiting(bob, "UPDATE t SET n = n * 10 WHERE id = 1", 1);
+    CLUSTER.kill("coordinator-" + keeper);
+    CLUSTER.start("coordinator-" + keeper);
+    assertThat(eve.failure(IMPATIENT + "DELETE FROM t WHERE id = 2")).isEqualTo("55P03");
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo("1|20 2|3");
+  }
+}
