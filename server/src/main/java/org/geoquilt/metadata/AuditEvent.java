@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
@@ -78,6 +79,19 @@ public record AuditEvent(
   /** Returns what is left of it where there is no room to name its object. */
   AuditEvent abridged() {
     return new AuditEvent(kind, user, role, action, "", "and others", first, last, times);
+  }
+
+  /** Returns one record for several of one action, which keeps only the names of their objects. */
+  static AuditEvent listing(List<AuditEvent> alike) {
+    AuditEvent all = alike.stream().reduce(AuditEvent::plus).orElseThrow();
+    String objects =
+        alike.stream().map(AuditEvent::object).distinct().collect(Collectors.joining(", "));
+    return new AuditEvent(
+        all.kind, all.user, all.role, all.action, "", objects, all.first, all.last, all.times);
+  }
+
+  int bytes() {
+    return message().getSerializedSize();
   }
 
   CatalogProto.AuditPage.Event message() {

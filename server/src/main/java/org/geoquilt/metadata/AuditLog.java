@@ -14,6 +14,8 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
@@ -21,7 +23,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * The records of {@code system.audit}. A change stores its records as a <em>batch</em> in the very
  * transaction of the metadata store that commits it. Logins and reads commit nothing, so a gateway
  * gathers them and stores a batch every few seconds. The controller moves batches into numbered
- * <em>pages</em> of one kind each, and drops the oldest pages. Thread-safe.
+ * <em>pages</em> of one kind each, and thins those out by {@link AuditShares}. Thread-safe.
  */
 public final class AuditLog {
   /** A gateway that crashes loses the records of logins and reads from so long before. */
@@ -32,8 +34,14 @@ public final class AuditLog {
   private static final int PAGE_BYTES = 64 << 10;
   private static final int PAGES_OF_A_KIND = 16;
 
-  /** A batch must fit into a commit, so the records beyond this size are abridged. */
+  /** A batch must fit into a commit, so the records beyond this size keep only their names. */
   private static final int BATCH_BYTES = 128 << 10;
+
+  /** Beyond so many characters of such names, records are only counted. */
+  private static final int LISTED_CHARACTERS = 512 << 10;
+
+  /** A backup holds no longer field than 10,000 characters. */
+  private static final int LISTING_CHARACTERS = 8000;
 
   private static final int BATCHES_A_MOVE = 500;
   private static final int MAX_UNSAVED = 10_000;
@@ -48,23 +56,46 @@ public final class AuditLog {
   /** Returns the step that stores the records, or no step if there are none. */
   static List<StoreOperation> store(List<AuditEvent> events) {
     List<AuditEvent> whole = new ArrayList<>();
-    Map<Object, AuditEvent> abridged = new LinkedHashMap<>();
+    Map<Object, List<AuditEvent>> listings = new LinkedHashMap<>();
     long bytes = 0;
+    long listed = 0;
     for (AuditEvent event : AuditEvent.fold(events)) {
-      bytes += event.message().getSerializedSize();
+      bytes += event.bytes();
       if (bytes <= BATCH_BYTES) {
         whole.add(event);
       } else {
-        abridged.merge(
-            List.of(event.kind(), event.user(), event.role(), event.action()),
-            event.abridged(),
-            AuditEvent::plus);
+        listed = Math.min(LISTED_CHARACTERS, listed + lengthInListing(event));
+        listings
+            .computeIfAbsent(
+                List.of(
+                    event.kind(),
+                    event.user(),
+                    event.role(),
+                    event.action(),
+                    listed / LISTING_CHARACTERS),
+                _ -> new ArrayList<>())
+            .add(listed < LISTED_CHARACTERS ? event : event.abridged());
       }
     }
-    whole.addAll(abridged.values());
+    listings.values().forEach(alike -> whole.add(AuditEvent.listing(alike)));
     return whole.isEmpty()
         ? List.of()
         : List.of(new StoreOperation.Create(path(BATCH + UUID.randomUUID()), encode(whole), false));
+  }
+
+  private static int lengthInListing(AuditEvent event) {
+    return event.object().length() + ", ".length();
+  }
+
+  /** Fails with 54000 if some of a transaction's records might not name their objects. */
+  static void checkCanName(List<AuditEvent> events) {
+    if (events.stream().mapToLong(AuditLog::lengthInListing).sum() >= LISTED_CHARACTERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the transaction makes more changes than the audit can record",
+          "Commit more often.",
+          null);
+    }
   }
 
   /** Adds the records of a backup, but for those that are here already. */
@@ -183,15 +214,52 @@ public final class AuditLog {
         .collect(Collectors.groupingBy(AuditEvent::kind))
         .forEach((kind, ofKind) -> steps.addAll(append(PAGE + kind + "-", ofKind, names)));
     entries.apply(steps);
+    for (AuditEvent.Kind kind : AuditEvent.Kind.values()) {
+      String prefix = PAGE + kind + "-";
+      if (steps.stream()
+          .anyMatch(
+              step ->
+                  step instanceof StoreOperation.Create && step.path().startsWith(path(prefix)))) {
+        thinOut(prefix);
+      }
+    }
+  }
+
+  /** Rewrites the pages of a kind without the records for which it has no room. */
+  private void thinOut(String prefix) {
+    List<Long> numbers = pageNumbers(prefix, entries.store().list(CatalogEntries.NOTES));
+    if (numbers.size() <= PAGES_OF_A_KIND) {
+      return;
+    }
+    List<AuditEvent> events = new ArrayList<>();
+    List<StoreOperation> steps = new ArrayList<>();
+    for (long number : numbers) {
+      var page = entries.read(path(prefix + number), CatalogProto.AuditPage.parser());
+      if (page.isEmpty()) {
+        return;
+      }
+      events.addAll(eventsOf(page.get().value()));
+      steps.add(new StoreOperation.Delete(path(prefix + number), page.get().revision()));
+    }
+    events.removeIf(AuditShares.excess(events, (PAGES_OF_A_KIND - 1L) * PAGE_BYTES)::contains);
+    // The pages get new numbers, so a reader who is halfway through misses one and begins again.
+    long number = numbers.getLast();
+    for (List<AuditEvent> page : paginate(events)) {
+      steps.add(new StoreOperation.Create(path(prefix + ++number), encode(page), false));
+    }
+    entries.apply(steps);
+  }
+
+  private static List<Long> pageNumbers(String prefix, List<String> names) {
+    return startingWith(prefix, names).stream()
+        .map(page -> Long.valueOf(page.substring(prefix.length())))
+        .sorted()
+        .toList();
   }
 
   /** Returns the steps that add records to the last page of a kind, and begin more as it fills. */
   private List<StoreOperation> append(String prefix, List<AuditEvent> added, List<String> names) {
-    List<Long> numbers =
-        startingWith(prefix, names).stream()
-            .map(name -> Long.valueOf(name.substring(prefix.length())))
-            .sorted()
-            .toList();
+    List<Long> numbers = pageNumbers(prefix, names);
     long last = numbers.isEmpty() ? 0 : numbers.getLast();
     var open = entries.read(path(prefix + last), CatalogProto.AuditPage.parser());
     List<List<AuditEvent>> pages =
@@ -209,11 +277,7 @@ public final class AuditLog {
               ? new StoreOperation.Replace(path, encode(pages.get(at)), open.get().revision())
               : new StoreOperation.Create(path, encode(pages.get(at)), false));
     }
-    numbers.stream()
-        .filter(number -> number < last + pages.size() - PAGES_OF_A_KIND)
-        .forEach(
-            number ->
-                steps.add(new StoreOperation.Delete(path(prefix + number), StoreOperation.ANY)));
+
     return steps;
   }
 
@@ -226,7 +290,7 @@ public final class AuditLog {
         bytes = 0;
       }
       pages.getLast().add(event);
-      bytes += event.message().getSerializedSize();
+      bytes += event.bytes();
     }
     return pages;
   }

@@ -55,6 +55,31 @@ class AuditLogTest {
   }
 
   @Test
+  void testFloodDisplacesNoOtherUserOrAction() {
+    store(
+        List.of(
+            AuditEvent.of(AuditEvent.Kind.SCHEMA, "boss", "boss", "ACTION", "ledger", ""),
+            AuditEvent.of(AuditEvent.Kind.SCHEMA, "ann", "ann", "DROP TABLE", "evidence", "")));
+    log.archive();
+    for (int change = 0; change < 3000; change++) {
+      store(List.of(event(AuditEvent.Kind.SCHEMA, "pad", "x".repeat(900))));
+    }
+    log.archive();
+    assertThat(log.all().stream().map(AuditEvent::object))
+        .hasSizeLessThan(1200)
+        .contains("ledger", "evidence");
+  }
+
+  @Test
+  void testLongTransactionStillNamesItsLastObject() {
+    store(
+        IntStream.range(0, 300)
+            .mapToObj(table -> event(AuditEvent.Kind.SCHEMA, "t" + table, "x".repeat(900)))
+            .toList());
+    assertThat(log.all()).anyMatch(event -> event.detail().contains("t299"));
+  }
+
+  @Test
   void testHugeTransactionIsAbridgedButCounted() {
     store(
         IntStream.range(0, 10_000)
