@@ -53,7 +53,12 @@ public record Authority(String name, Set<String> roles, boolean bypassesRowSecur
   /** The column is an id, {@link Grant#WHOLE} or {@link #ANY_COLUMN}. */
   public boolean has(Privilege privilege, CatalogObject object, int column) {
     return holds(roleThatCovers(privilege, object))
-        || (owns(object) && !object.protection().waived().contains(privilege))
+        || hasAsOwnerOrGrantee(privilege, object, column);
+  }
+
+  /** Whether it has the privilege without that being part of a predefined role. */
+  public boolean hasAsOwnerOrGrantee(Privilege privilege, CatalogObject object, int column) {
+    return (owns(object) && !object.protection().waived().contains(privilege))
         || grantsOf(privilege, object, column).findAny().isPresent();
   }
 
@@ -62,7 +67,11 @@ public record Authority(String name, Set<String> roles, boolean bypassesRowSecur
     return switch (privilege) {
       case SELECT -> Role.READER;
       case USAGE -> object instanceof Schema ? Role.READER : Role.LOADER;
-      case INSERT, UPDATE, DELETE, TRUNCATE, CREATE -> Role.LOADER;
+      case INSERT, UPDATE, DELETE, CREATE -> Role.LOADER;
+      case TRUNCATE ->
+          object.protection().has(Protection.Option.ROW_SECURITY)
+              ? Role.ADMINISTRATOR
+              : Role.LOADER;
       case REFERENCES, TRIGGER, EXECUTE -> Role.ADMINISTRATOR;
     };
   }

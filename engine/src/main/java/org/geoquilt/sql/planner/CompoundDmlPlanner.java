@@ -82,6 +82,7 @@ record CompoundDmlPlanner(
     try {
       RelationalAlgebra algebra = queries.algebra(list.query());
       requireRowWise(algebra, "RETURNING");
+      queries.bindings().access().beginReturning(algebra.root());
       return queries.shown(algebra, list);
     } catch (SqlException unknown) {
       if (list.besideOtherTables()

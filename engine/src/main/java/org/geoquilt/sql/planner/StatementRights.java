@@ -180,11 +180,30 @@ public final class StatementRights {
     CatalogObject now = current(object);
     Authority authority = authorityOf(holder);
     authority.checkHas(privilege, now, column);
+    if (privilege != Privilege.SELECT && now instanceof Table table) {
+      checkIsOpenToLoaders(privilege, table, column);
+    }
     Need need = new Need(holder, privilege, object.oid(), column);
     needs.put(need, now);
     if (privilege == Privilege.SELECT && now instanceof Table table) {
       filters.putIfAbsent(need, PolicyConditions.of(authority, table));
       noteRead(object);
+    }
+  }
+
+  private void checkIsOpenToLoaders(Privilege privilege, Table table, int column) {
+    Authority writer = authority();
+    if (!writer.owns(table)
+        && !writer.hasAsOwnerOrGrantee(privilege, table, column)
+        && states()
+            .filter(
+                states -> new LoaderLimits(this, states.latest().namespace()).excludesRowsOf(table))
+            .isPresent()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          Authority.denied(table).getMessage(),
+          "A policy relies on its rows, so even a loader needs a grant on it.",
+          null);
     }
   }
 

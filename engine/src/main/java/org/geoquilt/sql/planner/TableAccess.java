@@ -221,12 +221,19 @@ final class TableAccess {
    */
   void beginChange(RelNode query, Table table, Policy.Command command) {
     uses = Suppliers.memoize(() -> new ColumnUses(query, 1 + table.columns().size()));
-    RelNode first = query;
-    while (!(first instanceof TableScan)) {
-      first = first.getInput(0);
-    }
-    target = (TableScan) first;
+    target = firstTableOf(query);
     targetCommand = command;
+  }
+
+  /** As in PostgreSQL, a RETURNING list reads the changed rows only if it names a column. */
+  void beginReturning(RelNode list) {
+    if (!uses.get().of(firstTableOf(list)).isEmpty()) {
+      rights.noteReadsChangedRows();
+    }
+  }
+
+  private static TableScan firstTableOf(RelNode query) {
+    return query instanceof TableScan scan ? scan : firstTableOf(query.getInput(0));
   }
 
   void checkCanRead(Sequence sequence) {
@@ -331,7 +338,7 @@ final class TableAccess {
     return hidden;
   }
 
-  /** An UPDATE or a DELETE also reads its table if it names a column, or has RETURNING. */
+  /** An UPDATE or a DELETE also reads its table if it names a column, also in RETURNING. */
   private List<Policy.Command> commandsOf(BoundTable bound, TableScan mention) {
     if (!mention.equals(target)) {
       return List.of(Policy.Command.SELECT);

@@ -1,10 +1,15 @@
 package org.geoquilt.session.ddl;
 
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.planner.LoaderLimits;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -48,10 +53,46 @@ record DefinitionRights(StatementContext context) {
   void checkCanAlter(CatalogObject object) {
     CatalogObject current = context.rights().current(object);
     context.rights().require(authority -> authority.checkCanAlter(current));
+    if (current instanceof Relation relation && limits().excludesDefinitionOf(relation)) {
+      context.rights().require(authority -> authority.checkOwns(current));
+    }
+    if (current instanceof Table table
+        && !context.rights().canReadAll(table, context.snapshot().namespace())) {
+      context.transaction().rights().concealKeys();
+    }
+  }
+
+  private LoaderLimits limits() {
+    return new LoaderLimits(context.rights(), context.snapshot().namespace());
+  }
+
+  /**
+   * All loaders own the schema public, and others, but that gives them no say over what is in it.
+   */
+  private void checkOwnsEither(Relation relation, Schema schema) {
+    context
+        .rights()
+        .require(
+            authority -> {
+              if (!authority.withoutPredefinedRoles().owns(schema)) {
+                authority.checkOwns(relation);
+              }
+            });
   }
 
   private void checkCanAlterSchema(String name) {
-    context.snapshot().namespace().schema(name).ifPresent(this::checkCanAlter);
+    Namespace namespace = context.snapshot().namespace();
+    namespace
+        .schema(name)
+        .map(context.rights()::current)
+        .ifPresent(
+            schema -> {
+              checkCanAlter(schema);
+              namespace.relationsIn(schema.oid()).stream()
+                  .map(context.rights()::current)
+                  .filter(limits()::excludesDefinitionOf)
+                  .forEach(relation -> checkOwnsEither(relation, schema));
+            });
   }
 
   private void checkCanDrop(TableName name) {
@@ -64,6 +105,10 @@ record DefinitionRights(StatementContext context) {
               Schema schema =
                   context.rights().current(context.snapshot().namespace().schemaOf(relation));
               context.rights().require(authority -> authority.checkCanDrop(relation, schema));
+              // A body that is not bound may call a function, and would then call its namesake.
+              if (relation instanceof UserFunction || limits().excludesDefinitionOf(relation)) {
+                checkOwnsEither(relation, schema);
+              }
             });
   }
 }

@@ -115,7 +115,7 @@ record DropStatements(StatementContext context, RelationNames names) {
 
   /**
    * Removes the policies that read a dropped relation from the tables that stay. That needs
-   * CASCADE, and their owner, since dropping a restrictive policy reveals rows.
+   * CASCADE. Dropping a restrictive policy reveals rows, so being a loader is not enough.
    */
   private void dropPolicies(Load load, List<Relation> dropped, boolean cascade) {
     Set<Long> gone = dropped.stream().map(Relation::oid).collect(Collectors.toSet());
@@ -134,7 +134,10 @@ record DropStatements(StatementContext context, RelationNames names) {
                 "Use DROP ... CASCADE to drop that policy too.",
                 null);
           }
-          editor.checkOwns(user);
+          if (!editor.namespace().isTemporary(user)
+              && !context.rights().authority().withoutPredefinedRoles().owns(relation)) {
+            editor.checkOwns(user);
+          }
           editor.store(user, user.protection().withPolicies(policies));
         }
       }

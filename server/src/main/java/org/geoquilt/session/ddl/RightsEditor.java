@@ -1,6 +1,7 @@
 package org.geoquilt.session.ddl;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Grant;
@@ -14,6 +15,7 @@ import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
@@ -47,7 +49,25 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
   String role(String written) {
     String role = access().resolve(written);
     access().roles().checkExists(role);
+    // Roles are committed apart from what names them, so the commit must find the same one.
+    Optional<String> stamp = stampOf(role);
+    context
+        .rights()
+        .require(
+            _ -> {
+              if (!stampOf(role).equals(stamp)) {
+                throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: another transaction dropped or changed the role \""
+                        + role
+                        + "\"");
+              }
+            });
     return role;
+  }
+
+  private Optional<String> stampOf(String role) {
+    return access().roles().user(role).map(User::loginStamp);
   }
 
   /** Returns the names of roles that exist, among which PUBLIC may be. */

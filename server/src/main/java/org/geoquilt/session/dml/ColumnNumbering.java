@@ -9,8 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.NumberRun;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Numerics;
@@ -18,6 +21,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.operator.write.GivenValues;
 import org.geoquilt.operator.write.WriteReceipt;
@@ -31,6 +36,7 @@ import org.geoquilt.session.statement.StatementContext;
  * other columns that a sequence numbers, and of any key that may now be repeated.
  */
 final class ColumnNumbering {
+  private final StatementContext context;
   private final SessionSequences sequences;
   private final Load load;
   private final Table table;
@@ -38,17 +44,32 @@ final class ColumnNumbering {
   /** The sequence that fills a column, by the column's position. */
   private final SortedMap<Integer, Sequence> drawn = new TreeMap<>();
 
+  /** The sequences that neither the table's owner nor the writer may set, by their oids. */
+  private final Map<Long, Sequence> foreign = new HashMap<>();
+
   /** What a parallel write has drawn for each column. Its next attempt uses the numbers again. */
   private final Map<Integer, SequenceCounters.Draw> reserved = new HashMap<>();
 
   /** The map has the oid of a sequence for the position of each column that is to be filled. */
   ColumnNumbering(StatementContext context, Load load, Table table, Map<Integer, Long> columns) {
+    this.context = context;
     this.sequences = context.sequences();
     this.load = load;
     this.table = table;
     columns.forEach(
         (column, oid) ->
             drawn.put(column, context.snapshot().namespace().sequence(oid).orElseThrow()));
+    Authority owner = context.rights().authorityOf(table.owningRole());
+    table.columns().stream()
+        .flatMap(
+            column ->
+                table
+                    .sequenceOf(column)
+                    .flatMap(oid -> context.snapshot().namespace().sequence(oid))
+                    .stream())
+        .filter(each -> !owner.owns(each) && !owner.has(Privilege.UPDATE, each))
+        .filter(each -> !context.rights().authority().has(Privilege.UPDATE, each))
+        .forEach(each -> foreign.put(each.oid(), each));
   }
 
   /** Numbers the omitted columns whose default is the next value of a sequence, as COPY does. */
@@ -127,9 +148,26 @@ final class ColumnNumbering {
   private void noteGiven(Map<Integer, GivenValues> byColumn) {
     byColumn.forEach(
         (column, values) ->
-            table
-                .sequenceOf(table.columns().get(column))
-                .ifPresent(oid -> load.givenValues().add(oid, values)));
+            table.sequenceOf(table.columns().get(column)).ifPresent(oid -> noteGiven(oid, values)));
+  }
+
+  /**
+   * Keys rely on a sequence having passed all stored values, so one that it may not pass is
+   * refused.
+   */
+  private void noteGiven(long oid, GivenValues values) {
+    Sequence sequence = foreign.get(oid);
+    if (sequence != null) {
+      SequencePosition position = context.positionOf(sequence);
+      if (values.greatest() > position.last() - (position.called() ? 0 : 1)) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            Authority.denied(sequence).getMessage(),
+            "A value beyond its position would move it. Drop the column's default.",
+            null);
+      }
+    }
+    load.givenValues().add(oid, values);
   }
 
   /** A fresh number is new only to a column that the sequence has always heard the values of. */
