@@ -1,0 +1,76 @@
+package org.geoquilt.operator.write;
+
+import com.google.common.base.CharMatcher;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Refuses a row that could be stored, but not backed up or restored. On its way through COPY a row
+ * is in a node's heap several times, in buffers that grow by doubling.
+ */
+final class RowSizeLimit {
+  private static final long MAX_BYTES = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** No character takes more than a backslash in an array, which is doubled twice. */
+  private static final int MOST_BYTES_A_CHARACTER = 4;
+
+  private static final int VERTEX_BYTES = 2 * Double.BYTES;
+  private static final int OTHER_BYTES = 8;
+  private static final CharMatcher ESCAPED = CharMatcher.anyOf("\\\b\f\n\r\t\013");
+
+  private RowSizeLimit() {}
+
+  /** Fails with 54000 if a row is too long. Values that have yet to be read are not counted. */
+  static void check(String table, Batch rows) {
+    List<Vector> columns = rows.columns().stream().filter(RowSizeLimit::holdsObjects).toList();
+    for (int row = 0; row < rows.size() && !columns.isEmpty(); row++) {
+      if (bytes(columns, row, text -> (long) MOST_BYTES_A_CHARACTER * text.length()) > MAX_BYTES
+          && bytes(columns, row, RowSizeLimit::escapedBytes) > MAX_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a row of \"%s\" is longer than %d MiB".formatted(table, MAX_BYTES >> 20),
+            "A row can take a sixteenth of a node's heap, and at most 512 MiB. Split it, or give the nodes more memory.",
+            null);
+      }
+    }
+  }
+
+  private static boolean holdsObjects(Vector column) {
+    return column instanceof ObjectVector
+        || (column instanceof DictionaryVector coded && holdsObjects(coded.dictionary()));
+  }
+
+  private static long escapedBytes(String text) {
+    return text.chars()
+        .mapToLong(unit -> unit >= 0x800 ? 3 : unit >= 0x80 || ESCAPED.matches((char) unit) ? 2 : 1)
+        .sum();
+  }
+
+  private static long bytes(List<Vector> columns, int row, ToLongFunction<String> ofText) {
+    long bytes = 0;
+    for (Vector column : columns) {
+      bytes += bytes(column.get(row), ofText);
+    }
+    return bytes;
+  }
+
+  private static long bytes(Object value, ToLongFunction<String> ofText) {
+    if (value instanceof String text) {
+      return ofText.applyAsLong(text);
+    } else if (value instanceof Geometry shape) {
+      return (long) VERTEX_BYTES * shape.getNumPoints();
+    } else if (value instanceof byte[] binary) {
+      return 2L * binary.length;
+    } else if (value instanceof List<?> array) {
+      return array.stream().mapToLong(element -> 1 + bytes(element, ofText)).sum();
+    }
+    return OTHER_BYTES;
+  }
+}

@@ -1,0 +1,46 @@
+package org.geoquilt.operator.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.plan.RowConstraints;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that no write stores a row that a backup has no memory for. */
+class RowSizeLimitTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final int MOST_MEBIBYTES =
+      (int) Math.min(512, Runtime.getRuntime().maxMemory() / 16 / MEBIBYTE);
+
+  /** Checks a row whose columns all share one text, so that the test needs little memory. */
+  private static Batch finish(int width, String text) {
+    List<Column> columns = Collections.nCopies(width, new Column("c", Type.TEXT, List.of(), false));
+    return new ConstraintChecker(new RowConstraints("notes", columns, Map.of(), List.of()))
+        .finish(new Batch(1, Collections.nCopies(width, Vector.constant(Type.TEXT, text, 1))));
+  }
+
+  @Test
+  void testRowJustUnderTheLimitIsAccepted() {
+    assertThat(finish(MOST_MEBIBYTES - 1, "a".repeat(MEBIBYTE)).size()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ab", "\n", "\u00e9"})
+  void testRowIsMeasuredAsABackupWritesIt(String twoBytes) {
+    assertThatThrownBy(() -> finish(MOST_MEBIBYTES + 1, twoBytes.repeat(MEBIBYTE / 2)))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+  }
+}
