@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.storage.AddedColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -196,13 +197,19 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
     return new Scan(id, table.name(), key.positions(), key.types(), Expr.TRUE);
   }
 
-  /** A snapshot in which the table has just these rows. */
+  /**
+   * Returns a snapshot in which the table has just these rows. They may be of a state before the
+   * load added a column. The table keeps the snapshot's name, since its new one may be taken there.
+   */
   private Snapshot only(Table rows, Wanted wanted) {
+    List<AddedColumn> added = table.log().addedColumns();
     Snapshot narrowed =
-        snapshot.withTable(table.withCommitted(rows.committed()).withPending(rows.pending()));
+        snapshot.withTable(
+            table.withIdentity(snapshot.table(table.id()).orElse(table).identity())
+                .withCommitted(rows.committed()).withPending(rows.pending()).withAddedColumns(added));
     return wanted instanceof Wanted.Stored(List<Part> own)
         ? narrowed.withTable(
-            new Table(WANTED_TABLE, "", table.columns(), own).withStatistics(table.statistics()))
+            new Table(WANTED_TABLE, "", table.columns(), own).withAddedColumns(added).withStatistics(table.statistics()))
         : narrowed;
   }
 

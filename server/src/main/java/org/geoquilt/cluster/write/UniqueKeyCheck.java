@@ -174,7 +174,9 @@ final class UniqueKeyCheck implements AutoCloseable {
     if (unknown.log().isEmpty()) {
       return false;
     }
+    // A shared probe reads the committed table, which lacks any column that this load has added.
     if (probedTables.add(table.id())
+ && current(writes.edit(table.id()), writes.base()).columns().size() == table.columns().size()
         && table.pending().isEmpty()
         && UniqueKey.of(table).stream()
             .allMatch(key -> isRuledOutBySharedProbe(table.id(), key, queries))) {
