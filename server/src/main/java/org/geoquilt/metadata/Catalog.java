@@ -42,6 +42,7 @@ public final class Catalog implements AutoCloseable {
   private final CommitFence fence;
   private final SequenceCounters sequences;
   private final Members members;
+  private final LockKeeperRegister lockKeeper;
   private final UserStore users;
   private final AuditLog audit;
   private final CommitTimes times;
@@ -60,6 +61,7 @@ public final class Catalog implements AutoCloseable {
     sequences = new SequenceCounters(entries);
     fence = new CommitFence(entries, versions, loads);
     members = new Members(entries);
+    lockKeeper = new LockKeeperRegister(entries);
     users = new UserStore(entries, versions);
     audit = new AuditLog(entries);
     times = new CommitTimes(entries);
@@ -177,6 +179,7 @@ public final class Catalog implements AutoCloseable {
     versions.forgetNewest();
     loads.invalidateCaches();
     times.invalidateCache();
+    lockKeeper.noteRecovery();
   }
 
   /** A snapshot that shows every commit that ended before this call began. */
@@ -236,7 +239,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   public LockKeeperRegister lockKeeper() {
-    return new LockKeeperRegister(entries);
+    return lockKeeper;
   }
 
   public Members members() {

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -11,9 +12,19 @@ public final class LockKeeperRegister {
       CatalogEntries.escapedPath(CatalogEntries.NOTES, "lock-keeper");
 
   private final CatalogEntries entries;
+  private final AtomicInteger recoveries = new AtomicInteger();
 
   LockKeeperRegister(CatalogEntries entries) {
     this.entries = entries;
+  }
+
+  /** Counts the forced recoveries that this node has learned of. Each ends the keeper's term. */
+  public int recoveriesSeen() {
+    return recoveries.get();
+  }
+
+  void noteRecovery() {
+    recoveries.incrementAndGet();
   }
 
   /** Returns a recent term. */

@@ -106,7 +106,7 @@ final class KeeperElection {
 
   private LockProtocol.Reply answer(LockProtocol.Call call) {
     LockKeeper keeper = own;
-    return keeper != null && keeper.term().number() == call.term()
+    return keeper != null && keeper.serves(call.term())
         ? keeper.answer(call.gateway(), call.operation())
         : new LockProtocol.NotKeeper();
   }

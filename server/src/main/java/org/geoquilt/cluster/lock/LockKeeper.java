@@ -30,16 +30,23 @@ final class LockKeeper {
 
   private final LockKeeperTerm term;
   private final Catalog catalog;
+  private final int recoveriesAtStart;
   private final LockTable table = new LockTable();
 
   /** It queues requests at once, but grants none before {@link #rebuild} has ended. */
   LockKeeper(LockKeeperTerm term, Catalog catalog) {
     this.term = term;
     this.catalog = catalog;
+    recoveriesAtStart = catalog.lockKeeper().recoveriesSeen();
   }
 
   LockKeeperTerm term() {
     return term;
+  }
+
+  /** A forced recovery ends its term, since the versions that it remembers are then used anew. */
+  boolean serves(long termNumber) {
+    return term.number() == termNumber && catalog.lockKeeper().recoveriesSeen() == recoveriesAtStart;
   }
 
   /** Collects the locks of this gateway and of all others that are alive. */

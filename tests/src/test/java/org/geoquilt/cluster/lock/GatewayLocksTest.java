@@ -1,0 +1,63 @@
+package org.geoquilt.cluster.lock;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import org.geoquilt.metadata.LockKeeperTerm;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Two gateways' locks, driven without their background jobs, over real calls and a catalog. */
+class GatewayLocksTest {
+  private static final List<LockClaim> ROW = List.of(LockClaim.ofRows(9, 7));
+
+  private final TestCluster cluster = new TestCluster(2);
+  private final GatewayLocks first = serveBeside("worker-1");
+  private final GatewayLocks second = serveBeside("worker-2");
+
+  private GatewayLocks serveBeside(String name) {
+    GatewayLocks locks = new GatewayLocks(name, cluster.catalog(), cluster.node(name).client());
+    locks.serveOn(cluster.node(name).server());
+    return locks;
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** Locks the row, or throws instead of waiting. */
+  private LockOutcome.Grant lock(TransactionLocks locks) {
+    LockOutcome.Grant grant = locks.acquire(ROW, List.of(), cluster.catalog().latest().version(), () -> { throw new CancellationException(); });
+    locks.settle();
+    return grant;
+  }
+
+  /** A new keeper asks only the members that are gateways, so it misses these. */
+  @Test
+  void testLocksThatANewKeeperHasMissedAreDeclaredAtTheNextRenewal() {
+    lock(first.begin());
+    cluster.catalog().lockKeeper().tryReplace(cluster.catalog().lockKeeper().read(), new LockKeeperTerm(cluster.catalog().newId(), "gone"));
+    second.begin().acquire(List.of(LockClaim.ofRows(9, 8)), List.of(), 0, () -> {});
+    first.maintainKeeper();
+    first.renew();
+    assertThat(cluster.catalog().lockKeeper().read().gateway()).isEqualTo("worker-2");
+    assertThatThrownBy(() -> lock(second.begin())).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void testChangeThatAForcedRecoveryHasLostOutdatesNothing() {
+    try (TransactionLocks lost = first.begin()) {
+      lock(lost);
+      lost.noteCommit(1_000_000, Map.of());
+    }
+    try (TransactionLocks waiter = second.begin()) {
+      assertThat(waiter.acquire(ROW, List.of(), 999_999, () -> {})).isInstanceOf(LockOutcome.Changed.class);
+    }
+    cluster.catalog().invalidateCaches();
+    assertThat(second.begin().acquire(ROW, List.of(), 999_999, () -> {})).isEqualTo(new LockOutcome.Unchanged());
+  }
+}
