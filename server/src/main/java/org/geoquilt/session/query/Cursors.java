@@ -67,7 +67,7 @@ public final class Cursors {
         new Cursor(
             declare.withHold()
                 ? context.queries().startHeld(query.plan())
-                : context.queries().start(query.plan()),
+                : context.queries().startCursor(query.plan()),
             declare.scrolls() ? memory : null);
     StatementDescription rows =
         new StatementDescription(List.of(), query.columns(), query.origins());

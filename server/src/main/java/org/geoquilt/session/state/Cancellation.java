@@ -15,8 +15,7 @@ import org.geoquilt.error.SqlState;
  * A cancellation token: stops a session's work from another thread, for a cancel request, a timeout
  * or a lost client.
  *
- * <p>It stops all the session's open queries but those of held cursors, since the error ends their
- * transaction anyway, and it does so directly, so that the workers are freed even while the
+ * <p>It stops all the session's open queries but those of idle cursors, which may outlive the error. It does so directly, so that the workers are freed even while the
  * session's own thread is blocked on a client that does not read. No thread is interrupted: a
  * commit that has begun runs to its end.
  */
@@ -29,7 +28,7 @@ public final class Cancellation {
   }
 
   private final Set<Consumer<SqlException>> listeners = new HashSet<>();
-  private final Set<Consumer<SqlException>> held = new HashSet<>();
+  private final Set<Consumer<SqlException>> cursors = new HashSet<>();
   private boolean working;
   private boolean disconnected;
   private long statement;
@@ -77,7 +76,7 @@ public final class Cancellation {
 
   /** Stops the open queries, those of idle cursors too. */
   private void stopQueries(SqlException why) {
-    List.copyOf(held).forEach(listener -> listener.accept(why));
+    List.copyOf(cursors).forEach(listener -> listener.accept(why));
     List.copyOf(listeners).forEach(listener -> listener.accept(why));
   }
 
@@ -106,9 +105,9 @@ public final class Cancellation {
     return expiring(listener, ceiling, listen(listener));
   }
 
-  /** The same for a held cursor, which is not told of what stops a single statement. */
-  public synchronized Runnable listenWhileHeld(Consumer<SqlException> listener, Duration ceiling) {
-    held.add(listener);
+  /** The same for a declared cursor, which is not told of what stops a single statement. */
+  public synchronized Runnable listenWhileDeclared(Consumer<SqlException> listener, Duration ceiling) {
+    cursors.add(listener);
     return expiring(listener, ceiling, () -> forget(listener));
   }
 
@@ -136,7 +135,7 @@ public final class Cancellation {
 
   private synchronized void forget(Consumer<SqlException> listener) {
     listeners.remove(listener);
-    held.remove(listener);
+    cursors.remove(listener);
   }
 
   private synchronized void expire(long expired, boolean capped) {

@@ -199,16 +199,21 @@ public final class StatementQueries {
     return new PinnedQuery(query, sharedPin(), context.memory(), listen(query), null);
   }
 
-  /** The same for a cursor WITH HOLD, which only the statements that read it can cancel. */
+  /** Starts the query of a cursor WITH HOLD. */
   public Query startHeld(Plan plan) {
     // PostgreSQL would make the calls at the commit, and not when their rows are fetched.
     signals.callbacks().requireNone(plan);
     if (Determinism.sequenceCalls(plan).anyMatch(SequenceCalls::changeSequence)) {
       throw SqlException.unsupported("nextval or setval in a cursor WITH HOLD");
     }
+    return startCursor(plan);
+  }
+
+  /** Starts the query of a cursor, which only the statements that read it can cancel. */
+  public Query startCursor(Plan plan) {
     Query query = startShard(plan);
     Runnable stopListening =
-        cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());
+        cancellation.listenWhileDeclared(query::cancel, transaction.access().timeLimit());
     return new PinnedQuery(
         query, sharedPin(), context.memory(), untilRevoked(query, stopListening), cancellation);
   }
