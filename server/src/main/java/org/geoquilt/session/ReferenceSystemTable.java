@@ -9,6 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.AddedSystems;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.NameResolver;
@@ -16,11 +19,11 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * Copy on write for {@code spatial_ref_sys}. It is a system view until a statement changes it. That
- * statement's transaction first stores the built-in systems in an ordinary table of the same name,
- * which hides the view from then on. So rights, keys, snapshots and backups need no rule for it.
+ * Copy on write for {@code spatial_ref_sys}. It is a system view until a statement changes it. The
+ * built-in systems are first stored in an ordinary table of the same name, which hides the view
+ * from then on. So rights, keys, snapshots and backups need no rule for it.
  */
-record ReferenceSystemTable(Session session) {
+record ReferenceSystemTable(Session session, Transaction transaction, StatementRestart restart) {
   private static final String CREATION =
       """
       CREATE TABLE public.spatial_ref_sys (
@@ -77,8 +80,24 @@ record ReferenceSystemTable(Session session) {
         });
   }
 
+  /**
+   * Commits the table by itself, so that two transactions which add the first rows do not both
+   * create it. A REPEATABLE READ transaction would not see it then, and so must create its own.
+   */
   void store() {
-    AddedSystems.withoutView(
-        () -> Command.parse(CREATION).forEach(step -> session.execute(step, List.of())));
+    List<Command> steps = Command.parse(CREATION);
+    transaction.requireWritable("a change of " + AddedSystems.TABLE.name());
+    if (transaction.isRepeatable()) {
+      AddedSystems.withoutView(() -> steps.forEach(step -> session.execute(step, List.of())));
+      restart.noteImplicitCreation();
+      return;
+    }
+    try {
+      AddedSystems.withoutView(() -> session.commitAutonomously(steps));
+    } catch (SqlException failure) {
+      if (failure.state() != SqlState.DUPLICATE_TABLE) {
+        throw failure;
+      }
+    }
   }
 }

@@ -255,7 +255,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
     if (command.statement() instanceof Statement.Change && writesToSystemList(command)) {
-      new ReferenceSystemTable(this).store();
+      referenceSystems().store();
     }
 
     try (StatementContext context = context(command, List.of())) {
@@ -312,8 +312,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     }
     expect(command);
     if (writesToSystemList(command)) {
-      return new ReferenceSystemTable(this)
-          .storeBefore(statement, () -> execute(command, parameters));
+      return referenceSystems().storeBefore(statement, () -> execute(command, parameters));
     }
     try (StatementContext context = context(command, parameters)) {
       control.restart().beginStatement();
@@ -339,6 +338,30 @@ public final class Session implements Backend.Target, AutoCloseable {
 
       return context.invalidShapes().reportAfter(result, client::notice);
     }
+  }
+
+  /** Runs definitions and inserts in a transaction of their own, beside any that is open. */
+  void commitAutonomously(List<Command> commands) {
+    Settings own =
+        new Settings(Map.of(Setting.AS_OF, "", "default_transaction_read_only", "off"), access);
+    try (Transaction transaction =
+        new Transaction(services, own, access, memory, commitQueries())) {
+      for (Command command : commands) {
+        try (StatementContext context = context(command, List.of(), transaction)) {
+          transaction.run(command.statement(), true);
+          interruptibly(
+              () ->
+                  command.statement() instanceof Statement.Insert insert
+                      ? new ChangeExecution(context, insert, true, this::checkpoint).run()
+                      : run(command.statement(), context));
+        }
+      }
+      transaction.commit();
+    }
+  }
+
+  private ReferenceSystemTable referenceSystems() {
+    return new ReferenceSystemTable(this, control.transaction(access), control.restart());
   }
 
   private boolean writesToSystemList(Command command) {

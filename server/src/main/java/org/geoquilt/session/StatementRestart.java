@@ -51,6 +51,7 @@ final class StatementRestart {
   private Predicate<SqlException> restartOfSoleWrite;
 
   private boolean hasUpsert;
+  private boolean hasImplicitCreation;
 
   StatementRestart(Transaction transaction, SessionListener client) {
     this.transaction = transaction;
@@ -143,6 +144,11 @@ final class StatementRestart {
     restartOfSoleWrite = null;
   }
 
+  /** Says that the transaction creates a table for which its client has not asked. */
+  void noteImplicitCreation() {
+    hasImplicitCreation = true;
+  }
+
   void commit() {
     long began = System.nanoTime();
     for (int restarts = 0; ; restarts++) {
@@ -150,7 +156,7 @@ final class StatementRestart {
         transaction.commit();
         return;
       } catch (SqlException failure) {
-        SqlException conflict = asConflictIfUpserted(failure);
+        SqlException conflict = asConflict(failure);
         if (restartOfSoleWrite == null || !transaction.mayRunAgain() || restarts == MAX_RESTARTS) {
           throw conflict;
         }
@@ -179,8 +185,11 @@ final class StatementRestart {
     LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most + 1));
   }
 
-  /** An upsert that is run again will handle the key that another transaction has committed. */
-  private SqlException asConflictIfUpserted(SqlException failure) {
+  /** Returns 40001 in place of an error that another run of the transaction would not meet. */
+  private SqlException asConflict(SqlException failure) {
+    if (hasImplicitCreation && failure.state() == SqlState.DUPLICATE_TABLE) {
+      return conflict("another transaction has created the same table", failure);
+    }
     return hasUpsert && failure.state() == SqlState.UNIQUE_VIOLATION
         ? conflict("another transaction has inserted the same key", failure)
         : failure;

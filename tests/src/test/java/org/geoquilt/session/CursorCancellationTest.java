@@ -1,9 +1,10 @@
 package org.geoquilt.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What stops one statement does not stop the cursors that it was not reading. */
 class CursorCancellationTest {

@@ -1,12 +1,13 @@
 package org.geoquilt.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Keys are checked by the table as the transaction has defined it, and not as it is committed. */
 class KeysOfAlteredTablesTest {
@@ -38,13 +39,15 @@ class KeysOfAlteredTablesTest {
 
   @Test
   void testAddedKeyCanBeFilled() throws SQLException {
-    ann.run("BEGIN; ALTER TABLE t ADD code int UNIQUE; UPDATE t SET code = id WHERE id < 4; COMMIT");
+    ann.run(
+        "BEGIN; ALTER TABLE t ADD code int UNIQUE; UPDATE t SET code = id WHERE id < 4; COMMIT");
     assertThat(ann.run("SELECT sum(code) FROM t")).containsExactly("6");
   }
 
   @Test
   void testOwnEarlierRowsHaveTheAddedKeyToo() throws SQLException {
-    String write = "SET LOCAL geoquilt.small_write_rows = 0; INSERT INTO t SELECT id, id FROM t WHERE id < 5";
+    String write =
+        "SET LOCAL geoquilt.small_write_rows = 0; INSERT INTO t SELECT id, id FROM t WHERE id < 5";
     ann.run("BEGIN; INSERT INTO t VALUES (0); ALTER TABLE t ADD code int UNIQUE");
     ann.run("SAVEPOINT s; " + write + "; ROLLBACK TO s; " + write + "; COMMIT");
     assertThat(ann.run("SELECT sum(code) FROM t")).containsExactly("10");

@@ -46,7 +46,8 @@ final class LockKeeper {
 
   /** A forced recovery ends its term, since the versions that it remembers are then used anew. */
   boolean serves(long termNumber) {
-    return term.number() == termNumber && catalog.lockKeeper().recoveriesSeen() == recoveriesAtStart;
+    return term.number() == termNumber
+        && catalog.lockKeeper().recoveriesSeen() == recoveriesAtStart;
   }
 
   /** Collects the locks of this gateway and of all others that are alive. */

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.storage.AddedColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -27,6 +26,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
+import org.geoquilt.storage.AddedColumn;
 
 /**
  * The queries that look for some values of one key in one table. Each is a semi-join on the key's
@@ -205,11 +205,16 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
     List<AddedColumn> added = table.log().addedColumns();
     Snapshot narrowed =
         snapshot.withTable(
-            table.withIdentity(snapshot.table(table.id()).orElse(table).identity())
-                .withCommitted(rows.committed()).withPending(rows.pending()).withAddedColumns(added));
+            table
+                .withIdentity(snapshot.table(table.id()).orElse(table).identity())
+                .withCommitted(rows.committed())
+                .withPending(rows.pending())
+                .withAddedColumns(added));
     return wanted instanceof Wanted.Stored(List<Part> own)
         ? narrowed.withTable(
-            new Table(WANTED_TABLE, "", table.columns(), own).withAddedColumns(added).withStatistics(table.statistics()))
+            new Table(WANTED_TABLE, "", table.columns(), own)
+                .withAddedColumns(added)
+                .withStatistics(table.statistics()))
         : narrowed;
   }
 

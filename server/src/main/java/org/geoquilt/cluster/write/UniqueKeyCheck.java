@@ -176,7 +176,8 @@ final class UniqueKeyCheck implements AutoCloseable {
     }
     // A shared probe reads the committed table, which lacks any column that this load has added.
     if (probedTables.add(table.id())
- && current(writes.edit(table.id()), writes.base()).columns().size() == table.columns().size()
+        && current(writes.edit(table.id()), writes.base()).columns().size()
+            == table.columns().size()
         && table.pending().isEmpty()
         && UniqueKey.of(table).stream()
             .allMatch(key -> isRuledOutBySharedProbe(table.id(), key, queries))) {

@@ -15,9 +15,10 @@ import org.geoquilt.error.SqlState;
  * A cancellation token: stops a session's work from another thread, for a cancel request, a timeout
  * or a lost client.
  *
- * <p>It stops all the session's open queries but those of idle cursors, which may outlive the error. It does so directly, so that the workers are freed even while the
- * session's own thread is blocked on a client that does not read. No thread is interrupted: a
- * commit that has begun runs to its end.
+ * <p>It stops all the session's open queries but those of idle cursors, which may outlive the
+ * error. It does so directly, so that the workers are freed even while the session's own thread is
+ * blocked on a client that does not read. No thread is interrupted: a commit that has begun runs to
+ * its end.
  */
 public final class Cancellation {
   private static final ScheduledThreadPoolExecutor TIMER =
@@ -106,7 +107,8 @@ public final class Cancellation {
   }
 
   /** The same for a declared cursor, which is not told of what stops a single statement. */
-  public synchronized Runnable listenWhileDeclared(Consumer<SqlException> listener, Duration ceiling) {
+  public synchronized Runnable listenWhileDeclared(
+      Consumer<SqlException> listener, Duration ceiling) {
     cursors.add(listener);
     return expiring(listener, ceiling, () -> forget(listener));
   }

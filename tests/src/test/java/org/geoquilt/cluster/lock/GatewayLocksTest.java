@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.lock;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -7,8 +10,6 @@ import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Two gateways' locks, driven without their background jobs, over real calls and a catalog. */
 class GatewayLocksTest {
@@ -31,7 +32,14 @@ class GatewayLocksTest {
 
   /** Locks the row, or throws instead of waiting. */
   private LockOutcome.Grant lock(TransactionLocks locks) {
-    LockOutcome.Grant grant = locks.acquire(ROW, List.of(), cluster.catalog().latest().version(), () -> { throw new CancellationException(); });
+    LockOutcome.Grant grant =
+        locks.acquire(
+            ROW,
+            List.of(),
+            cluster.catalog().latest().version(),
+            () -> {
+              throw new CancellationException();
+            });
     locks.settle();
     return grant;
   }
@@ -40,7 +48,12 @@ class GatewayLocksTest {
   @Test
   void testLocksThatANewKeeperHasMissedAreDeclaredAtTheNextRenewal() {
     lock(first.begin());
-    cluster.catalog().lockKeeper().tryReplace(cluster.catalog().lockKeeper().read(), new LockKeeperTerm(cluster.catalog().newId(), "gone"));
+    cluster
+        .catalog()
+        .lockKeeper()
+        .tryReplace(
+            cluster.catalog().lockKeeper().read(),
+            new LockKeeperTerm(cluster.catalog().newId(), "gone"));
     second.begin().acquire(List.of(LockClaim.ofRows(9, 8)), List.of(), 0, () -> {});
     first.maintainKeeper();
     first.renew();
@@ -55,9 +68,11 @@ class GatewayLocksTest {
       lost.noteCommit(1_000_000, Map.of());
     }
     try (TransactionLocks waiter = second.begin()) {
-      assertThat(waiter.acquire(ROW, List.of(), 999_999, () -> {})).isInstanceOf(LockOutcome.Changed.class);
+      assertThat(waiter.acquire(ROW, List.of(), 999_999, () -> {}))
+          .isInstanceOf(LockOutcome.Changed.class);
     }
     cluster.catalog().invalidateCaches();
-    assertThat(second.begin().acquire(ROW, List.of(), 999_999, () -> {})).isEqualTo(new LockOutcome.Unchanged());
+    assertThat(second.begin().acquire(ROW, List.of(), 999_999, () -> {}))
+        .isEqualTo(new LockOutcome.Unchanged());
   }
 }

@@ -1,6 +1,10 @@
 package org.geoquilt.peers.changes;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,13 +13,10 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.geoquilt.peers.Postgis;
-import java.sql.DriverManager;
-import org.junit.jupiter.api.Tag;
-import com.google.common.collect.TreeMultiset;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /**
  * Plays seeded schedules of two to four clients that contend for three keys, on Geoquilt and on
@@ -70,14 +71,19 @@ class RandomSchedulesTest {
       }
     }
     while (clients.stream().anyMatch(client -> client.inBlock)) {
-      clients.stream().filter(client -> client.inBlock && !client.equals(waiter)).findFirst().orElseThrow().end("COMMIT");
+      clients.stream()
+          .filter(client -> client.inBlock && !client.equals(waiter))
+          .findFirst()
+          .orElseThrow()
+          .end("COMMIT");
     }
     observer.send(ROWS);
   }
 
   /**
    * Only a lone statement tests a row's value. The two systems differ in whether a row that such a
-   * test has rejected holds up others for the rest of a block. REPEATABLE READ inserts nothing, since Geoquilt answers 40001 where PostgreSQL inserts a key that the snapshot still shows.
+   * test has rejected holds up others for the rest of a block. REPEATABLE READ inserts nothing,
+   * since Geoquilt answers 40001 where PostgreSQL inserts a key that the snapshot still shows.
    */
   private String drawStatement(int value, boolean inBlock, boolean repeatable) {
     int key = random.nextInt(3);
@@ -94,7 +100,9 @@ class RandomSchedulesTest {
     };
   }
 
-  /** Waits until the statement has ended or is blocked on both, and returns whether it has ended. */
+  /**
+   * Waits until the statement has ended or is blocked on both, and returns whether it has ended.
+   */
   private boolean hasEnded(Client client) {
     String blocked = "SELECT pg_blocking_pids(%s) <> '{}'".formatted(client.theirPid);
     TestCluster.await(() -> client.theirAnswer.isDone() || observer.theirs.sees(blocked, "t"));
@@ -150,7 +158,7 @@ class RandomSchedulesTest {
       if (!inBlock && choice < 10) {
         inBlock = true;
         repeatable = choice < 3;
-send(repeatable ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
+        send(repeatable ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
       } else if (choice < 3) {
         end(choice == 0 ? "ROLLBACK" : "COMMIT");
       } else if (choice == 3) {
@@ -206,7 +214,11 @@ send(repeatable ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
     private void compareAnswers() throws Exception {
       String expected = theirAnswer.get();
       log.add(number + " -> " + expected);
-      assertThat(ourAnswer).as(RandomSchedulesTest.this::history).succeedsWithin(Duration.ofMinutes(3)).as(RandomSchedulesTest.this::history).isEqualTo(expected);
+      assertThat(ourAnswer)
+          .as(RandomSchedulesTest.this::history)
+          .succeedsWithin(Duration.ofMinutes(3))
+          .as(RandomSchedulesTest.this::history)
+          .isEqualTo(expected);
       tally.add(expected.startsWith(ERROR) ? expected : "succeeded");
       if (expected.startsWith(ERROR) && hasSavepoint) {
         send("ROLLBACK TO s");
