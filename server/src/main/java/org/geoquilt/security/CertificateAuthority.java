@@ -37,6 +37,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.geoquilt.storage.disk.DurableFiles;
 
 /** Issues one cluster's certificates. Whoever can read its directory can join that cluster. */
 public record CertificateAuthority(Path directory) {
@@ -78,11 +79,29 @@ public record CertificateAuthority(Path directory) {
       Secrets.save(
           issued.secretFile(),
           HexFormat.of().formatHex(Secrets.sign(Files.readString(file()), "calls")));
-      Files.writeString(issued.authority(), pem("CERTIFICATE", own.getEncoded()));
+      publishTo(issued);
       return issued;
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new IOException("cannot issue certificates from " + file(), failure);
     }
+  }
+
+  /**
+   * Writes a machine's copy of the authority's certificate again, if a power loss has emptied it.
+   */
+  void mend(Certificates machine) {
+    try {
+      if (Files.exists(machine.authority()) && Files.size(machine.authority()) == 0) {
+        publishTo(machine);
+      }
+    } catch (IOException | GeneralSecurityException failure) {
+      throw new IllegalStateException("cannot restore the empty " + machine.authority(), failure);
+    }
+  }
+
+  private void publishTo(Certificates machine) throws IOException, GeneralSecurityException {
+    String own = pem("CERTIFICATE", Certificates.first(file()).getEncoded());
+    DurableFiles.replace(machine.authority(), own, "rw-r--r--");
   }
 
   /** Forgets its key. The next certificate founds an authority that nobody trusts so far. */

@@ -18,6 +18,7 @@ public record LocalCertificates(Path directory) {
   public Optional<Certificates> find() {
     Certificates own =
         new Certificates(authority(usesTls()).of("localhost").directory(), !usesTls());
+    authority(usesTls()).mend(own);
     return Optional.of(own).filter(_ -> usesTls() || Files.exists(own.authority()));
   }
 

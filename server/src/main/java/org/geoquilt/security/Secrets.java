@@ -7,11 +7,9 @@ import com.ongres.scram.common.ScramMechanism;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import org.geoquilt.storage.disk.DurableFiles;
 
 /** Makes secrets, and keeps them in files that only their owner can read. */
 public final class Secrets {
@@ -47,13 +45,6 @@ public final class Secrets {
 
   /** Replaces the file at once. At no moment can others read it. */
   public static void save(Path file, String content) throws IOException {
-    Path draft =
-        Files.createTempFile(
-            file.toAbsolutePath().getParent(),
-            ".draft",
-            "",
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(draft, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replace(file, content, "rw-------");
   }
 }
