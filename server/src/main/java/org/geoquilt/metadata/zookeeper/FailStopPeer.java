@@ -117,6 +117,17 @@ class FailStopPeer extends QuorumPeer {
       synced.accumulateAndGet(last, Math::max);
     }
 
+    /**
+     * Closing would flush what a failed write has left in the buffer, behind that write's stump.
+     * The files are left to the end of the process instead.
+     */
+    @Override
+    public void close() throws IOException {
+      if (!failed) {
+        guardWrite(super::close);
+      }
+    }
+
     @Override
     public void rollLog() throws IOException {
       guardWrite(super::rollLog);

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.zip.Adler32;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -23,22 +24,30 @@ import org.apache.zookeeper.server.persistence.FileTxnLog;
 final class LogFile {
   private static final int HEADER_BYTES = 16;
   private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** A transaction's number follows those of its session and its request. */
+  private static final int TRANSACTION_OFFSET = Long.BYTES + Integer.BYTES;
+
   private static final byte MARK = 'B';
 
   private final Path path;
   private final ByteBuffer bytes;
   private final int goodBytes;
+  private final long lastTransaction;
 
   LogFile(Path path) throws IOException {
     this.path = path;
     bytes = ByteBuffer.wrap(Files.readAllBytes(path));
     int end = 0;
+    long last = 0;
     if (bytes.limit() >= HEADER_BYTES && bytes.getInt(0) == FileTxnLog.TXNLOG_MAGIC) {
       for (int next = endOfRecord(HEADER_BYTES); next > 0; next = endOfRecord(end)) {
+        last = transactionAt(Math.max(end, HEADER_BYTES));
         end = next;
       }
     }
     goodBytes = end;
+    lastTransaction = last;
   }
 
   /** Or -1 if no good record begins there. */
@@ -48,7 +57,9 @@ final class LogFile {
       return -1;
     }
     int length = bytes.getInt(start + Long.BYTES);
-    if (length <= 0 || length >= bytes.limit() - body || bytes.get(body + length) != MARK) {
+    if (length < TRANSACTION_OFFSET + Long.BYTES
+        || length >= bytes.limit() - body
+        || bytes.get(body + length) != MARK) {
       return -1;
     }
     Adler32 checksum = new Adler32();
@@ -56,11 +67,37 @@ final class LogFile {
     return checksum.getValue() == bytes.getLong(start) ? body + length + 1 : -1;
   }
 
-  /** Whether it ends as a write does that was cut off: with bad bytes, and no good record after. */
+  /**
+   * Whether it ends as a write does that was cut off: with bad bytes that hide no transaction.
+   * Either no good record follows them, or the failed write was made again behind them, and never
+   * acknowledged.
+   */
   boolean hasTornTail() {
-    return (goodBytes == 0
-            || IntStream.range(goodBytes, bytes.limit()).anyMatch(at -> bytes.get(at) != 0))
-        && IntStream.range(goodBytes, bytes.limit()).noneMatch(at -> endOfRecord(at) > 0);
+    if (goodBytes > 0
+        && IntStream.range(goodBytes, bytes.limit()).allMatch(at -> bytes.get(at) == 0)) {
+      return false;
+    }
+    OptionalInt next =
+        IntStream.range(goodBytes, bytes.limit()).filter(at -> endOfRecord(at) > 0).findFirst();
+    return next.isEmpty()
+        || (goodBytes > 0 && transactionAt(next.getAsInt()) <= lastTransaction + 1);
+  }
+
+  private long transactionAt(int record) {
+    return bytes.getLong(record + PREFIX_BYTES + TRANSACTION_OFFSET);
+  }
+
+  /**
+   * Writes the good records over themselves, which takes no room. Linux keeps the bytes of a failed
+   * sync in its cache, and no later sync writes them unless they are written again.
+   */
+  void writeAgain() throws IOException {
+    try (FileChannel file = FileChannel.open(path, WRITE)) {
+      for (ByteBuffer good = bytes.slice(0, goodBytes); good.hasRemaining(); ) {
+        file.write(good);
+      }
+      file.force(true);
+    }
   }
 
   /** Keeps the records before the first bad one. Without any, its name alone would claim one. */

@@ -1,10 +1,10 @@
 package org.geoquilt.metadata.zookeeper;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +24,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.geoquilt.storage.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -176,6 +177,11 @@ public record ZooKeeperDirectory(Path directory) {
     if (open().findMostRecentSnapshot() == null) {
       replay();
     }
+    // A log that has just been ended is synced together with its successor, so both may have
+    // failed.
+    for (Path log : Iterables.limit(files("log").reversed(), 2)) {
+      new LogFile(log).writeAgain();
+    }
     sync();
   }
 
@@ -189,16 +195,10 @@ public record ZooKeeperDirectory(Path directory) {
     paths.addAll(List.of(data(), directory, node, node.resolve("..")));
     for (Path path : paths) {
       try {
-        force(path);
+        DurableFiles.sync(path);
       } catch (NoSuchFileException | AccessDeniedException e) {
         LOG.debug("{} has been renamed meanwhile, or is not ours", path, e);
       }
-    }
-  }
-
-  private static void force(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 
@@ -271,10 +271,10 @@ public record ZooKeeperDirectory(Path directory) {
   private void keepCopy(String kind) throws IOException {
     Path kept = Files.createDirectory(unusedName(kind));
     for (Path file : MoreFiles.listFiles(data())) {
-      force(Files.copy(file, kept.resolve(file.getFileName())));
+      DurableFiles.sync(Files.copy(file, kept.resolve(file.getFileName())));
     }
-    force(kept);
-    force(directory);
+    DurableFiles.sync(kept);
+    DurableFiles.sync(directory);
   }
 
   /**
