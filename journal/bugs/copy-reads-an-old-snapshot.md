@@ -10,4 +10,6 @@
 
 **Test.** `StatementSnapshotsTest.aCopyMayUseAKeyThatAnotherHasJustDeleted` got 23505 without the fix.
 
-**Cost.** A real conflict now fails the `COPY`, and not the later `COMMIT`.
+**Cost.** None is expected.
+
+**What the first fix broke.** The old snapshot had let a loader's sample outlive a change of its table, as `ReservationTest` showed. A `COPY` that meets a real conflict now drops the earlier writes and goes on at the latest version. The transaction's next other statement, or its `COMMIT`, fails with 40001.

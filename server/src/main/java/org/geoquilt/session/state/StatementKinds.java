@@ -30,6 +30,13 @@ public final class StatementKinds {
         && RequiredRoles.neededFor(statement, "").equals(Optional.of(Role.LOADER));
   }
 
+  /** Whether a loader sends it to reserve tiles by a sample, which it never commits. */
+  static boolean maySample(Statement statement) {
+    return statement instanceof Statement.CopyFrom
+        || (statement instanceof Statement.Call call
+            && call.procedure().matches("system\\.(expect|reserve)"));
+  }
+
   public static boolean storesQuery(Statement statement) {
     return switch (statement) {
       case Statement.Returning returning -> storesQuery(returning.change());

@@ -60,6 +60,14 @@ public final class Transaction implements AutoCloseable {
   private final TransactionRights rights = new TransactionRights();
   private int statements;
 
+  /** Whether the statement at hand may be part of a sample, in a block without savepoints. */
+  private boolean maySample;
+
+  private boolean recoverable;
+
+  /** The conflict that has cost it its earlier writes, or null. It can then only go on sampling. */
+  private SqlException deferredConflict;
+
   private String soleCommand;
   private Consumer<LoadRequest> soleCommit;
   private boolean committed;
@@ -115,6 +123,10 @@ public final class Transaction implements AutoCloseable {
     if (StatementKinds.writes(statement)) {
       label.checkCanWrite();
     }
+    maySample = StatementKinds.maySample(statement) && !recoverable;
+    if (deferredConflict != null && !maySample && !StatementKinds.endsTransaction(statement)) {
+      throw deferredConflict;
+    }
     if (!isRepeatable()) {
       snapshots.outdate();
     }
@@ -142,7 +154,16 @@ public final class Transaction implements AutoCloseable {
   private void readFrom(Snapshot snapshot) {
     settings.settleModes();
     if (load != null) {
-      load.rebase(snapshot, queries);
+      try {
+        load.rebase(snapshot, queries);
+      } catch (SqlException failure) {
+        if (!maySample || failure.state() != SqlState.SERIALIZATION_FAILURE) {
+          throw failure;
+        }
+        deferredConflict = failure;
+        discardLoad();
+        load = services.loader().begin(snapshot, settings.loadLabel());
+      }
     }
   }
 
@@ -399,6 +420,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Says whether the client can go back to a savepoint after an error. */
   public void setRecoverable(boolean hasSavepoint) {
+    recoverable = hasSavepoint;
     settings.setHasSavepoint(hasSavepoint);
   }
 
@@ -447,6 +469,9 @@ public final class Transaction implements AutoCloseable {
   /** Commits its changes, if it has any. A load that succeeds clears the session's label. */
   public void commit() {
     try {
+      if (deferredConflict != null) {
+        throw deferredConflict;
+      }
       if (hasChanges()) {
         commitChanges();
       }
