@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.ReferentialIntegrity;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -413,7 +414,12 @@ public final class Catalog implements AutoCloseable {
       CatalogChange change) {
     Snapshot base = versions.load(head.value()).snapshot();
     ReferentialIntegrity.check(base.namespace(), change.next().namespace());
-    definitions.charge(base, change.next(), System.nanoTime());
+    boolean byLoader =
+        request.user() == null || users.roles().authorityOf(request.user()).holds(Role.LOADER);
+    definitions.charge(base, change.next(), byLoader, System.nanoTime());
+    if (!byLoader) {
+      AuditLog.checkCanName(request.audit());
+    }
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     if (load.label() != null) {

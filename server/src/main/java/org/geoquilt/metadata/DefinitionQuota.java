@@ -1,6 +1,8 @@
 package org.geoquilt.metadata;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Index;
@@ -23,6 +25,12 @@ final class DefinitionQuota {
   /** No less than one transaction holds, and so than release 0.1 could restore. */
   private static final long MAX_CHARACTERS = 16 << 20;
 
+  /** A user who is no loader can fill so much with the objects of one owner. */
+  private static final long SHARE_CHARACTERS = 2 << 20;
+
+  /** All such users together leave this much of the quota, and half of a burst, to the others. */
+  private static final long RESERVED_CHARACTERS = MAX_CHARACTERS / 4;
+
   /** What a table costs besides its text, and what a column or a rule does. */
   private static final int PER_TABLE = 100;
 
@@ -40,17 +48,20 @@ final class DefinitionQuota {
   /**
    * A token bucket on the definitions that this node changes, since old versions stay for a while.
    */
-  synchronized void charge(Snapshot base, Snapshot next, long now) {
+  synchronized void charge(Snapshot base, Snapshot next, boolean byLoader, long now) {
+    if (!byLoader) {
+      checkShare(base.namespace(), next.namespace());
+    }
     long written =
         next.namespace().changesSince(base.namespace()).stream()
-            .filter(DefinitionQuota::defines)
+            .filter(change -> defines(change) || changesProtection(change))
             .mapToLong(change -> size(change.after()))
             .sum();
     tokens =
         Math.min(BURST_CHARACTERS, tokens + Math.max(0, now - counted) * CHARACTERS_A_NANOSECOND);
     counted = now;
     long cost = Math.max(0, written - FREE_CHARACTERS);
-    if (cost > tokens) {
+    if (cost > 0 && cost > tokens - (byLoader ? 0 : BURST_CHARACTERS / 2.0)) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "tables and views with long definitions are being changed too often",
@@ -58,6 +69,35 @@ final class DefinitionQuota {
           null);
     }
     tokens -= cost;
+  }
+
+  private static boolean changesProtection(Namespace.Change change) {
+    return change.after() != null
+        && change.before() != null
+        && !change.after().protection().equals(change.before().protection());
+  }
+
+  private static void checkShare(Namespace base, Namespace next) {
+    Set<String> growing =
+        next.changesSince(base).stream()
+            .filter(change -> size(change.after()) > size(change.before()))
+            .map(change -> change.after().owner())
+            .collect(Collectors.toSet());
+    for (String owner : growing) {
+      long owned =
+          next.relations().stream()
+              .filter(each -> each.owner().equals(owner))
+              .mapToLong(DefinitionQuota::size)
+              .sum();
+      if (owned > SHARE_CHARACTERS || size(next) > MAX_CHARACTERS - RESERVED_CHARACTERS) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "without the role loader, definitions can grow to %d characters for one owner and %d in all"
+                .formatted(SHARE_CHARACTERS, MAX_CHARACTERS - RESERVED_CHARACTERS),
+            "Drop some, temporary ones too. Keep long constants in rows.",
+            null);
+      }
+    }
   }
 
   /** Whether the change writes a definition, and not only rows or nothing. */

@@ -101,6 +101,14 @@ class ProtectedObjectsTest extends RightsFixture {
   }
 
   @Test
+  void returningAConstantNeedsNoSightOfTheRows() throws SQLException {
+    createNests("dens", "NOT rare");
+    administrator.run("CREATE POLICY d ON dens FOR DELETE USING (true)");
+    assertThat(leo.run("DELETE FROM dens RETURNING (SELECT species)")).containsExactly("crow");
+    assertThat(leo.run("DELETE FROM dens RETURNING 1")).containsExactly("1");
+  }
+
+  @Test
   void anOpenGrantDoesNotGoToANamesake() throws SQLException {
     administrator.run("CREATE ROLE guest");
     ann.run("CREATE TABLE shared (id int)");
@@ -115,5 +123,16 @@ class ProtectedObjectsTest extends RightsFixture {
     ann.run("BEGIN; ALTER TABLE watched SET (audit_reads = false); TABLE watched; ROLLBACK");
     assertThat(administrator.run("SELECT user_name, object FROM system.audit WHERE kind = 'read'"))
         .containsExactly("ann|ann.watched");
+  }
+
+  @Test
+  void oneUserCannotTakeAllRoomForDefinitions() throws SQLException {
+    String query = " AS SELECT '" + "x".repeat(900_000) + "'";
+    administrator.run("CREATE USER greedy PASSWORD 'secret'");
+    SqlClient greedy = logIn("greedy", 1);
+    greedy.run("CREATE TEMP VIEW a" + query);
+    greedy.run("CREATE TEMP VIEW b" + query);
+    assertFails("54000", greedy, "CREATE TEMP VIEW c" + query);
+    ann.run("CREATE TEMP VIEW c" + query);
   }
 }

@@ -48,7 +48,7 @@ final class Returning {
     this.context = context;
     this.list = list;
     this.table = table;
-    context.rights().noteReadsChangedRows();
+
     ofTable = context.plan(list);
     Optional<List<Expr>> values = valuesOfOneRow(ofTable.plan());
     columnsRead =
