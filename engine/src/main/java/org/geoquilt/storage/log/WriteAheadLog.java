@@ -125,7 +125,7 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public void resumeReplay(boolean atLeastOne) {
     boolean isDue = atLeastOne;
-    for (Path path : unreplayed) {
+    for (Path path : List.copyOf(unreplayed)) {
       if (closed || !(isDue || owner.hasRoom())) {
         return;
       }
