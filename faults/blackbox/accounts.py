@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from .unlabelled import Event, Events, Recorder, Violations, answered, commit, known_since, read_numbers
 from .unlabelled import violation, visibility_violations
-from .wire import CONFLICT, Connection
+from .wire import CONFLICT, DEADLOCK, Connection
 
 ACCOUNTS = range(1, 13)
 TELLERS = 3
@@ -98,6 +98,7 @@ def account_violations(events: Events) -> Violations:
             yield from _balance_violations(read, transfers)
     if events["finished"]:
         yield from _conflict_violations(transfers, known_since(events["transfer"], reads))
+        yield from _deadlock_violations(list(transfers.values()))
 
 
 def _balance_violations(read: Event, transfers: dict[int, Event]) -> Violations:
@@ -118,7 +119,26 @@ def _conflict_violations(transfers: dict[int, Event], stored: dict[int, float]) 
         if loser["error"] and loser["error"][0] == CONFLICT and not any(
             rival["begin"] < loser["end"]
             and loser["begin"] < stored.get(rival["number"], -math.inf)
-            and {rival["payer"], rival["payee"]} & {loser["payer"], loser["payee"]}
+            and {rival["payer"], rival["payee"]} & _rows_that_may_conflict(loser)
             for rival in transfers.values()
         ):
             yield {"promise": "changes of different rows never conflict", "event": loser}
+
+
+def _rows_that_may_conflict(transfer: Event) -> set[int]:
+    """As in PostgreSQL, an update of all rows fails at once under REPEATABLE READ, before it can be undone."""
+    if (transfer["way"], transfer["isolation"]) == ("after an undone update", "REPEATABLE READ"):
+        return set(ACCOUNTS)
+    return {transfer["payer"], transfer["payee"]}
+
+
+def _deadlock_violations(transfers: list[Event]) -> Violations:
+    """A transfer holds its payer while it waits for its payee. Only a cycle of such waits at one time excuses a deadlock."""
+    for loser in transfers:
+        if loser["error"] and loser["error"][0] == DEADLOCK:
+            rivals = [rival for rival in transfers if rival["begin"] < loser["end"] and loser["begin"] < rival["end"]]
+            awaited = {loser["payee"]}
+            for _ in rivals:
+                awaited |= {rival["payee"] for rival in rivals if rival["payer"] in awaited}
+            if loser["payer"] not in awaited:
+                yield {"promise": "only a cycle of waits is a deadlock", "event": loser}

@@ -9,7 +9,7 @@ from .past import EXPIRED, history_violations
 from .savepoints import savepoint_violations
 from .sequences import STORING, sequence_violations
 from .unlabelled import Event, Events, answered
-from .wire import CONFLICT, UNAVAILABLE
+from .wire import CONFLICT, DEADLOCK, UNAVAILABLE
 
 KINDS = ("transfer", "accounts", "registration", "permits", "draw", "tickets", "finished", "season", "naming", "moment", "recollection",
          "fault")
@@ -55,7 +55,12 @@ def failed_transfer_is_stored(events: Events) -> None:
 
 def different_rows_conflict(events: Events) -> None:
     beside = answered(events["transfer"])[0]
-    events["transfer"].append(beside | {"number": -1, "payer": -1, "payee": -2, "error": [CONFLICT, ""]})
+    events["transfer"].append(beside | {"number": -1, "payer": -1, "payee": -2, "way": "update", "error": [CONFLICT, ""]})
+
+
+def deadlock_has_no_cycle(events: Events) -> None:
+    beside = answered(events["transfer"])[0]
+    events["transfer"].append(beside | {"number": -1, "payer": -1, "error": [DEADLOCK, ""]})
 
 
 def duplicate_is_accepted(events: Events) -> None:
@@ -124,6 +129,7 @@ SPOILERS: dict[Callable[[Events], None], str] = {
     acknowledged_transfer_vanishes: "a query sees every earlier load",
     failed_transfer_is_stored: "a load that failed is absent",
     different_rows_conflict: "changes of different rows never conflict",
+    deadlock_has_no_cycle: "only a cycle of waits is a deadlock",
     duplicate_is_accepted: "a duplicate key fails its own statement",
     undone_row_is_stored: "ROLLBACK TO undoes exactly what followed its savepoint",
     row_before_savepoint_is_lost: "ROLLBACK TO undoes exactly what followed its savepoint",

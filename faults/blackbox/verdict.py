@@ -22,7 +22,7 @@ from .savepoints import savepoint_violations
 from .saving import saving_violations
 from .sequences import sequence_violations
 from .sickness import overlapping, sickness_violations
-from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
+from .wire import CONFLICT, DEADLOCK, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
 from .wire import CORRUPTED, SILENT, UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
@@ -33,7 +33,7 @@ MORE_ERRORS = {
     "grant": [IN_DOUBT],
     "claim": [IN_DOUBT, DUPLICATE],
     "increment": [IN_DOUBT, CONFLICT],
-    "transfer": [IN_DOUBT, CONFLICT],
+    "transfer": [IN_DOUBT, CONFLICT, DEADLOCK],
     "registration": [IN_DOUBT],
     "draw": [IN_DOUBT],
     "policy": [IN_DOUBT, CONFLICT],
@@ -212,7 +212,7 @@ class Verdict:
 
 def _own_doing(event):
     code, message = event["error"]
-    return message.startswith(HUNG_UP) or code in (CONFLICT, DUPLICATE) or code.startswith("22")
+    return message.startswith(HUNG_UP) or code in (CONFLICT, DEADLOCK, DUPLICATE) or code.startswith("22")
 
 
 def _was_away(roll, event):

@@ -15,6 +15,7 @@ PATIENCE_SECONDS = 180
 TLS_REQUEST = 80877103
 LOST = "lost"
 SILENT = "silent"
+DEADLOCK = "40P01"
 REFUSED = "refused"  # by a command, which says that it changed nothing
 HUNG_UP = "the client hung up"
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
