@@ -9,6 +9,8 @@ A plain `DROP TABLE` beside an open `CREATE POLICY` did the same, because a new 
 
 **Fix.** The append refuses any dependent with 2BP01, and is part of an ordinary load. `Catalog.commit` checks `ReferentialIntegrity` whoever calls it; see [the design](../definition-conflicts.md).
 
-**Test.** `DefinitionConflictsTest.testAppendDoesNotDropWhatAPolicyReads` and `testSecondOfTwoChangesFails`, and `LoneStatementsTest.testAppendDoesNotDropWhatANewPolicyReads`. Without the fix each commit succeeded.
+A policy that release 0.3 left in this state stops no commit, is listed in `pg_policies`, and can be altered or dropped.
+
+**Test.** `DefinitionConflictsTest.testPolicyWhoseTableIsGoneCanBeListedAndDropped` failed while `pg_policies` did. The others are `DefinitionConflictsTest.testAppendDoesNotDropWhatAPolicyReads` and `testSecondOfTwoChangesFails`, and `LoneStatementsTest.testAppendDoesNotDropWhatANewPolicyReads`. Without the fix each commit succeeded.
 
 **Cost.** Each commit looks at the dependents of the tables that it changes.

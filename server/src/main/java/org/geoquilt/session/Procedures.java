@@ -60,8 +60,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
       case "system.append/pairs" -> {
         transaction.requireUnused("system.append", inBlock);
         Load load = transaction.load("system.append");
-        List<Table> tables =
-            arguments.stream().map(name -> context.table(TableName.ofListed(name))).toList();
+        List<Table> tables = arguments.stream().map(text -> table(text, context)).toList();
         for (List<Table> pair : Lists.partition(tables, 2)) {
           context.rights().requireOnAllRows(Privilege.SELECT, pair.getFirst());
           context.rights().requireOnAllRows(Privilege.INSERT, pair.getLast());
@@ -134,6 +133,15 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
                   + " advance(table, serial), forget_labels(version) and forget_producer(name).",
               null);
     }
+  }
+
+  /** Finds a table by its name in exactly this letter case, with or without its schema. */
+  private static Table table(String text, StatementContext context) {
+    TableName listed = TableName.ofListed(text);
+    return context.table(
+        context.names().find(listed).isPresent()
+            ? listed
+            : TableName.ofListed(text, name -> text.equals(name.schema() + "." + name.name())));
   }
 
   /** Moves a table's sequences past a number. The backups of earlier releases call this. */

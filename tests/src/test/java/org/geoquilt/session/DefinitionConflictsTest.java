@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.function.Function;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +87,32 @@ class DefinitionConflictsTest {
     ann.run("COMMIT");
 
     assertThat(bob.run("SELECT year FROM dens WHERE zone = 2")).containsExactly("2026");
+  }
+
+  /** Release 0.3 could leave such a policy behind. */
+  @Test
+  void testPolicyWhoseTableIsGoneCanBeListedAndDropped() throws SQLException {
+    ann.run(POLICY);
+    Catalog catalog = CLUSTER.catalog();
+    Function<Snapshot, CatalogChange> drop =
+        head -> new CatalogChange(head.without(head.requireTable("zones")));
+    try (Lease load = catalog.openLoad(null)) {
+      assertThatThrownBy(() -> catalog.commit(load, LoadRequest.UNLABELLED, drop))
+          .hasMessageContaining("what \"dens\" needs");
+      catalog.update(load, drop);
+    }
+
+    assertThat(ann.run("SELECT qual FROM pg_policies").getFirst()).contains("zones");
+    ann.run("INSERT INTO dens VALUES (2, 0)");
+    ann.run("DROP POLICY open ON dens");
+  }
+
+  @Test
+  void testAppendTakesNamesWithTheirSchema() throws SQLException {
+    ann.run("CREATE SCHEMA incoming; ALTER TABLE staged SET SCHEMA incoming");
+    ann.run("CALL system.append('incoming.staged', 'public.dens')");
+
+    assertThat(ann.run("SELECT zone FROM dens ORDER BY 1")).containsExactly("1", "2");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
@@ -109,6 +110,21 @@ class LabelOwnersTest {
     ann.run(load(name, 1));
 
     assertThat(bob.failure("SELECT 1 / 0")).isEqualTo("22012");
+  }
+
+  /** The first write to the list stores the built-in systems, even when it is only described. */
+  @Test
+  void testDescribedInsertOfAReferenceSystemLeavesLabelToItsExecution() throws SQLException {
+    ann.run("SET geoquilt.load_label = '" + name + "'");
+    try (PreparedStatement insert =
+        ann.connection().prepareStatement("INSERT INTO spatial_ref_sys (srid) VALUES (?)")) {
+      insert.getParameterMetaData();
+      insert.setInt(1, 990001);
+      insert.execute();
+    }
+
+    assertThat(ann.run("SELECT rows FROM system.loads WHERE label = '" + name + "'"))
+        .containsExactly("1");
   }
 
   @Test

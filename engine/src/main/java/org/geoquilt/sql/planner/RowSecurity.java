@@ -88,7 +88,7 @@ public final class RowSecurity {
     if (policy.sources().isEmpty()) {
       return condition;
     }
-    if (policy.sources().stream().anyMatch(source -> namespace.relation(source.oid()).isEmpty())) {
+    if (lacksSource(policy, namespace)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access: policy \"%s\" reads a table that is newer than this transaction"
@@ -96,6 +96,11 @@ public final class RowSecurity {
     }
     List<Token> query = Lexer.tokens(ViewText.current(policy.viewOf(condition), namespace));
     return Token.written(query.subList(1, query.size()));
+  }
+
+  /** Whether the policy reads a relation that this namespace does not have. */
+  public static boolean lacksSource(Policy policy, Namespace namespace) {
+    return policy.sources().stream().anyMatch(source -> namespace.relation(source.oid()).isEmpty());
   }
 
   private static Plan filter(Plan rows, Table table, String condition, StatementBindings user) {

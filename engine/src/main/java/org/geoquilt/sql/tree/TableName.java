@@ -2,6 +2,7 @@ package org.geoquilt.sql.tree;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -26,6 +27,15 @@ public record TableName(String schema, String name) implements Comparable<TableN
   public static TableName ofListed(String text) {
     ListedName listed = ListedName.parse(text);
     return new TableName(listed.schemaOrPublic(), listed.name());
+  }
+
+  /** Returns the first reading of a procedure's argument that fits, or else the first of all. */
+  public static TableName ofListed(String text, Predicate<TableName> fits) {
+    return ListedName.readingsOf(text).stream()
+        .map(each -> new TableName(each.schema(), each.name()))
+        .filter(fits)
+        .findFirst()
+        .orElse(ofListed(text));
   }
 
   public static TableName parse(Tokens tokens) {

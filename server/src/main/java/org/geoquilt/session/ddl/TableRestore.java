@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
@@ -21,7 +20,6 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
-import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -69,7 +67,7 @@ public final class TableRestore {
     List<String> arguments = call.arguments();
     PastSnapshot past = context.timeTravel().read(arguments.get(1));
     TableName name =
-        typed(
+        TableName.ofListed(
             arguments.get(0),
             each ->
                 context
@@ -87,7 +85,8 @@ public final class TableRestore {
               if (arguments.size() == 3) {
                 Table copy =
                     source.withIdentity(
-                        identityOfCopy(source, typed(arguments.get(2), TableName::isQualified)));
+                        identityOfCopy(
+                            source, TableName.ofListed(arguments.get(2), TableName::isQualified)));
                 create(source, dependencies(past).copySequences(source, copy));
               } else if (context.names().find(name).isPresent()) {
                 overwrite(past, source, context.writable(name));
@@ -97,15 +96,6 @@ public final class TableRestore {
               context.transaction().checkKeys();
               return new StatementResult.Done("CALL");
             });
-  }
-
-  /** Returns the first reading of a name that fits, or else the first of all. */
-  private static TableName typed(String text, Predicate<TableName> fits) {
-    return ListedName.readingsOf(text).stream()
-        .map(each -> new TableName(each.schema(), each.name()))
-        .filter(fits)
-        .findFirst()
-        .orElse(TableName.ofListed(text));
   }
 
   /** Returns the table that had the name then or, if none did, the one that has it today. */

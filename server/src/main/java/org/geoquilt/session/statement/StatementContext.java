@@ -264,7 +264,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   /** Says that the statement adds rows to the table or removes some, and returns the table. */
   public Table noteRowsOf(Table table) {
-    transaction.noteRowsOf(snapshot().namespace().schemaOf(table), table.name());
+    // The copy of the built-in reference systems is not the client's load, and takes no label.
+    if (!AddedSystems.hides(table.name())) {
+      transaction.noteRowsOf(snapshot().namespace().schemaOf(table), table.name());
+    }
     return table;
   }
 

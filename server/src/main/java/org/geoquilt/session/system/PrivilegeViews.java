@@ -225,6 +225,10 @@ record PrivilegeViews(SystemCatalog database) {
   }
 
   private String condition(Table table, Policy policy, String stored) {
+    // Release 0.3 could drop what a policy reads, and the owner must be able to find that policy.
+    if (RowSecurity.lacksSource(policy, database.namespace())) {
+      return stored;
+    }
     String text = RowSecurity.currentText(policy, stored, database.namespace());
     return database.qualifiesNames()
         ? database
