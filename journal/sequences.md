@@ -50,6 +50,7 @@ The price is that inserts after `TRUNCATE ... RESTART IDENTITY` are checked unti
 In PostgreSQL a value that the client gives does not move the sequence. The manual of the last release promises that it does, and loads that bring their ids rely on it,
 so dropping it would turn working programs into 23505, or into silent duplicates where there is no key. It stays for the sequences that could exist then, which count up by 1.
 With the mark it is one rule: a stored value above the mark moves the sequence. `UPDATE` and the copy of `ALTER TABLE` thus need no case of their own.
+That rule later [proved too narrow](bugs/own-ids-do-not-move-the-sequence.md), and a restart needed [a check at the commit](bugs/restarted-sequence-has-two-counters.md).
 
 `setval` to a lower number used to be ignored with a notice. It now does what it says.
 

@@ -50,6 +50,34 @@ public record SequenceOptions(
     return increment == 1 && !cycle;
   }
 
+  public boolean ascends() {
+    return increment > 0;
+  }
+
+  /** Whether the sequence comes to one number before it comes to the other. */
+  public boolean precedes(long number, long other) {
+    return ascends() ? number < other : number > other;
+  }
+
+  /**
+   * Returns the position from which the next number lies beyond a value. It moves by whole
+   * increments, so that a sequence of odd numbers stays odd. A value that the sequence has passed,
+   * or can never give, moves nothing.
+   */
+  public SequencePosition past(SequencePosition position, long value) {
+    long last = position.last();
+    return !contains(value) || precedes(value, last)
+        ? position
+        : new SequencePosition(last + stepsBetween(last, value) * increment, true);
+  }
+
+  /** Counts whole increments as an unsigned number. */
+  private long stepsBetween(long from, long to) {
+    return ascends()
+        ? Long.divideUnsigned(to - from, increment)
+        : Long.divideUnsigned(from - to, -increment);
+  }
+
   public boolean contains(long value) {
     return value >= min && value <= max;
   }
@@ -81,10 +109,7 @@ public record SequenceOptions(
 
   /** The distance to the limit may need all 64 bits, and so is divided as an unsigned number. */
   private long stepsLeft(long from) {
-    long steps =
-        increment > 0
-            ? Long.divideUnsigned(max - from, increment)
-            : Long.divideUnsigned(from - min, -increment);
+    long steps = stepsBetween(from, ascends() ? max : min);
     return steps < 0 ? Long.MAX_VALUE : steps;
   }
 

@@ -59,10 +59,7 @@ public final class SequenceCounters {
     return CatalogEntries.retry(
         () -> {
           State state = new State(sequence);
-          SequencePosition from = state.position();
-          if (options.countsUpByOne() && given.greatest() > state.mark()) {
-            from = given.pastThoseInTheWay(from, wanted, options);
-          }
+          SequencePosition from = given.pastThoseInTheWay(state.position(), wanted, options);
           Optional<NumberRun> run = options.after(from, wanted);
           if (run.isEmpty()) {
             // The read may have lagged behind a setval.
@@ -93,8 +90,24 @@ public final class SequenceCounters {
                 ascends ? options.max() : options.min()));
   }
 
+  /**
+   * Sets the position exactly once. A write whose answer was lost may have been applied, and to
+   * repeat it would give the numbers again that others have drawn since. So the entry counts these
+   * calls. If the count has risen, this call has taken effect, or counts as overwritten by another.
+   */
   public void set(Sequence sequence, SequencePosition position) {
-    CatalogEntries.retryUntil(() -> new State(sequence).write(position, 0));
+    CatalogEntries.retryUntil(entries::catchUp);
+    long earlierSets = new State(sequence).sets();
+    CatalogEntries.retryUntil(
+        () -> {
+          State state = new State(sequence);
+          return state.sets() != earlierSets || state.write(position, 0, earlierSets + 1);
+        });
+  }
+
+  /** Returns the high-water mark, as of this node's last pin or write. */
+  public long mark(Sequence sequence) {
+    return new State(sequence).mark();
   }
 
   /** Raises the high-water mark to a value that a row may get, and leaves the position alone. */
@@ -106,19 +119,21 @@ public final class SequenceCounters {
         });
   }
 
-  /**
-   * Raises the high-water mark to a value that is about to be stored. If that is a new mark, a
-   * sequence that counts up by one also moves past it.
-   */
-  public void movePast(Sequence sequence, long value) {
-    SequenceOptions options = sequence.options();
-    CatalogEntries.retryUntil(
+  /** Moves the sequence past values that are about to be stored, and raises the high-water mark. */
+  public void movePast(Sequence sequence, GivenValues values) {
+    CatalogEntries.retryUntil(() -> new State(sequence).movePast(values));
+  }
+
+  /** Moves the sequence past a range of numbers, or returns false if it may have given one. */
+  public boolean tryToSkip(Sequence sequence, long first, long last) {
+    return CatalogEntries.retry(
         () -> {
           State state = new State(sequence);
           SequencePosition now = state.position();
-          boolean moves = options.countsUpByOne() && value >= now.last() && value <= options.max();
-          return value <= state.mark()
-              || state.write(moves ? new SequencePosition(value, true) : now, value);
+          if (now.called() && !sequence.options().precedes(now.last(), first)) {
+            return Optional.of(false);
+          }
+          return Optional.of(true).filter(_ -> state.write(sequence.options().past(now, last), 0));
         });
   }
 
@@ -166,6 +181,10 @@ public final class SequenceCounters {
       return read.map(entry -> entry.value().getMark()).orElse(0L);
     }
 
+    long sets() {
+      return read.map(entry -> entry.value().getSets()).orElse(0L);
+    }
+
     /** Formats 1 and 2 kept one number, which was both the mark and the last one given out. */
     Optional<SequencePosition> position() {
       CatalogProto.SequenceCounter stored =
@@ -178,9 +197,9 @@ public final class SequenceCounters {
           .filter(_ -> !stored.hasCalled() && mark() > 0);
     }
 
-    StoreOperation replacedBy(long mark, Optional<SequencePosition> position) {
+    StoreOperation replacedBy(long mark, Optional<SequencePosition> position, long sets) {
       CatalogProto.SequenceCounter.Builder next =
-          CatalogProto.SequenceCounter.newBuilder().setMark(mark).setCalled(false);
+          CatalogProto.SequenceCounter.newBuilder().setMark(mark).setSets(sets).setCalled(false);
       position.ifPresent(at -> next.setLast(at.last()).setCalled(at.called()));
       byte[] data = CatalogEntries.encode(next.build());
       return read.isPresent()
@@ -213,21 +232,36 @@ public final class SequenceCounters {
       return origin.position().orElse(sequence.origin().position());
     }
 
+    long sets() {
+      return origin.sets();
+    }
+
+    boolean movePast(GivenValues values) {
+      SequencePosition next =
+          sequence.options().past(position(), values.furthest(sequence.options()));
+      return (next.equals(position()) && values.greatest() <= mark())
+          || write(next, values.greatest());
+    }
+
     boolean isCurrent() {
       return write(position(), 0);
     }
 
     /** Returns whether nobody else has written since the read. The mark is never lowered. */
     boolean write(SequencePosition position, long reached) {
+      return write(position, reached, sets());
+    }
+
+    boolean write(SequencePosition position, long reached, long sets) {
       long mark = Math.max(mark(), reached);
       if (!sequence.wasRestarted()) {
-        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position))));
+        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position), sets)));
       }
       // The first position stays as it is, since the restart may yet be rolled back.
       return entries.apply(
           List.of(
-              counter.replacedBy(mark, counter.position()),
-              origin.replacedBy(0, Optional.of(position))));
+              counter.replacedBy(mark, counter.position(), counter.sets()),
+              origin.replacedBy(0, Optional.of(position), sets)));
     }
   }
 }

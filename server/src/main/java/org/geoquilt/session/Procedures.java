@@ -19,6 +19,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.operator.write.GivenValues;
 import org.geoquilt.session.ddl.TableRestore;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.state.GatewayServices;
@@ -155,7 +156,8 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
                   services
                       .catalog()
                       .sequences()
-                      .movePast(sequence, Math.min(used, sequence.options().max())));
+                      .movePast(
+                          sequence, GivenValues.of(Math.min(used, sequence.options().max()))));
     }
   }
 

@@ -2,8 +2,10 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.NumberRun;
 import org.geoquilt.catalog.RelationIdentity;
@@ -16,6 +18,8 @@ import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
 import org.geoquilt.operator.write.GivenValues;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequenceCountersTest {
   private final MemoryEnsemble ensemble = new MemoryEnsemble();
@@ -46,6 +50,40 @@ class SequenceCountersTest {
       last = numbers.last();
     }
     assertThat(last).as("with the gaps of lost answers").isGreaterThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testSetWhoseAnswerIsLostIsNotRepeatedOverLaterDraws(int lostWrite) {
+    SequenceCounters other = new Catalog(ensemble.connect()).sequences();
+    List<Long> drawn = new ArrayList<>();
+    Runnable drawing = () -> drawn.add(other.draw(sequence, 1, GivenValues.NONE).numbers().first());
+    AtomicInteger writes = new AtomicInteger();
+    connection.setFaults(
+        () -> {
+          if (writes.incrementAndGet() == lostWrite + 1
+              && other.positions(List.of(sequence)).getFirst().last() == 1000) {
+            drawing.run();
+          }
+          return writes.get() == lostWrite ? Fault.LOSE_ANSWER : Fault.NONE;
+        });
+
+    counters.set(sequence, new SequencePosition(1000, true));
+    drawing.run();
+
+    assertThat(drawn).startsWith(1001L).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testSetWhoseRequestIsLostTakesEffect(int lostWrite) {
+    AtomicInteger writes = new AtomicInteger();
+    connection.setFaults(
+        () -> writes.incrementAndGet() == lostWrite ? Fault.LOSE_REQUEST : Fault.NONE);
+
+    counters.set(sequence, new SequencePosition(1000, true));
+
+    assertThat(draw(sequence, 1).numbers().first()).isEqualTo(1001);
   }
 
   @Test

@@ -155,9 +155,12 @@ class SequencesTest {
         "ALTER SEQUENCE t_id_seq MAXVALUE 3 CYCLE",
         "ALTER SEQUENCE t_id_seq INCREMENT -1",
         "INSERT INTO t VALUES (13); ALTER SEQUENCE t_id_seq RESTART 13",
-        "ALTER SEQUENCE t_id_seq INCREMENT 10; COMMIT; INSERT INTO t VALUES (13)",
-        "BEGIN; ALTER SEQUENCE t_id_seq INCREMENT 10; INSERT INTO t VALUES (13)",
-        "ALTER SEQUENCE s INCREMENT 2; ALTER TABLE t ALTER id SET DEFAULT nextval('s')"
+        "ALTER SEQUENCE t_id_seq INCREMENT 10; COMMIT; INSERT INTO t VALUES (13); COMMIT;"
+            + " SELECT setval('t_id_seq', 3)",
+        "BEGIN; ALTER SEQUENCE t_id_seq INCREMENT 10; INSERT INTO t VALUES (13);"
+            + " SELECT setval('t_id_seq', 3)",
+        "ALTER SEQUENCE s INCREMENT 2; ALTER TABLE t ALTER id SET DEFAULT nextval('s');"
+            + " SELECT setval('s', 1)"
       })
   void testRepeatedNumberViolatesTheKey(String change) throws SQLException {
     ann.run("INSERT INTO t (n) VALUES (1), (2), (3)");

@@ -120,6 +120,12 @@ public final class SequenceCalls {
             .anyMatch(call -> call.function().equals(NEXTVAL) || call.function().equals(SETVAL));
   }
 
+  /** Whether the expression calls {@code currval} or {@code lastval}. */
+  public static boolean readCurrentValue(Expr expression) {
+    return in(expression)
+        .anyMatch(call -> call.function().equals(CURRVAL) || call.function().equals(LASTVAL));
+  }
+
   /** The OID of the call's sequence, if it has one that is the same for all rows. */
   public static OptionalLong sequenceOf(Expr.Call call) {
     return call.arguments().size() > 1

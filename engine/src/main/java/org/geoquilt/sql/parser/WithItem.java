@@ -1,6 +1,7 @@
 package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.NodeFactory;
 
 /**
- * One query of a WITH RECURSIVE, in which each may read any other.
+ * One query of a WITH clause. Under RECURSIVE each may read any other.
  *
  * @param text all of it, from its name on
  * @param body its query
@@ -23,12 +24,8 @@ public record WithItem(
   /** The items of a list, each after those that it reads. */
   public static List<WithItem> parseAll(Tokens tokens) {
     Map<String, WithItem> waiting = new LinkedHashMap<>();
-    for (WithItem item : tokens.list(() -> parse(tokens))) {
-      if (waiting.put(item.name, item) != null) {
-        throw new SqlException(
-            SqlState.DUPLICATE_ALIAS,
-            "WITH query name \"" + item.name + "\" specified more than once");
-      }
+    for (WithItem item : parseInOrder(tokens)) {
+      waiting.put(item.name, item);
     }
     List<WithItem> sorted = new ArrayList<>();
     while (!waiting.isEmpty()) {
@@ -43,6 +40,20 @@ public record WithItem(
       sorted.add(waiting.remove(next.name));
     }
     return sorted;
+  }
+
+  /** Returns the items of a list as they are written. */
+  public static List<WithItem> parseInOrder(Tokens tokens) {
+    List<WithItem> items = tokens.list(() -> parse(tokens));
+    Set<String> names = new HashSet<>();
+    for (WithItem item : items) {
+      if (!names.add(item.name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + item.name + "\" specified more than once");
+      }
+    }
+    return items;
   }
 
   private static WithItem parse(Tokens tokens) {

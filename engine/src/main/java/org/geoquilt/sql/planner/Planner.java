@@ -41,7 +41,16 @@ public final class Planner {
    */
   public static PlannedQuery plan(
       Statement.Plannable statement, NameEnvironment environment, List<Expr.Constant> parameters) {
-    return run(statement, environment, new Parameters(parameters), true);
+    return plan(statement, environment, parameters, SharedWithQueries.of(statement));
+  }
+
+  /** Plans one part of a statement, whose other parts are given the same shared queries. */
+  public static PlannedQuery plan(
+      Statement.Plannable part,
+      NameEnvironment environment,
+      List<Expr.Constant> parameters,
+      SharedWithQueries shared) {
+    return run(part, environment, new Parameters(parameters), true, shared);
   }
 
   /**
@@ -60,7 +69,7 @@ public final class Planner {
     PlannedQuery query = null;
     while (query == null) {
       try {
-        query = run(statement, environment, parameters, false);
+        query = run(statement, environment, parameters, false, SharedWithQueries.of(statement));
       } catch (SqlException error) {
         // A use such as -$1 may have failed for want of the type that an earlier one gives.
         if (!repeats || !UNRESOLVED_CALL.contains(error.state()) || !parameters.typeLaterUses()) {
@@ -158,11 +167,13 @@ public final class Planner {
       Statement.Plannable statement,
       NameEnvironment environment,
       Parameters parameters,
-      boolean withRows) {
+      boolean withRows,
+      SharedWithQueries shared) {
     BiFunction<Statement.Plannable, String, PlannedQuery> withRowIdAs =
         (planned, rowId) ->
             new StatementBindings(environment, parameters, withRows, rowId)
-                .plan(bindings -> dispatch(planned, new QueryPlanner(environment, bindings)));
+                .plan(
+                    bindings -> dispatch(planned, new QueryPlanner(environment, bindings, shared)));
     try (HeapGuard guard = new HeapGuard()) {
       guard.expect(StatementParser.BYTES_PER_TOKEN * statement.query().tokens().size());
       return withRowIdAs.apply(statement, ColumnNames.ROW_ID);

@@ -36,7 +36,13 @@ import org.geoquilt.sql.tree.TableName;
  * Takes each query of one statement from tokens, through a syntax tree and relational algebra, to a
  * logical plan.
  */
-record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
+record QueryPlanner(
+    NameEnvironment environment, StatementBindings bindings, SharedWithQueries shared) {
+  /** Makes a planner for text that is not the statement's own, such as a view's. */
+  QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
+    this(environment, bindings, SharedWithQueries.none());
+  }
+
   /** The rows that a client gets for a statement's query: no hidden column is among them. */
   PlannedQuery shown(Statement.Plannable statement) {
     return shown(algebra(statement.query()), statement);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
@@ -30,13 +31,15 @@ import org.geoquilt.sql.translator.ColumnModifiers;
 /**
  * Iteration with a working table, for WITH RECURSIVE at the start of a statement. Each step is a
  * query of its own, on the statement's snapshot, and the rows that they find are held at the
- * gateway as a table of values.
+ * gateway as a table of values. So are the rows of a volatile item that several steps read, or
+ * several parts of a change; see {@link SharedWithQueries}.
  */
 final class RecursiveQuery {
   private static final int MAX_STEPS = 10_000;
   private static final long MAX_BYTES = 16 << 20;
 
   private final QueryPlanner queries;
+  private final SharedWithQueries shared;
 
   /** The items of WITH so far that are not recursive, each after a comma. */
   private final List<Token> ordinary = new ArrayList<>();
@@ -47,39 +50,62 @@ final class RecursiveQuery {
   private boolean runs;
 
   private RecursiveQuery(QueryPlanner queries) {
-    this.queries = queries;
+    // An item is planned behind a WITH of the items before it, which must not be resolved again.
+    this.queries = new QueryPlanner(queries.environment(), queries.bindings());
+    shared = queries.shared();
   }
 
   /** The query without its recursive items, whose names are bound to their rows. */
   static Statement.Query resolve(Statement.Query query, QueryPlanner queries) {
     Tokens tokens = new Tokens(query.tokens());
-    if (!tokens.accept("with", "recursive")) {
+    Set<String> shared = queries.shared().names();
+    boolean mayRecurse = tokens.accept("with", "recursive");
+    if (!mayRecurse && (shared.isEmpty() || !tokens.accept("with"))) {
       return query;
     }
     RecursiveQuery recursion = new RecursiveQuery(queries);
-    List<WithItem> items = WithItem.parseAll(tokens);
-    Set<String> repeated = new HashSet<>();
+    List<WithItem> items = mayRecurse ? WithItem.parseAll(tokens) : WithItem.parseInOrder(tokens);
+    Set<String> repeated = new HashSet<>(shared);
     Set<String> mentioned = new HashSet<>(tokens.rest().stream().map(Token::text).toList());
     for (WithItem item : items.reversed()) {
       if (mentioned.contains(item.name())) {
         mentioned.addAll(item.reads());
       }
-      if (item.isRecursive() || repeated.contains(item.name())) {
+      if ((mayRecurse && item.isRecursive()) || repeated.contains(item.name())) {
         repeated.addAll(item.reads());
       }
     }
     if (!repeated.isEmpty()) {
       queries.bindings().noteIteration();
     }
+    Set<String> readEarlier = new HashSet<>();
     for (WithItem item : items) {
       recursion.runs = queries.bindings().withRows() && mentioned.contains(item.name());
-      if (item.isRecursive()) {
-        recursion.evaluate(item.name(), item.columns(), item.body());
-      } else if (!repeated.contains(item.name()) || !recursion.drawOnce(item)) {
+      Optional<SharedWithQueries.Rows> rows = queries.shared().find(item.name());
+      if (rows.isEmpty() && mayRecurse && item.isRecursive()) {
+        rows = Optional.of(recursion.evaluate(item.name(), item.columns(), item.body()));
+      } else if (rows.isEmpty() && repeated.contains(item.name())) {
+        rows = recursion.drawOnce(item);
+      }
+      if (rows.isEmpty()) {
         recursion.ordinary.addAll(afterComma(item));
+        readEarlier.addAll(item.reads());
+      } else if (readEarlier.contains(item.name())) {
+        throw SqlException.unsupported(
+            "a volatile WITH query with the name of a table that an earlier one reads",
+            "Give that query another name.");
+      } else {
+        recursion.bind(item.name(), rows.get());
       }
     }
     return recursion.inScope(tokens.rest());
+  }
+
+  private void bind(String name, SharedWithQueries.Rows rows) {
+    queries.bindings().bind(name, rows.columns(), rows.batches());
+    if (runs) {
+      shared.keep(name, rows);
+    }
   }
 
   private static List<Token> afterComma(WithItem item) {
@@ -87,23 +113,20 @@ final class RecursiveQuery {
   }
 
   /**
-   * Binds the rows of an item that each step would draw anew. False if chance has no part in it.
+   * Returns the rows of an item that each reader would draw anew, or nothing if chance has no part
+   * in it.
    */
-  private boolean drawOnce(WithItem item) {
+  private Optional<SharedWithQueries.Rows> drawOnce(WithItem item) {
     int before = ordinary.size();
     ordinary.addAll(afterComma(item));
     PlannedQuery rows = queries.shown(inScope(Lexer.tokens("TABLE " + Quoting.name(item.name()))));
     ordinary.subList(before, ordinary.size()).clear();
     if (Determinism.isDeterministic(rows.plan())) {
-      return false;
+      return Optional.empty();
     }
-    queries
-        .bindings()
-        .bind(
-            item.name(),
-            QueryPlanner.renamed(rows, List.of()).columns(),
-            newRows(rows.plan(), null));
-    return true;
+    return Optional.of(
+        new SharedWithQueries.Rows(
+            QueryPlanner.renamed(rows, List.of()).columns(), newRows(rows.plan(), null)));
   }
 
   private Statement.Query inScope(List<Token> query) {
@@ -116,7 +139,7 @@ final class RecursiveQuery {
   }
 
   /** The step follows the last UNION. */
-  private void evaluate(String name, List<String> names, List<Token> body) {
+  private SharedWithQueries.Rows evaluate(String name, List<String> names, List<Token> body) {
     Tokens tokens = new Tokens(body);
     int union = 0;
     while (!tokens.atEnd()) {
@@ -164,7 +187,7 @@ final class RecursiveQuery {
                   (value, column) -> queries.bindings().coerce(value, column.type())),
               seen);
     }
-    queries.bindings().bind(name, described(columns, inScope(step.rest())), all);
+    return new SharedWithQueries.Rows(described(columns, inScope(step.rest())), all);
   }
 
   /** The first term's modifiers hold for all rows only if the step keeps each of them. */
@@ -228,7 +251,7 @@ final class RecursiveQuery {
   private static SqlException tooLarge() {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "a recursive query is limited to %d steps and %d MiB of rows"
+        "a recursive query, or a volatile one that is read twice, is limited to %d steps and %d MiB of rows"
             .formatted(MAX_STEPS, MAX_BYTES >> 20),
         "Give it a condition that ends it, and carry ids rather than shapes.",
         null);

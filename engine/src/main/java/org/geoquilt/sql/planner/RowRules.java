@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -26,7 +27,12 @@ import org.geoquilt.plan.RowConstraints;
 /** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
 public final class RowRules {
   private final Table table;
-  private final Map<Integer, Evaluator> defaults = new TreeMap<>();
+  private final Map<Integer, Expr> defaults = new TreeMap<>();
+  private final Map<Integer, Evaluator> evaluators = new TreeMap<>();
+
+  /** Whether a default reads what another has just drawn, so that the rows must take turns. */
+  private final boolean rowByRow;
+
   private final RowConstraints constraints;
   private final ConstraintChecker checker;
 
@@ -48,17 +54,7 @@ public final class RowRules {
       switch (rule) {
         case TableRule.Default given
             when omitted.contains(position(given.column())) && !isSerial(given.column()) ->
-            defaults.put(
-                position(given.column()),
-                ExpressionCompiler.compile(
-                    SessionZone.withUtcLiterals(
-                        () ->
-                            value(
-                                given.column(),
-                                QueryPlanner.expression(
-                                    SequenceLiterals.sql(given, session),
-                                    List.of(),
-                                    environment)))));
+            addDefault(given, session);
         case TableRule.Generated(String column, String value) ->
             generated.put(
                 position(column),
@@ -75,8 +71,27 @@ public final class RowRules {
             TableRule.Comment _ -> {}
       }
     }
+    rowByRow = defaults.values().stream().anyMatch(SequenceCalls::readCurrentValue);
+    for (TableRule.Default given : table.rules(TableRule.Default.class)) {
+      if (rowByRow && omitted.contains(position(given.column())) && isSerial(given.column())) {
+        addDefault(given, session);
+      }
+    }
     constraints = new RowConstraints(table.name(), table.columns(), generated, checks);
     checker = new ConstraintChecker(constraints);
+  }
+
+  private void addDefault(TableRule.Default given, NameEnvironment session) {
+    NameEnvironment environment = new RuleEnvironment(session, false);
+    Expr value =
+        SessionZone.withUtcLiterals(
+            () ->
+                value(
+                    given.column(),
+                    QueryPlanner.expression(
+                        SequenceLiterals.sql(given, session), List.of(), environment)));
+    defaults.put(position(given.column()), value);
+    evaluators.put(position(given.column()), ExpressionCompiler.compile(value));
   }
 
   private Expr violation(String condition, NameEnvironment environment) {
@@ -170,10 +185,27 @@ public final class RowRules {
     return Expressions.assign(value, table.columns().get(position(column)));
   }
 
-  /** The rows with the defaults of the columns that they omit, but for the serial ones. */
+  /** Whether {@link #complete} fills this column. It mostly leaves a serial one for later. */
+  public boolean fills(int column) {
+    return defaults.containsKey(column);
+  }
+
+  /** Returns the rows with the defaults of the columns that they omit. */
   public Batch complete(Batch rows) {
+    if (!rowByRow) {
+      return withDefaults(rows);
+    }
+    SequenceCalls.expect(List.copyOf(defaults.values()), rows.size());
+    return Batch.concat(
+        table.columns().stream().map(Column::type).toList(),
+        IntStream.range(0, rows.size())
+            .mapToObj(row -> withDefaults(rows.take(new int[] {row})))
+            .toList());
+  }
+
+  private Batch withDefaults(Batch rows) {
     List<Vector> columns = new ArrayList<>(rows.columns());
-    defaults.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
+    evaluators.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
     return new Batch(rows.size(), columns);
   }
 

@@ -23,6 +23,7 @@ public final class DefinitionEdits {
   private final PartSorters sorters;
   private final UniqueKeyCheck keys;
   private final GivenColumnValues givenValues;
+  private final SequenceRestarts restarts;
 
   DefinitionEdits(
       Catalog catalog,
@@ -30,13 +31,15 @@ public final class DefinitionEdits {
       WriteSet writes,
       PartSorters sorters,
       UniqueKeyCheck keys,
-      GivenColumnValues givenValues) {
+      GivenColumnValues givenValues,
+      SequenceRestarts restarts) {
     this.catalog = catalog;
     this.lease = lease;
     this.writes = writes;
     this.sorters = sorters;
     this.keys = keys;
     this.givenValues = givenValues;
+    this.restarts = restarts;
   }
 
   /** The lasting id for a new schema or relation. */
@@ -104,6 +107,12 @@ public final class DefinitionEdits {
 
   /** Creates it, or replaces the one with its oid. Fails with 42P07 if its name is taken. */
   public void put(Sequence sequence) {
+    writes
+        .applyToBase()
+        .namespace()
+        .sequence(sequence.oid())
+        .filter(old -> !old.options().equals(sequence.options()))
+        .ifPresent(restarts::noteAlteration);
     writes.put(sequence);
   }
 
@@ -157,6 +166,7 @@ public final class DefinitionEdits {
   public void restart(Sequence sequence, SequencePosition position) {
     givenValues.keepFromMoving(sequence);
     put(sequence.withOrigin(newId(), position));
+    restarts.noteRestart(sequence);
   }
 
   /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */

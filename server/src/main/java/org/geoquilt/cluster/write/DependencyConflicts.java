@@ -43,7 +43,7 @@ record DependencyConflicts(Namespace next, Namespace own) {
 
   /** Whether they are the same to all that depends on them. Null stands for no object. */
   private static boolean haveOneStructure(CatalogObject one, CatalogObject other) {
-    return one instanceof Table table && other instanceof Table otherTable
+    return (one instanceof Table table && other instanceof Table otherTable)
         ? table.hasStructureOf(otherTable)
         : Objects.equals(one, other);
   }

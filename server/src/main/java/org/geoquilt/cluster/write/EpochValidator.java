@@ -86,6 +86,7 @@ final class EpochValidator {
           load.ticket().token() != token
               ? Optional.of(new CommitVerdict.Fenced(token))
               : checkLabel(load.request(), labels)
+                  .or(() -> checkSequences(load, head))
                   .or(
                       () ->
                           load.edits().stream()
@@ -119,6 +120,13 @@ final class EpochValidator {
       }
       return Optional.of(CommitVerdict.Refused.of(refusal));
     }
+  }
+
+  /** Only the load's own commit can tell whether a restart repeats its numbers. */
+  private static Optional<CommitVerdict> checkSequences(SmallLoad load, Snapshot head) {
+    return load.origins().stream().anyMatch(origin -> origin.isOutdatedAt(head))
+        ? Optional.of(new CommitVerdict.Declined())
+        : Optional.empty();
   }
 
   /** Returns the edit's table, unless it has been dropped or defined otherwise. */

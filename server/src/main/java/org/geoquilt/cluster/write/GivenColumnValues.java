@@ -2,8 +2,8 @@ package org.geoquilt.cluster.write;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Sequence;
@@ -23,13 +23,29 @@ public final class GivenColumnValues {
 
   private final Set<Long> restored = new HashSet<>();
 
+  /** The high-water marks as they were last read, which spare most batches a read. */
+  private final Map<Long, Long> marks = new HashMap<>();
+
   GivenColumnValues(SequenceCounters counters) {
     this.counters = counters;
   }
 
   public synchronized void add(long sequence, GivenValues values) {
-    if (values.greatest() > 0) {
+    if (!values.equals(GivenValues.NONE)) {
       given.merge(sequence, values, GivenValues::merge);
+    }
+  }
+
+  /**
+   * Adds values that an UPDATE or a table's copy only carries over. They do not move a sequence
+   * that has heard of them before, and has perhaps been set back on purpose.
+   */
+  public synchronized void addCarriedOver(Sequence sequence, GivenValues values) {
+    if (values.greatest() > marks.getOrDefault(sequence.oid(), 0L)) {
+      marks.put(sequence.oid(), counters.mark(sequence));
+      if (values.greatest() > marks.get(sequence.oid())) {
+        add(sequence.oid(), values);
+      }
     }
   }
 
@@ -46,11 +62,12 @@ public final class GivenColumnValues {
   }
 
   /** Keeps the values so far from moving the sequence, whose position the client is setting. */
-  public void keepFromMoving(Sequence sequence) {
+  public synchronized void keepFromMoving(Sequence sequence) {
     long greatest = of(sequence.oid()).greatest();
     if (greatest > 0) {
       counters.raiseMark(sequence, greatest);
     }
+    given.remove(sequence.oid());
   }
 
   /** Returns what forgets the values that are given from now on. */
@@ -66,14 +83,18 @@ public final class GivenColumnValues {
 
   /** Must be called before the load's rows can be seen, with the version that will show them. */
   synchronized void moveSequences(Namespace next) {
-    for (long oid : given.keySet()) {
-      Optional<Sequence> sequence = next.sequence(oid);
-      if (restored.contains(oid)) {
-        sequence.ifPresent(this::keepFromMoving);
+    for (Sequence sequence : sequencesIn(next)) {
+      GivenValues values = of(sequence.oid());
+      if (restored.contains(sequence.oid())) {
+        keepFromMoving(sequence);
       } else {
-        sequence.ifPresent(each -> counters.movePast(each, of(oid).greatest()));
+        counters.movePast(sequence, values);
       }
     }
-    given.clear();
+  }
+
+  /** Returns the sequences that have been given values, as a namespace defines them. */
+  synchronized List<Sequence> sequencesIn(Namespace namespace) {
+    return given.keySet().stream().flatMap(oid -> namespace.sequence(oid).stream()).toList();
   }
 }

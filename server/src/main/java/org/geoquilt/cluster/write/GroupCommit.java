@@ -87,11 +87,12 @@ final class GroupCommit {
   }
 
   /** Returns nothing if the load has not committed, and must do so by itself. */
-  Optional<LoadRecord> commit(LoadRequest request, LoadQueries queries) {
+  Optional<LoadRecord> commit(
+      LoadRequest request, List<SmallLoad.SequenceOrigin> origins, LoadQueries queries) {
     Snapshot seen = writes.base();
     boolean locally = false;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      SmallLoad load = describe(request, seen);
+      SmallLoad load = describe(request, origins, seen);
       CommitVerdict verdict = submit(load, locally);
       switch (verdict) {
         case CommitVerdict.Committed(long version, Map<Long, Long> firstRowIds) -> {
@@ -148,13 +149,15 @@ final class GroupCommit {
         .toList();
   }
 
-  private SmallLoad describe(LoadRequest request, Snapshot seen) {
+  private SmallLoad describe(
+      LoadRequest request, List<SmallLoad.SequenceOrigin> origins, Snapshot seen) {
     List<SmallLoad.Edit> edits = edits(seen);
     long added = edits.stream().mapToLong(SmallLoad.Edit::addedRows).sum();
     return new SmallLoad(
         catalog.fence().newTicket(),
         request.withRows(added),
         edits,
+        origins,
         writes.reads().byTable(),
         rows().bytes());
   }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.RowSuccessors;
@@ -19,6 +20,7 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.RowIdSpace;
 import org.geoquilt.tiling.sampling.Sample;
@@ -73,7 +75,15 @@ public final class Load implements AutoCloseable {
     committer =
         new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
     group = new GroupCommit(catalog, committers, writes, sorters, keys);
-    ddl = new DefinitionEdits(catalog, lease, writes, sorters, keys, committer.givenValues());
+    ddl =
+        new DefinitionEdits(
+            catalog,
+            lease,
+            writes,
+            sorters,
+            keys,
+            committer.givenValues(),
+            committer.sequenceRestarts());
   }
 
   /** Returns what creates, alters and drops objects as part of this load. */
@@ -320,6 +330,10 @@ public final class Load implements AutoCloseable {
     return committer.givenValues();
   }
 
+  public SequenceRestarts sequenceRestarts() {
+    return committer.sequenceRestarts();
+  }
+
   /** Says that its definitions come from a backup. */
   public void noteRestore() {
     committer.noteRestore();
@@ -400,7 +414,10 @@ public final class Load implements AutoCloseable {
     }
     lease.expectEnd();
     givenValues().moveSequences(writes.base().namespace());
-    return group.commit(request, queries);
+    List<Sequence> used =
+        PlanBuilder.concat(
+            givenValues().sequencesIn(writes.base().namespace()), sequenceRestarts().drawnFrom());
+    return group.commit(request, used.stream().map(SmallLoad.SequenceOrigin::of).toList(), queries);
   }
 
   /**

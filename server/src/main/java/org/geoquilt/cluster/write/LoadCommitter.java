@@ -77,6 +77,7 @@ final class LoadCommitter {
   private final QuorumWriter writer;
   private final UniqueKeyCheck keys;
   private final GivenColumnValues givenValues;
+  private final SequenceRestarts sequenceRestarts;
   private final long began;
   private boolean mayBeVisible;
   private boolean restores;
@@ -101,6 +102,11 @@ final class LoadCommitter {
     this.began = began;
     writer = new QuorumWriter(catalog, transport);
     givenValues = new GivenColumnValues(catalog.sequences());
+    sequenceRestarts = new SequenceRestarts(catalog.sequences());
+  }
+
+  SequenceRestarts sequenceRestarts() {
+    return sequenceRestarts;
   }
 
   GivenColumnValues givenValues() {
@@ -110,9 +116,11 @@ final class LoadCommitter {
   /** Returns what forgets all that is noted from now on. */
   Runnable savepoint() {
     Runnable ofValues = givenValues.savepoint();
+    Runnable ofRestarts = sequenceRestarts.savepoint();
     boolean restored = restores;
     return () -> {
       ofValues.run();
+      ofRestarts.run();
       restores = restored;
     };
   }
@@ -366,8 +374,8 @@ final class LoadCommitter {
               preparation.claimPriority();
             }
             Snapshot next = validate(head);
-            // Only now, since no rollback moves a sequence back; but before anybody can see the
-            // rows.
+            // Sequences move last, since no rollback moves them back.
+            sequenceRestarts.validate(next.namespace());
             givenValues.moveSequences(next.namespace());
             return new CatalogChange(
                 next,

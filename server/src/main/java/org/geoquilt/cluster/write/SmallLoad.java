@@ -3,6 +3,8 @@ package org.geoquilt.cluster.write;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.Sequence;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
@@ -14,12 +16,14 @@ import org.geoquilt.metadata.LoadRequest;
 /**
  * A load as it travels to a committer, with all that is needed to check it there.
  *
+ * @param origins those of the sequences that it has drawn from or moved
  * @param bytes about how much of the heap its rows take
  */
 record SmallLoad(
     CommitFence.Ticket ticket,
     LoadRequest request,
     List<Edit> edits,
+    List<SequenceOrigin> origins,
     List<ReadSet.Rows> reads,
     long bytes) {
   /**
@@ -37,6 +41,20 @@ record SmallLoad(
       Optional<CheckedKeys> keys) {
     long addedRows() {
       return added.stream().mapToLong(Batch::size).sum();
+    }
+  }
+
+  /** The id of the {@link Sequence.Origin} from which the sequence with this oid counted. */
+  record SequenceOrigin(long sequence, long origin) {
+    static SequenceOrigin of(Sequence sequence) {
+      return new SequenceOrigin(sequence.oid(), sequence.origin().id());
+    }
+
+    boolean isOutdatedAt(Snapshot head) {
+      return head.namespace()
+          .sequence(sequence)
+          .filter(now -> now.origin().id() != origin)
+          .isPresent();
     }
   }
 

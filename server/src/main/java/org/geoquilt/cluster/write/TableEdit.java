@@ -96,7 +96,9 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added, boolea
       return Optional.of(defined.withPending(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
-    if (!(redefines || removes() ? current.hasDefinitionOf(table) : current.isDefinedAs(table))) {
+    boolean isUnaltered =
+        (redefines || removes()) ? current.hasDefinitionOf(table) : current.isDefinedAs(table);
+    if (!isUnaltered) {
       throw conflict("altered");
     }
     if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {

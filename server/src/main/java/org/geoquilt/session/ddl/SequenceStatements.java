@@ -64,6 +64,9 @@ record SequenceStatements(StatementContext context, RelationNames names) {
     } else {
       options.requireRestartable(context.positionOf(old).last());
       load.ddl().put(altered);
+      if (clauses.ownedBy() == null) {
+        load.sequenceRestarts().noteAlteration(altered);
+      }
     }
   }
 

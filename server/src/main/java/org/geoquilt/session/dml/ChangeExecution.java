@@ -147,7 +147,8 @@ public final class ChangeExecution {
       kind = RowChanges.Kind.DELETE;
       context.transaction().noteDeletionFrom(table);
     }
-    return RowChanges.of(table, kind, context.plan(change).plan());
+    return RowChanges.of(table, kind, context.plan(change).plan())
+        .assigning(change instanceof Statement.Update update ? update.columns() : List.of());
   }
 
   private Supplier<Long> prepareWrite(

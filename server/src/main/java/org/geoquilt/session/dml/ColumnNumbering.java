@@ -6,16 +6,20 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.NumberRun;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -38,8 +42,10 @@ import org.geoquilt.session.statement.StatementContext;
 final class ColumnNumbering {
   private final StatementContext context;
   private final SessionSequences sequences;
+  private final Namespace namespace;
   private final Load load;
   private final Table table;
+  private final Predicate<String> isAssigned;
 
   /** The sequence that fills a column, by the column's position. */
   private final SortedMap<Integer, Sequence> drawn = new TreeMap<>();
@@ -50,23 +56,27 @@ final class ColumnNumbering {
   /** What a parallel write has drawn for each column. Its next attempt uses the numbers again. */
   private final Map<Integer, SequenceCounters.Draw> reserved = new HashMap<>();
 
-  /** The map has the oid of a sequence for the position of each column that is to be filled. */
-  ColumnNumbering(StatementContext context, Load load, Table table, Map<Integer, Long> columns) {
+  /**
+   * The map has the oid of a sequence for the position of each column that is to be filled.
+   *
+   * @param isAssigned false for the name of a column whose values are only carried over
+   */
+  ColumnNumbering(
+      StatementContext context,
+      Load load,
+      Table table,
+      Map<Integer, Long> columns,
+      Predicate<String> isAssigned) {
     this.context = context;
     this.sequences = context.sequences();
     this.load = load;
     this.table = table;
-    columns.forEach(
-        (column, oid) ->
-            drawn.put(column, context.snapshot().namespace().sequence(oid).orElseThrow()));
+    this.isAssigned = isAssigned;
+    namespace = context.snapshot().namespace();
+    columns.forEach((column, oid) -> drawn.put(column, namespace.sequence(oid).orElseThrow()));
     Authority owner = context.rights().authorityOf(table.owningRole());
     table.columns().stream()
-        .flatMap(
-            column ->
-                table
-                    .sequenceOf(column)
-                    .flatMap(oid -> context.snapshot().namespace().sequence(oid))
-                    .stream())
+        .flatMap(column -> table.sequenceOf(column).flatMap(namespace::sequence).stream())
         .filter(each -> !owner.owns(each) && !owner.has(Privilege.UPDATE, each))
         .filter(each -> !context.rights().authority().has(Privilege.UPDATE, each))
         .forEach(each -> foreign.put(each.oid(), each));
@@ -79,7 +89,7 @@ final class ColumnNumbering {
     for (int column : omitted) {
       table.sequenceOf(table.columns().get(column)).ifPresent(oid -> columns.put(column, oid));
     }
-    return new ColumnNumbering(context, load, table, columns);
+    return new ColumnNumbering(context, load, table, columns, _ -> true);
   }
 
   boolean fillsColumns() {
@@ -146,20 +156,33 @@ final class ColumnNumbering {
   }
 
   private void noteGiven(Map<Integer, GivenValues> byColumn) {
-    byColumn.forEach(
-        (column, values) ->
-            table.sequenceOf(table.columns().get(column)).ifPresent(oid -> noteGiven(oid, values)));
+    byColumn.forEach((column, values) -> noteGiven(table.columns().get(column), values));
+  }
+
+  private void noteGiven(Column column, GivenValues values) {
+    Optional<Sequence> sequence = table.sequenceOf(column).flatMap(namespace::sequence);
+    if (sequence.isEmpty()) {
+      return;
+    }
+    checkCanMove(sequence.get().oid(), values);
+    if (isAssigned.test(column.name())) {
+      load.givenValues().add(sequence.get().oid(), values);
+    } else {
+      load.givenValues().addCarriedOver(sequence.get(), values);
+    }
   }
 
   /**
    * Keys rely on a sequence having passed all stored values, so one that it may not pass is
    * refused.
    */
-  private void noteGiven(long oid, GivenValues values) {
+  private void checkCanMove(long oid, GivenValues values) {
     Sequence sequence = foreign.get(oid);
     if (sequence != null) {
       SequencePosition position = context.positionOf(sequence);
-      if (values.greatest() > position.last() - (position.called() ? 0 : 1)) {
+      long furthest = values.furthest(sequence.options());
+      if (sequence.options().precedes(position.last(), furthest)
+          || (furthest == position.last() && !position.called())) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
             Authority.denied(sequence).getMessage(),
@@ -167,7 +190,6 @@ final class ColumnNumbering {
             null);
       }
     }
-    load.givenValues().add(oid, values);
   }
 
   /** A fresh number is new only to a column that the sequence has always heard the values of. */

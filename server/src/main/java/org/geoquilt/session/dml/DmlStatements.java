@@ -98,7 +98,11 @@ public final class DmlStatements {
         new RowSink(
             load,
             table,
-            ColumnNumbering.ofOmitted(context, load, table, reader.omitted()),
+            ColumnNumbering.ofOmitted(
+                context,
+                load,
+                table,
+                reader.omitted().stream().filter(column -> !rules.fills(column)).toList()),
             rules.checker(),
             NewRowPolicies.of(context, table, Policy.Command.INSERT),
             context.invalidShapes());

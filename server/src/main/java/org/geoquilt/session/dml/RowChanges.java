@@ -15,8 +15,10 @@ import org.geoquilt.plan.Sort;
  *
  * @param plan logical, with the columns that the input of a {@code TableWrite} has
  * @param numbered the oid of the sequence for each column that is yet to be filled, by its position
+ * @param updatedColumns those to which an UPDATE assigns
  */
-record RowChanges(Table table, Kind kind, Plan plan, Map<Integer, Long> numbered) {
+record RowChanges(
+    Table table, Kind kind, Plan plan, Map<Integer, Long> numbered, List<String> updatedColumns) {
   enum Kind {
     INSERT,
     DELETE,
@@ -28,10 +30,10 @@ record RowChanges(Table table, Kind kind, Plan plan, Map<Integer, Long> numbered
 
   static RowChanges of(Table table, Kind kind, Plan rows) {
     if (kind == Kind.DELETE) {
-      return new RowChanges(table, kind, rows, Map.of());
+      return new RowChanges(table, kind, rows, Map.of(), List.of());
     }
     DeferredDraws draws = DeferredDraws.of(rows, table);
-    return new RowChanges(table, kind, draws.plan(), draws.sequences());
+    return new RowChanges(table, kind, draws.plan(), draws.sequences(), List.of());
   }
 
   /** The copy that ALTER TABLE makes, from projections over a sort of a table by its row ids. */
@@ -57,6 +59,15 @@ record RowChanges(Table table, Kind kind, Plan plan, Map<Integer, Long> numbered
       rows = project.input();
     }
     return rows;
+  }
+
+  RowChanges assigning(List<String> columns) {
+    return new RowChanges(table, kind, plan, numbered, columns);
+  }
+
+  /** Whether the statement gives the column its values, instead of carrying them over. */
+  boolean assigns(String column) {
+    return kind == Kind.INSERT || updatedColumns.contains(column);
   }
 
   boolean adds() {

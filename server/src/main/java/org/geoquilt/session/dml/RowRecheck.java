@@ -42,7 +42,14 @@ record RowRecheck(RowChanges changes, Snapshot before) {
     return Optional.of(changes.plan())
         .filter(_ -> Determinism.isDeterministic(changes.selection()))
         .flatMap(plan -> narrow(plan, changes.oldId(), ids))
-        .map(plan -> new RowChanges(changes.table(), changes.kind(), plan, changes.numbered()));
+        .map(
+            plan ->
+                new RowChanges(
+                    changes.table(),
+                    changes.kind(),
+                    plan,
+                    changes.numbered(),
+                    changes.updatedColumns()));
   }
 
   /** Follows a column of row ids down to its scan, which alone goes on to read the latest rows. */

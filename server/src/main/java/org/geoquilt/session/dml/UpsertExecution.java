@@ -233,7 +233,9 @@ final class UpsertExecution {
       }
     }
     Plan plan = context.plan(arbiters.update(List.of(excluded))).plan();
-    RowChanges changes = RowChanges.of(table, RowChanges.Kind.UPDATE, plan);
+    RowChanges changes =
+        RowChanges.of(table, RowChanges.Kind.UPDATE, plan)
+            .assigning(arbiters.upsert().update().apply(List.of()).columns());
     WriteExecution execution = new WriteExecution(context, load, changes, snapshot, checkpoint);
     Supplier<Long> write =
         () ->

@@ -94,7 +94,8 @@ final class WriteExecution {
     this.changes = changes;
     this.checkpoint = checkpoint;
     rules = changes.adds() ? new RowRules(changes.table(), context) : null;
-    numbering = new ColumnNumbering(context, load, changes.table(), changes.numbered());
+    numbering =
+        new ColumnNumbering(context, load, changes.table(), changes.numbered(), changes::assigns);
     policies =
         switch (changes.kind()) {
           case INSERT -> NewRowPolicies.of(context, changes.table(), Policy.Command.INSERT);

@@ -1,8 +1,12 @@
 package org.geoquilt.session.state;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
@@ -19,6 +23,7 @@ import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SequenceCounters;
+import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.write.GivenValues;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
@@ -41,6 +46,10 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   private final Catalog catalog;
   private final Map<Long, Long> currentValues = new HashMap<>();
   private final Map<Long, Block> blocks = new HashMap<>();
+
+  /** How many numbers the statement at hand has drawn from each sequence. */
+  private final Map<Long, Long> drawnByStatement = new HashMap<>();
+
   private final String handle = Secrets.random();
   private final Runnable unregister;
 
@@ -50,6 +59,9 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   private Transaction transaction;
   private Namespace namespace;
 
+  /** The latest definitions, once a statement on an older snapshot has needed them. */
+  private Namespace latest;
+
   public SessionSequences(Catalog catalog) {
     this.catalog = catalog;
     unregister = SequenceCalls.register(handle, this);
@@ -58,6 +70,11 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   /** The first argument of this session's calls. */
   public Expr handle() {
     return new Expr.Constant(handle, Type.TEXT);
+  }
+
+  public synchronized void beginStatement() {
+    drawnByStatement.clear();
+    latest = null;
   }
 
   /** Says where the calls from now on are made. Numbers that a failed statement left are lost. */
@@ -77,9 +94,66 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
             .begunLoad()
             .map(load -> load.givenValues().of(sequence.oid()))
             .orElse(GivenValues.NONE);
-    SequenceCounters.Draw draw = catalog.sequences().draw(sequence, wanted, given);
+    Sequence source = current(sequence.oid());
+    if (wasAltered(source) && mayGoBack(source)) {
+      source = restart(source, catalog.sequences().positions(List.of(source)).getFirst());
+    }
+    SequenceCounters.Draw draw = catalog.sequences().draw(source, wanted, given);
+    if (transaction.begunLoad().isPresent()) {
+      transaction.begunLoad().get().sequenceRestarts().noteDraw(source, draw.numbers());
+    }
+    drawnByStatement.merge(sequence.oid(), draw.numbers().count(), Long::sum);
     remember(sequence.oid(), draw.numbers().last());
     return draw;
+  }
+
+  /**
+   * Returns the sequence as it counts now. Sequences are outside snapshots, so that is its latest
+   * committed definition, unless the transaction has altered or restarted it.
+   */
+  private Sequence current(long oid) {
+    Sequence own = require(oid);
+    if (!transaction.isRepeatable()
+        || committed(oid)
+            .filter(
+                then -> then.options().equals(own.options()) && then.origin().equals(own.origin()))
+            .isEmpty()) {
+      return own;
+    }
+    if (latest == null) {
+      try (SnapshotPin pin = catalog.pin()) {
+        latest = pin.snapshot().namespace();
+      }
+    }
+    return latest.sequence(oid).orElse(own);
+  }
+
+  /** Returns the sequence as the statement's snapshot has it, without the transaction's changes. */
+  private Optional<Sequence> committed(long oid) {
+    return transaction.pin().flatMap(pin -> pin.snapshot().namespace().sequence(oid));
+  }
+
+  private boolean wasAltered(Sequence sequence) {
+    return transaction
+        .begunLoad()
+        .filter(load -> load.sequenceRestarts().hasAltered(sequence))
+        .isPresent();
+  }
+
+  /** Whether a draw by these altered options could leave others with numbers that were given. */
+  private boolean mayGoBack(Sequence altered) {
+    return altered.options().cycle()
+        || committed(altered.oid())
+            .filter(then -> then.options().ascends() != altered.options().ascends())
+            .isPresent();
+  }
+
+  /** Gives the transaction a position of its own, which a rollback discards. */
+  private Sequence restart(Sequence sequence, SequencePosition position) {
+    Load load = transaction.begunLoad().orElseThrow();
+    load.ddl().restart(sequence, position);
+    namespace = load.definitions().namespace();
+    return require(sequence.oid());
   }
 
   /** As in PostgreSQL, who may write an identity column needs no privilege on its sequence. */
@@ -149,8 +223,8 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   @Override
   public synchronized long setval(long oid, long value, boolean called) {
-    Sequence sequence = require(oid);
-    transaction.access().authority().checkHas(Privilege.UPDATE, sequence, Grant.WHOLE);
+    transaction.access().authority().checkHas(Privilege.UPDATE, require(oid), Grant.WHOLE);
+    Sequence sequence = current(oid);
     SequenceOptions options = sequence.options();
     if (!options.contains(value)) {
       throw new SqlException(
@@ -159,12 +233,10 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
               .formatted(value, sequence.name(), options.min(), options.max()));
     }
     SequencePosition position = new SequencePosition(value, called);
-    Optional<Load> load = transaction.begunLoad();
-    load.ifPresent(begun -> begun.givenValues().keepFromMoving(sequence));
-    if (load.isPresent() && !isCommittedBound(oid, value)) {
-      // Only this transaction's ALTER allows the value, so a rollback must undo both.
-      load.get().ddl().restart(sequence, position);
-      namespace = transaction.definitions().namespace();
+    transaction.begunLoad().ifPresent(load -> load.givenValues().keepFromMoving(sequence));
+    if (wasAltered(sequence)) {
+      // As in PostgreSQL, the rollback of an ALTER SEQUENCE undoes the calls that followed it.
+      restart(sequence, position);
     } else {
       catalog.sequences().set(sequence, position);
     }
@@ -173,15 +245,6 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
       currentValues.put(oid, value);
     }
     return value;
-  }
-
-  private boolean isCommittedBound(long oid, long value) {
-    return catalog
-        .latest()
-        .namespace()
-        .sequence(oid)
-        .map(committed -> committed.options().contains(value))
-        .orElse(true);
   }
 
   private Sequence require(long oid) {
@@ -200,6 +263,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
    * They become constants then, which the workers can filter by.
    */
   public synchronized Plan prepare(Plan plan) {
+    requireOneCurrentValue(plan);
     Optional<Expr.Call> change =
         Determinism.sequenceCalls(plan).filter(SequenceCalls::changeSequence).findFirst();
     if (change.isEmpty()) {
@@ -208,6 +272,27 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
     transaction.requireWritable(change.get().function() + "()");
     return plan;
+  }
+
+  /**
+   * RETURNING and DO UPDATE run after the statement has numbered its rows, and would read the last
+   * row's number for each. A plan that draws by itself takes turns, as PostgreSQL does.
+   */
+  private void requireOneCurrentValue(Plan plan) {
+    Set<Long> outdated =
+        new HashSet<>(Maps.filterValues(drawnByStatement, count -> count > 1).keySet());
+    Determinism.sequenceCalls(plan)
+        .filter(SequenceCalls::changeSequence)
+        .forEach(call -> SequenceCalls.sequenceOf(call).ifPresent(outdated::remove));
+    for (long oid : outdated) {
+      if (Determinism.sequenceCalls(plan)
+          .filter(SequenceCalls::readCurrentValue)
+          .anyMatch(call -> SequenceCalls.sequenceOf(call).orElse(oid) == oid)) {
+        throw SqlException.unsupported(
+            "currval or lastval after another part of the statement has drawn several numbers",
+            "Read the column that holds the number instead.");
+      }
+    }
   }
 
   private Expr withCurrentValues(Expr expression) {

@@ -51,6 +51,7 @@ import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.SearchPath;
+import org.geoquilt.sql.planner.SharedWithQueries;
 import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.planner.VirtualTable;
 import org.geoquilt.sql.statement.Statement;
@@ -74,6 +75,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final Instant started;
   private final String text;
   private final List<Expr.Constant> parameters;
+
+  /** This is present for a change of rows, whose parts are planned one by one. */
+  private final Optional<SharedWithQueries> sharedWith;
+
   private final InvalidShapeCount invalidShapes = new InvalidShapeCount();
 
   /** Whether what is being planned is the text of a view or a rule. */
@@ -125,6 +130,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.started = transaction.beginStatement();
     this.text = text;
     this.parameters = parameters;
+    sharedWith =
+        Optional.ofNullable(statement)
+            .filter(Statement.Change.class::isInstance)
+            .map(SharedWithQueries::of);
+    sequences.beginStatement();
     queries =
         new StatementQueries(this, statement, services, settings, cancellation, signals, config);
     timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
@@ -420,7 +430,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   public PlannedQuery plan(Statement.Plannable statement) {
-    return timeTravel.planning(() -> Planner.plan(statement, this, parameters));
+    SharedWithQueries shared = sharedWith.orElseGet(() -> SharedWithQueries.of(statement));
+    return timeTravel.planning(() -> Planner.plan(statement, this, parameters, shared));
   }
 
   /** Plans the copy of an altered table's rows; see {@link StatementRights#rewriting}. */
