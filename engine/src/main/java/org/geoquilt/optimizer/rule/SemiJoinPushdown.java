@@ -1,0 +1,91 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+
+/**
+ * Semi-join pushdown: moves a semi-join or anti-join below the outer joins whose preserved side has
+ * all the columns that it reads. It is a filter of those rows, so the law is that of {@link
+ * PredicatePushdown}. Among inner joins alone it stays, since their order is chosen by cost.
+ */
+public final class SemiJoinPushdown {
+  private SemiJoinPushdown() {}
+
+  public static Plan apply(Plan plan) {
+    Plan rewritten = plan.mapInputs(SemiJoinPushdown::apply);
+    return rewritten instanceof Join semi
+            && !semi.kind().outputsRight()
+            && Determinism.canMerge(semi)
+            && Determinism.isDeterministic(semi.right())
+        ? belowOuterJoin(semi).orElse(semi)
+        : rewritten;
+  }
+
+  /** Returns nothing unless the semi-join gets past an outer join. */
+  private static Optional<Plan> belowOuterJoin(Join semi) {
+    if (!Determinism.canMerge(semi.left())) {
+      return Optional.empty();
+    }
+    return switch (semi.left()) {
+      case Filter filter ->
+          belowOuterJoin(onto(filter.input(), PlanBuilder.columns(filter), semi))
+              .map(input -> filter.mapInputs(_ -> input));
+      case Project project ->
+          belowOuterJoin(onto(project.input(), project.expressions(), semi))
+              .map(input -> project.mapInputs(_ -> input));
+      case Join join -> intoLeft(join, semi).or(() -> intoRight(join, semi));
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Plan> intoLeft(Join join, Join semi) {
+    return join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL
+        ? Optional.empty()
+        : into(join.left(), 0, join.kind() == JoinKind.LEFT, semi)
+            .map(left -> new Join(join.kind(), left, join.right(), join.condition()));
+  }
+
+  private static Optional<Plan> intoRight(Join join, Join semi) {
+    return join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.INNER
+        ? into(join.right(), PlanBuilder.width(join.left()), join.kind() == JoinKind.RIGHT, semi)
+            .map(right -> new Join(join.kind(), join.left(), right, join.condition()))
+        : Optional.empty();
+  }
+
+  /**
+   * Filters one side of a join, whose columns begin at an offset, if the condition reads no other.
+   */
+  private static Optional<Plan> into(Plan side, int offset, boolean isOuter, Join semi) {
+    int width = PlanBuilder.width(side);
+    int joined = PlanBuilder.width(semi.left());
+    BitSet readable = PlanBuilder.range(offset, offset + width);
+    readable.set(joined, joined + PlanBuilder.width(semi.right()));
+    if (!Determinism.canPushTo(readable, semi.condition())) {
+      return Optional.empty();
+    }
+    Expr condition =
+        semi.condition()
+            .renumber(column -> column < joined ? column - offset : column - joined + width);
+    Join moved = new Join(semi.kind(), side, semi.right(), condition);
+    return belowOuterJoin(moved).or(() -> isOuter ? Optional.of(moved) : Optional.empty());
+  }
+
+  /**
+   * Returns the semi-join of an input, from which these expressions make its present left columns.
+   */
+  private static Join onto(Plan input, List<Expr> columns, Join semi) {
+    List<Expr> all =
+        PlanBuilder.concat(
+            columns, PlanBuilder.columns(semi.right().types(), PlanBuilder.width(input)));
+    return new Join(semi.kind(), input, semi.right(), PlanBuilder.through(all, semi.condition()));
+  }
+}
