@@ -1,6 +1,7 @@
 package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.sql.Connection;
@@ -178,6 +179,32 @@ class ClosedRestoreTest extends RestoreFixture {
         """);
     trip.run(backup);
     assertThat(seenByAnn("v")).containsExactly("1");
+  }
+
+  @Test
+  void testRevokedMembershipIsNotGivenBack() throws Exception {
+    sql.run("CREATE ROLE wardens; GRANT bob, wardens TO ann");
+    trip.backUp(backup);
+    sql.run("REVOKE bob FROM ann; DROP ROLE wardens");
+
+    List<String> remarks = restore();
+    assertThat(sql.run("SELECT sql FROM system.definitions WHERE kind = 'membership'"))
+        .containsExactly("GRANT \"wardens\" TO \"ann\"");
+    assertThat(remarks).singleElement().asString().contains("bob");
+  }
+
+  @Test
+  void testSingleTableComesWithTheRightsOfItsMissingSchema() throws Exception {
+    sql.run(
+        "CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO ann; CREATE TABLE s.t AS SELECT 1 AS id; GRANT SELECT ON s.t TO ann");
+    trip.backUp(backup);
+    trip.empty();
+    restore("s.t");
+    assertThat(seenByAnn("s.t")).containsExactly("1");
+
+    sql.run("DROP TABLE s.t; REVOKE USAGE ON SCHEMA s FROM ann");
+    restore("s.t");
+    assertThatThrownBy(() -> seenByAnn("s.t")).hasFieldOrPropertyWithValue("SQLState", "42501");
   }
 
   @Test

@@ -1,13 +1,11 @@
 package org.geoquilt.client.backup;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,8 +32,6 @@ import org.geoquilt.client.load.BulkLoad;
  * @param remarks told of whatever does not come back as it was
  */
 public record Restore(Connection connection, Path directory, Consumer<String> remarks) {
-  /** A transaction can change users only so often. */
-  private static final int ROLE_DEFINITIONS_A_COMMIT = 1000;
 
   /** The defaults of roles, which an earlier attempt may have restored, must not stop it. */
   private static final String OWN_SETTINGS =
@@ -46,18 +41,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
           + " SET idle_session_timeout = 0; SET lock_timeout = 0";
 
   /** The kinds of definitions that need all the users to exist. */
-  private static final Set<String> RIGHTS =
-      Set.of("membership", "schema rights", "rights", "broken policy");
+  private static final Set<String> RIGHTS = Set.of("schema rights", "rights", "broken policy");
 
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
-  private static final Pattern BEFORE_LITERAL = Pattern.compile("(?:\"[^\"]*+\"|[^\"']++)*+");
 
   public Restore(Connection connection, Path directory) {
     this(connection, directory, _ -> {});
-  }
-
-  private static boolean isOfRole(Manifest.Definition definition) {
-    return definition.kind().equals("user") || definition.kind().equals("setting");
   }
 
   /** Reads the whole backup as {@link #run} would, and fails where that would find it damaged. */
@@ -84,13 +73,16 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     }
     Manifest backup = Manifest.verified(directory);
     Manifest manifest =
-        consistent(selection.from(backup, present("kind IN ('sequence', 'function')")), directory);
+        consistent(
+            selection.from(
+                backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'")),
+            directory);
     Set<String> staging = stagingTables(manifest);
     List<Manifest.Definition> relations =
         manifest.definitions().stream()
             .filter(
                 each ->
-                    !isOfRole(each)
+                    !SavedRoles.KINDS.contains(each.kind())
                         && !RIGHTS.contains(each.kind())
                         && !staging.contains(each.name()))
             .toList();
@@ -103,14 +95,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     connection.setAutoCommit(true);
     SavedAudit.restore(connection, manifest.audit());
     connection.setAutoCommit(false);
-    List<String> ofRoles =
-        defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
+    List<String> ofRoles = new SavedRoles(connection, manifest.definitions()).restore();
 
-    for (List<Manifest.Definition> some :
-        Lists.partition(ofKind(manifest, "membership"), ROLE_DEFINITIONS_A_COMMIT)) {
-      define(some);
-      connection.commit();
-    }
     List<RowFiles> tables =
         filesOf(manifest, directory).stream()
             .filter(each -> !staging.contains(each.table()))
@@ -233,57 +219,13 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   }
 
   private static List<RowFiles> filesOf(Manifest manifest, Path directory) {
-    return grouped(manifest.tables(), Manifest.Rows::table).stream()
+    return manifest.tables().stream()
+        .collect(
+            Collectors.groupingBy(Manifest.Rows::table, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
         .map(files -> new RowFiles(directory, files.getFirst().table(), files))
         .toList();
-  }
-
-  private static <T> Collection<List<T>> grouped(List<T> all, Function<T, String> key) {
-    return all.stream()
-        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
-        .values();
-  }
-
-  /**
-   * A user and its parameters share a commit, since a second run passes over both. The roles that
-   * every cluster has get the parameters that they lack. Returns a remark for each one that is left
-   * out.
-   */
-  private List<String> defineRoles(List<Manifest.Definition> definitions) throws SQLException {
-    Set<String> users = present("kind = 'user'");
-    Set<String> settings = settings();
-    Set<String> parameters = settings.stream().map(Restore::parameter).collect(Collectors.toSet());
-    List<String> remarks = new ArrayList<>();
-    int uncommitted = 0;
-    for (List<Manifest.Definition> role : grouped(definitions, Manifest.Definition::name)) {
-      if (!users.contains(role.getFirst().name())) {
-        List<Manifest.Definition> missing =
-            role.stream().filter(each -> !parameters.contains(parameter(each.sql()))).toList();
-        remarks.addAll(new DefinitionRunner(connection).runSkippingInvalid(missing));
-        uncommitted += role.size();
-      }
-      if (uncommitted >= ROLE_DEFINITIONS_A_COMMIT) {
-        connection.commit();
-        uncommitted = 0;
-      }
-    }
-    connection.commit();
-    definitions.stream()
-        .filter(each -> each.kind().equals("setting") && !settings.contains(each.sql()))
-        .filter(each -> users.contains(each.name()) || parameters.contains(parameter(each.sql())))
-        .map(each -> "Left out, as the cluster has that user or parameter: " + each.sql())
-        .forEach(remarks::add);
-    return remarks;
-  }
-
-  private Set<String> settings() throws SQLException {
-    String query = "SELECT sql FROM system.definitions WHERE kind = 'setting'";
-    return Set.copyOf(TextResults.values(connection, query));
-  }
-
-  /** An ALTER ROLE up to its value. */
-  private static String parameter(String sql) {
-    return BEFORE_LITERAL.matcher(sql).results().findFirst().orElseThrow().group();
   }
 
   /**

@@ -28,7 +28,7 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
    * Returns a manifest of just that. It has the sequences that a chosen table owns, and those other
    * sequences and functions that the chosen relations use and the cluster lacks.
    */
-  Manifest from(Manifest backup, Set<String> existing) {
+  Manifest from(Manifest backup, Set<String> existing, Set<String> existingSchemas) {
     Manifest whole = snapshot.isEmpty() ? backup : backup.namedSnapshots().get(snapshot.get());
     if (whole == null) {
       throw new IllegalArgumentException(
@@ -49,6 +49,10 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
         each ->
             switch (each.kind()) {
               case "schema" -> schemas.contains(each.name());
+              case "schema rights" ->
+                  schemas.contains(each.name())
+                      && !each.name().equals("public")
+                      && !existingSchemas.contains(each.name());
               case "sequence" ->
                   relations.contains(each.name())
                       && (!isOwnership(each) || isOwnedByAny(each, chosen));
