@@ -98,6 +98,28 @@ public final class Members {
         .toList();
   }
 
+  /** Records the size of a member's heap, which must be done before it joins. */
+  public void noteHeap(String name, long bytes) {
+    entries.put(heapPath(name), CatalogEntries.scalar(bytes));
+  }
+
+  /** Returns the bytes of the smallest heap among the workers that stay. It asks the catalog. */
+  public long smallestWorkerHeap() {
+    List<String> paths =
+        workers().stream()
+            .filter(each -> !each.draining())
+            .map(each -> heapPath(each.name()))
+            .toList();
+    return entries.values(paths, CatalogProto.Scalar.parser()).stream()
+        .mapToLong(CatalogProto.Scalar::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static String heapPath(String name) {
+    return CatalogEntries.escapedPath(CatalogEntries.NOTES, "heap-of-" + name);
+  }
+
   /** The names of the workers that are up. */
   public List<String> workersUp() {
     return workers().stream().filter(Member::up).map(Member::name).toList();

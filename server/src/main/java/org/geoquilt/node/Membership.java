@@ -71,6 +71,9 @@ final class Membership {
             options.name(), role, node.address().toString(), options.host(), incarnation);
     node.retryUntil(
         () -> {
+          if (role == Member.Role.WORKER) {
+            catalog.members().noteHeap(self.name(), Runtime.getRuntime().maxMemory());
+          }
           catalog.members().join(self);
           return true;
         });

@@ -137,7 +137,10 @@ class RandomWaysBackTest extends RestoreFixture {
         "CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO team, bob; CREATE SEQUENCE s.shared;"
             + " CREATE FUNCTION s.is_common(kind int) RETURNS boolean RETURN kind % 2 = 0");
     for (String table : TABLES) {
-      sql.run("CREATE TABLE " + table + " (id serial PRIMARY KEY, kind int, geom geometry, tag numeric DEFAULT nextval('s.shared'))");
+      sql.run(
+          "CREATE TABLE "
+              + table
+              + " (id serial PRIMARY KEY, kind int, geom geometry, tag numeric DEFAULT nextval('s.shared'))");
       sql.run("INSERT INTO " + table + " (kind) SELECT generate_series(1, 9)");
       for (int step = 0; step < 8; step++) {
         run(DEFINITIONS, table);
@@ -157,7 +160,7 @@ class RandomWaysBackTest extends RestoreFixture {
       run(VIEWS, table);
     }
     sql.run("CREATE VIEW s.common AS SELECT id FROM s.a WHERE s.is_common(kind)");
-List<String> all = state();
+    List<String> all = state();
     List<String> sight = sight();
     sql.run("CALL system.create_snapshot('now')");
     trip.backUp(backup);

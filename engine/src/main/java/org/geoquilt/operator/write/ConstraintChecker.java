@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.geoquilt.data.format.copy.StoredValueCheck;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -43,10 +44,15 @@ public final class ConstraintChecker {
 
   /** The rows with their generated columns, unless one fails a check. */
   public Batch finish(Batch rows) {
+    return finish(rows, () -> Long.MAX_VALUE);
+  }
+
+  /** Does the same for rows that must also fit another node's heap, of so many bytes. */
+  public Batch finish(Batch rows, LongSupplier otherHeap) {
     List<Vector> columns = new ArrayList<>(rows.columns());
     generated.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
     Batch finished = new Batch(rows.size(), columns);
-    RowSizeLimit.check(constraints.table(), finished);
+    RowSizeLimit.check(constraints.table(), finished, otherHeap);
     for (int check = 0; check < violations.size(); check++) {
       if (violations.get(check).select(finished).length > 0) {
         throw new SqlException(

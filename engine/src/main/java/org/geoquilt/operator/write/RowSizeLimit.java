@@ -2,6 +2,7 @@ package org.geoquilt.operator.write;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
@@ -18,6 +19,9 @@ import org.locationtech.jts.geom.Geometry;
 final class RowSizeLimit {
   private static final long MAX_BYTES = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  /** A row of this size fits any heap, so the other node's is not asked for. */
+  private static final long SMALL_BYTES = 4 << 20;
+
   /** No character takes more than a backslash in an array, which is doubled twice. */
   private static final int MOST_BYTES_A_CHARACTER = 4;
 
@@ -28,14 +32,21 @@ final class RowSizeLimit {
   private RowSizeLimit() {}
 
   /** Fails with 54000 if a row is too long. Values that have yet to be read are not counted. */
-  static void check(String table, Batch rows) {
+  static void check(String table, Batch rows, LongSupplier otherHeap) {
     List<Vector> columns = rows.columns().stream().filter(RowSizeLimit::holdsObjects).toList();
+    long longest = 0;
     for (int row = 0; row < rows.size() && !columns.isEmpty(); row++) {
-      if (bytes(columns, row, text -> (long) MOST_BYTES_A_CHARACTER * text.length()) > MAX_BYTES
-          && bytes(columns, row, RowSizeLimit::escapedBytes) > MAX_BYTES) {
+      if (bytes(columns, row, text -> (long) MOST_BYTES_A_CHARACTER * text.length())
+          > SMALL_BYTES) {
+        longest = Math.max(longest, bytes(columns, row, RowSizeLimit::escapedBytes));
+      }
+    }
+    if (longest > SMALL_BYTES) {
+      long limit = Math.min(MAX_BYTES, otherHeap.getAsLong() / 16);
+      if (longest > limit) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a row of \"%s\" is longer than %d MiB".formatted(table, MAX_BYTES >> 20),
+            "a row of \"%s\" is longer than %d MiB".formatted(table, limit >> 20),
             "A row can take a sixteenth of a node's heap, and at most 512 MiB. Split it, or give the nodes more memory.",
             null);
       }

@@ -326,6 +326,11 @@ public final class Load implements AutoCloseable {
                         : RowSearch.liveAmong(rows, table, base(), queries)));
   }
 
+  /** Returns the bytes of the smallest heap that must hold this load's rows later. */
+  public long smallestWorkerHeap() {
+    return catalog.members().smallestWorkerHeap();
+  }
+
   public GivenColumnValues givenValues() {
     return committer.givenValues();
   }

@@ -72,7 +72,7 @@ final class RowSink {
   }
 
   Batch finish(Batch given, List<Integer> uncheckedColumns) {
-    Batch rows = checker.finish(numbering.fill(given));
+    Batch rows = checker.finish(numbering.fill(given), load::smallestWorkerHeap);
     policies.ifPresent(all -> all.check(rows));
     uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));
     return rows;
