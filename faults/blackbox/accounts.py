@@ -20,6 +20,7 @@ from .wire import CONFLICT, DEADLOCK, Connection
 ACCOUNTS = range(1, 13)
 TELLERS = 3
 MEETING_SECONDS = 5
+MOST_MISSES = 10
 WAYS = ["update", "by the workers", "delete and insert", "after an undone update"]
 SETUP = [
     "CREATE TABLE accounts (id integer PRIMARY KEY, balance bigint, geom geometry)",
@@ -59,6 +60,8 @@ class Tellers:
             list(tellers.map(self._transfer, transfers, draws, itertools.repeat(threading.Barrier(TELLERS))))
 
     def _transfer(self, transfer: Transfer, draw: random.Random, meeting: threading.Barrier) -> None:
+        missed: list[int] = []
+
         def send(connection: Connection) -> None:
             if transfer.way == "by the workers":
                 connection.run("SET geoquilt.small_write_rows = 0")
@@ -66,18 +69,23 @@ class Tellers:
             if transfer.way == "after an undone update":
                 connection.run("SAVEPOINT s; UPDATE accounts SET balance = balance + 1; ROLLBACK TO s")
             for account, amount in ((transfer.payer, -transfer.number), (transfer.payee, transfer.number)):
-                _credit(connection, transfer.way, account, amount, f"'POINT({draw.uniform(0, 10)} {draw.uniform(0, 10)})'")
+                _credit(connection, transfer.way, account, amount, f"'POINT({draw.uniform(0, 10)} {draw.uniform(0, 10)})'", missed)
             connection.run(f"INSERT INTO transfers VALUES ({transfer.number})")
             with contextlib.suppress(threading.BrokenBarrierError):
                 meeting.wait(MEETING_SECONDS)
             commit(connection, draw)
 
-        self.clients.request("transfer", draw.choice(self.clients.gateways), send, **transfer._asdict())
+        self.clients.request("transfer", draw.choice(self.clients.gateways), send, missed=missed, **transfer._asdict())
         meeting.abort()
 
 
-def _credit(connection: Connection, way: str, account: int, amount: int, place: str) -> None:
-    connection.run(f"UPDATE accounts SET balance = balance + {amount}, geom = {place} WHERE id = {account}")
+def _credit(connection: Connection, way: str, account: int, amount: int, place: str, missed: list[int]) -> None:
+    """As in PostgreSQL, an update misses a row that is deleted and inserted again while it waits. It is then recorded and repeated."""
+    for _ in range(MOST_MISSES):
+        connection.run(f"UPDATE accounts SET balance = balance + {amount}, geom = {place} WHERE id = {account}")
+        if connection.tag != "UPDATE 0":
+            break
+        missed.append(account)
     if way == "delete and insert":  # The update comes first, or READ COMMITTED would let the balance change after it is read.
         for (balance,) in connection.run(f"SELECT balance FROM accounts WHERE id = {account}"):
             connection.run(f"DELETE FROM accounts WHERE id = {account}")
@@ -98,6 +106,7 @@ def account_violations(events: Events) -> Violations:
             yield from _balance_violations(read, transfers)
     if events["finished"]:
         yield from _conflict_violations(transfers, known_since(events["transfer"], reads))
+        yield from _miss_violations(transfers, known_since(events["transfer"], reads))
         yield from _deadlock_violations(list(transfers.values()))
 
 
@@ -117,12 +126,30 @@ def _conflict_violations(transfers: dict[int, Event], stored: dict[int, float]) 
     """Only a transfer that was stored meanwhile, and that shares a row, excuses a conflict."""
     for loser in transfers.values():
         if loser["error"] and loser["error"][0] == CONFLICT and not any(
-            rival["begin"] < loser["end"]
-            and loser["begin"] < stored.get(rival["number"], -math.inf)
-            and {rival["payer"], rival["payee"]} & _rows_that_may_conflict(loser)
-            for rival in transfers.values()
+            {rival["payer"], rival["payee"]} & _rows_that_may_conflict(loser) for rival in _stored_during(loser, transfers, stored)
         ):
             yield {"promise": "changes of different rows never conflict", "event": loser}
+
+
+def _miss_violations(transfers: dict[int, Event], stored: dict[int, float]) -> Violations:
+    """Each miss needs a transfer of its own that has deleted that row meanwhile."""
+    for waiter in transfers.values():
+        for account, misses in collections.Counter(waiter.get("missed", [])).items():
+            deleters = [
+                rival
+                for rival in _stored_during(waiter, transfers, stored)
+                if rival is not waiter and rival["way"] == "delete and insert" and account in (rival["payer"], rival["payee"])
+            ]
+            if misses > len(deleters) or waiter["isolation"] != "READ COMMITTED":
+                yield {"promise": "an update misses only a row that was deleted", "event": waiter}
+
+
+def _stored_during(transfer: Event, transfers: dict[int, Event], stored: dict[int, float]) -> list[Event]:
+    return [
+        rival
+        for rival in transfers.values()
+        if rival["begin"] < transfer["end"] and transfer["begin"] < stored.get(rival["number"], -math.inf)
+    ]
 
 
 def _rows_that_may_conflict(transfer: Event) -> set[int]:

@@ -58,6 +58,10 @@ def different_rows_conflict(events: Events) -> None:
     events["transfer"].append(beside | {"number": -1, "payer": -1, "payee": -2, "way": "update", "error": [CONFLICT, ""]})
 
 
+def update_misses_its_row(events: Events) -> None:
+    answered(events["transfer"])[0]["missed"] = [-1]
+
+
 def deadlock_has_no_cycle(events: Events) -> None:
     beside = answered(events["transfer"])[0]
     events["transfer"].append(beside | {"number": -1, "payer": -1, "error": [DEADLOCK, ""]})
@@ -129,6 +133,7 @@ SPOILERS: dict[Callable[[Events], None], str] = {
     acknowledged_transfer_vanishes: "a query sees every earlier load",
     failed_transfer_is_stored: "a load that failed is absent",
     different_rows_conflict: "changes of different rows never conflict",
+    update_misses_its_row: "an update misses only a row that was deleted",
     deadlock_has_no_cycle: "only a cycle of waits is a deadlock",
     duplicate_is_accepted: "a duplicate key fails its own statement",
     undone_row_is_stored: "ROLLBACK TO undoes exactly what followed its savepoint",

@@ -51,6 +51,7 @@ class Connection:
         self.incoming = None
         self.impatient = False
         self.failed = False  # The last answer was read only as far as its error.
+        self.tag = ""  # That of the last statement which succeeded, such as "UPDATE 1".
 
     def __enter__(self):
         return self
@@ -105,6 +106,8 @@ class Connection:
                 fields = {field[:1]: field[1:] for field in body.decode(errors="replace").split("\0")}
                 self.failed = True
                 raise Failure(fields["C"], fields["M"])
+            elif kind == b"C":
+                self.tag = body[:-1].decode()
             elif kind == b"Z":
                 return rows
 
