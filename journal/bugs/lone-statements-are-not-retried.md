@@ -6,7 +6,7 @@
 
 **Cause.** `StatementRestart` kept a restart only for `UPDATE`, `DELETE`, `MERGE` and upserts.
 
-**Fix.** It keeps one for `INSERT`, definitions, `TRUNCATE` and the procedures that are loads too. A definition may run again even if its tag has been sent, provided that the new tag is the same.
+**Fix.** It keeps one for `INSERT`, definitions, `TRUNCATE` and `system.append` too. A definition may run again even if its tag has been sent, provided that the new tag is the same.
 It also runs again if a name was taken meanwhile, since `IF NOT EXISTS` or a generated name may then succeed.
 
 **Test.** `LoneStatementsTest.testLoneStatementIsRunAgainAfterAConflict`, which holds the Sync back to force the order. Without the fix seven of its eight statements failed; the append did not conflict then.

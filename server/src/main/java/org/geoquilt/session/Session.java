@@ -331,7 +331,10 @@ public final class Session implements Backend.Target, AutoCloseable {
             case Statement.Commit _ -> run(statement, context);
             case Statement step when StatementKinds.tidiesUp(step) -> run(statement, context);
             case Statement.Change _ -> change(command, parameters, context);
-            case Statement.Definition _, Statement.Truncate _, Statement.Call _ ->
+            case Statement.Definition _, Statement.Truncate _ ->
+                define(command, parameters, context);
+            // A second run of restore_table would remove the loads that made the first one fail.
+            case Statement.Call call when call.procedure().equals("system.append") ->
                 define(command, parameters, context);
             default -> interruptibly(() -> run(statement, context));
           };

@@ -81,7 +81,7 @@ final class StatementRestart {
     return result;
   }
 
-  /** Runs a definition, a truncation or a procedure whose whole effect is part of the load. */
+  /** Runs a definition, a truncation or {@code system.append}. */
   StatementResult runDefinition(
       boolean inBlock,
       StatementContext context,

@@ -96,6 +96,19 @@ class LoneStatementsTest {
   }
 
   @Test
+  void testRestoreIsNotRunAgainOverALoadThatCameDuringIt() throws Exception {
+    String version = bob.run("SELECT version FROM system.history").getFirst();
+    bob.run("ALTER TABLE staged DROP b");
+
+    assertThat(
+            race(
+                "CALL system.restore_table('staged', '" + version + "')",
+                "INSERT INTO staged VALUES (7)"))
+        .containsExactly("40001");
+    assertThat(bob.run("SELECT a FROM staged")).contains("7");
+  }
+
+  @Test
   void testAppendDoesNotDropWhatANewPolicyReads() throws Exception {
     String policy = "CREATE POLICY known ON t USING (a IN (SELECT a FROM staged))";
 
