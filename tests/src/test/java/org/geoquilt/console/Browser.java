@@ -104,6 +104,11 @@ final class Browser implements AutoCloseable {
         Map.of("actions", List.of(Map.of("type", "key", "id", "keyboard", "actions", actions))));
   }
 
+  /** Sends a command of the DevTools protocol, for what WebDriver cannot do. */
+  void devTools(String command, Map<String, Object> parameters) {
+    post("/goog/cdp/execute", Map.of("cmd", command, "params", parameters));
+  }
+
   private String find(String selector) {
     return post("/element", Map.of("using", "css selector", "value", selector))
         .elements()

@@ -22,34 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The page in a real browser. Each test leaves a picture in {@code target/screenshots}. */
 @Tag("peers")
-class PageTest {
+class PageTest extends PageFixture {
   /** WebDriver's codes for holding Control, and for Enter. */
   private static final String CONTROL_ENTER = "\uE009\uE007";
 
   private static final String CONTROL_SPACE = "\uE009 ";
 
-  @TempDir static Path downloads;
-  private static TestCluster cluster;
-  private static Browser browser;
-
-  @BeforeAll
-  static void start() throws SQLException, IOException {
-    cluster = SampleTables.start();
-    browser = new Browser(downloads);
-  }
-
-  @AfterAll
-  static void stop() {
-    try (TestCluster _ = cluster) {
-      browser.close();
-    }
-  }
-
   /** The page opens on the first example, and runs it. */
   @BeforeEach
   void open() {
     browser.open(SampleTables.url(cluster));
-    logIn(TestCluster.PASSWORD);
+    logIn("geoquilt", TestCluster.PASSWORD);
     browser.awaitText("#rows", "total");
     awaitIdle();
   }
@@ -62,51 +45,16 @@ class PageTest {
     assertThat(browser.complaints()).isEmpty();
   }
 
-  private static void logIn(String password) {
-    browser.await("document.querySelector('#login').open");
-    browser.evaluate("document.querySelector('#login form').reset()");
-    browser.type("#login [name=user]", "geoquilt");
-    browser.type("#login [name=password]", password);
-    browser.click("#login button");
-  }
-
   @Test
   void loggingOutAsksAgainAndAWrongPasswordIsRefused() {
     browser.click("#logout");
-    logIn("a guess");
+    logIn("geoquilt", "a guess");
     browser.awaitText("#refusal", "password authentication failed");
     assertThat(browser.complaints()).singleElement().asString().contains("401");
     assertThat(browser.evaluate("document.querySelector('#tables').textContent").asText())
         .isEmpty();
-    logIn(TestCluster.PASSWORD);
+    logIn("geoquilt", TestCluster.PASSWORD);
     browser.awaitText("#tables", "trees");
-  }
-
-  private static void awaitIdle() {
-    browser.await("!document.querySelector('#run').disabled");
-  }
-
-  private static void write(String sql) {
-    browser.evaluate("import('./editor.js').then((editor) => editor.replace(arguments[0]))", sql);
-  }
-
-  private static void run(String sql) {
-    write(sql);
-    browser.click("#run");
-  }
-
-  /** Clicks the middle of the map until what is drawn there is described with this text. */
-  private static void awaitOnMap(String text) {
-    TestCluster.await(
-        () -> {
-          browser.click("#map");
-          // Sooner would make a double click, which zooms.
-          browser.evaluate("new Promise((resolve) => setTimeout(resolve, 600))");
-          return browser
-              .evaluate("document.querySelector('#details').textContent")
-              .asText()
-              .contains(text);
-        });
   }
 
   @Test
