@@ -18,6 +18,10 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.StatementObserver;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.cluster.gateway.Disclosure;
+import java.util.function.Consumer;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.session.ClientErrors;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -32,14 +36,16 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   private static final int MAX_NOTICES = 1024;
 
   private final Session session;
-  private final StatementObserver activity;
+  private final GatewayServices services;
+  private final AccessControl access;
   private final Runnable whenClosed;
   private final List<String> notices = new ArrayList<>();
   private volatile Runnable hangUpSoon = () -> {};
 
   ConsoleSession(
       GatewayServices services, AccessControl access, InetSocketAddress peer, Runnable whenClosed) {
-    this.activity = services.activity();
+    this.services = services;
+ this.access = access;
     this.session = new Session(services, access, STARTUP, peer, this);
     this.whenClosed = whenClosed;
     session.beginWork();
@@ -113,9 +119,34 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     return rows.source().next();
   }
 
+  /** Tells the listener of each query that this session starts. Returns the listener's removal. */
+  Runnable listen(Consumer<Query> listener) {
+    return services.driver().listen(session.pid(), listener);
+  }
+
+  /** Whether the last statement reads a table that its role cannot read in full. */
+  boolean statementConceals() {
+    return access.privileges().conceals();
+  }
+
+  /** Returns what the role that is about to run the command may see, unless that conceals data. */
+  Disclosure disclosureFor(Command command) {
+    session.authorize(command);
+    return Disclosure.of(access.authority(), false, services.catalog()::latest);
+  }
+
+  /** Aborts the transaction, and returns the error as its user may see it. */
+  SqlException fail(Throwable failure) {
+    return session.fail(ClientErrors.explain(failure, services.activity()));
+  }
+
+  boolean inBlock() {
+    return session.status() != TransactionStatus.IDLE;
+  }
+
   /** Commits, and returns all that the statements remarked. */
   List<String> finish() {
-    if (session.status() != TransactionStatus.IDLE) {
+    if (inBlock()) {
       notices.add("the transaction was rolled back, since COMMIT must be in the same run as BEGIN");
     }
     session.endImplicitTransaction();
@@ -161,9 +192,5 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
       whenClosed.run();
       session.endWork();
     }
-  }
-
-  StatementObserver activity() {
-    return activity;
   }
 }

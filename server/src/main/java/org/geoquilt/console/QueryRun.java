@@ -15,6 +15,11 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.session.ClientErrors;
 import org.geoquilt.session.Command;
+import org.geoquilt.cluster.gateway.Disclosure;
+import java.util.Optional;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.session.state.StatementKinds;
+import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.session.statement.StatementResult;
 
 /** Runs what the analyst wrote, as psql's {@code -c} would, and tells the page how it goes. */
@@ -39,8 +44,18 @@ final class QueryRun {
   private final ConsoleSession session;
   private final OutputStream page;
   private final CountDownLatch ended = new CountDownLatch(1);
-  private volatile Query current;
+  private final RunUsage usage = new RunUsage();
+
+  /** The work is shown as one sum, so a single statement that must hide its own hides it all. */
+  private boolean hidesWork;
+
+  /** What may be shown of the statement at hand. */
+  private Disclosure shown = Disclosure.NOTHING;
+
+  private volatile boolean hasQueried;
   private boolean truncated;
+  private boolean hasUncommittedWrites;
+  private boolean hasCommittedWrites;
 
   QueryRun(ConsoleSession session, OutputStream page) {
     this.session = session;
@@ -49,20 +64,14 @@ final class QueryRun {
 
   void execute(String sql) throws IOException {
     Thread pulse = Thread.startVirtualThread(this::pulse);
+    Runnable stopListening = session.listen(this::started);
     RunEvent outcome;
     try {
-      String tag = "";
-      for (Command command : session.parse(sql)) {
-        StatementResult result = session.execute(command);
-        tag =
-            result instanceof StatementResult.Rows rows
-                ? show(rows)
-                : ((StatementResult.Done) result).tag();
-      }
-      outcome = new RunEvent.Done(tag, truncated, session.finish());
+      outcome = run(session.parse(sql));
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      outcome = RunEvent.Failure.of(ClientErrors.explain(failure, session.activity()));
+      outcome = report(session.fail(failure));
     } finally {
+      stopListening.run();
       ended.countDown();
       Uninterruptibles.joinUninterruptibly(pulse);
     }
@@ -70,28 +79,100 @@ final class QueryRun {
     send(outcome);
   }
 
+  private void started(Query query) {
+    usage.add(query);
+    hasQueried = true;
+  }
+
+  private RunEvent run(List<Command> commands) throws IOException {
+    Script script = new Script(commands);
+    int stoppable = script.stoppableQuery();
+    String tag = "";
+    for (int at = 0; at < commands.size(); at++) {
+      tag = run(commands.get(at), at == stoppable);
+    }
+    return new RunEvent.Done(session.inBlock() ? "ROLLBACK" : tag, truncated, session.finish());
+  }
+
   /** Returns the command's tag. */
-  private String show(StatementResult.Rows rows) throws IOException {
-    try (BatchSource source = rows.source()) {
-      current = source instanceof Query query ? query : null;
+  private String run(Command command, boolean canStopEarly) throws IOException {
+    restrictTo(session.disclosureFor(command));
+    StatementResult result = session.execute(command);
+    noteWrites(command.statement());
+    if (session.statementConceals()) {
+      restrictTo(Disclosure.NOTHING);
+    }
+    if (result instanceof StatementResult.Rows rows) {
+      return show(rows, canStopEarly);
+    }
+    List<String> plan = planOf(result);
+    if (!plan.isEmpty()) {
+      send(new RunEvent.Planned(plan));
+    }
+    return ((StatementResult.Done) result).tag();
+  }
+
+  private synchronized void restrictTo(Disclosure disclosure) {
+    shown = disclosure;
+    hidesWork |= shown != Disclosure.EVERYTHING;
+  }
+
+  /** A write's queries check keys among all rows, so their steps are for those who can read all. */
+  private List<String> planOf(StatementResult result) {
+    Optional<Query> behind = usage.takeCostliest();
+    if (result instanceof StatementResult.Rows rows && rows.source() instanceof Query query) {
+      return query.explain(shown);
+    }
+    return behind
+        .filter(_ -> shown == Disclosure.EVERYTHING)
+        .map(query -> query.explain(shown))
+        .orElse(List.of());
+  }
+
+  private void noteWrites(Statement statement) {
+    hasCommittedWrites |= hasUncommittedWrites && statement instanceof Statement.Commit;
+    hasUncommittedWrites =
+        !StatementKinds.endsTransaction(statement)
+            && (hasUncommittedWrites || Script.mayWrite(statement));
+  }
+
+  private RunEvent report(SqlException error) {
+    if (!hasCommittedWrites) {
+      return RunEvent.Failure.of(error);
+    }
+    String kept = "What this run had committed before the error stays stored.";
+    return new RunEvent.Failure(
+        error.state().code(),
+        error.getMessage(),
+        error.hint() == null ? kept : error.hint() + "\n" + kept);
+  }
+
+  /** Rows beyond those that are shown are still computed, unless nothing depends on them. */
+  private String show(StatementResult.Rows rows, boolean canStopEarly) throws IOException {
+    try (BatchSource _ = rows.source()) {
       JsonRows cells = new JsonRows(rows.columns());
-      send(new RunEvent.Start(cells.headings(), current == null ? List.of() : current.explain()));
+      send(new RunEvent.Start(cells.headings(), planOf(rows)));
       truncated = false;
+      long computed = 0;
       int sent = 0;
       long bytes = 0;
       for (Batch batch = session.next(rows); batch != null; batch = session.next(rows)) {
-        for (int from = 0; from < batch.size(); ) {
-          if (sent == MAX_ROWS || bytes > MAX_BYTES) {
-            truncated = true;
-            return "";
-          }
+        for (int from = 0; from < batch.size() && sent < MAX_ROWS && bytes <= MAX_BYTES; ) {
           int count = Math.min(ROWS_PER_EVENT, Math.min(batch.size() - from, MAX_ROWS - sent));
           bytes += send(new RunEvent.Rows(cells.of(batch.slice(from, from + count))));
           from += count;
           sent += count;
         }
+        computed += batch.size();
+        truncated = computed > sent;
+        if (truncated && canStopEarly) {
+          return "";
+        }
       }
-      return rows.tag().apply(sent);
+      return rows.tag().apply(computed);
+    } finally {
+      // The plan of these rows must not pass for the next statement's.
+      var _ = usage.takeCostliest();
     }
   }
 
@@ -106,14 +187,8 @@ final class QueryRun {
     }
   }
 
-  private RunEvent progress() {
-    Query query = current;
-    if (query == null) {
-      return new RunEvent.Pulse();
-    }
-    QueryStatus status = query.status();
-    return new RunEvent.Work(
-        query.workerCpuNanos(), status.exchangedBytes(), status.retries(), status.progress());
+  private synchronized RunEvent progress() {
+    return hasQueried && !hidesWork ? usage.total() : new RunEvent.Pulse();
   }
 
   /**

@@ -14,9 +14,12 @@ sealed interface RunEvent {
   /** A result begins, and takes the place of any before it. */
   record Start(List<Heading> columns, List<String> plan) implements RunEvent {}
 
+  /** The plan of a statement that is no query but has run one, as CREATE TABLE AS does. */
+  record Planned(List<String> plan) implements RunEvent {}
+
   record Rows(List<List<Object>> rows) implements RunEvent {}
 
-  /** What the current query has used so far, and how far it has come, from 0 to 1. */
+  /** What the run has used so far, and how far its query has come, from 0 to 1. */
   record Work(Map<String, Long> cpuNanos, long exchangedBytes, int retries, double progress)
       implements RunEvent {}
 
@@ -24,9 +27,9 @@ sealed interface RunEvent {
   record Pulse() implements RunEvent {}
 
   /**
-   * All is committed.
+   * The run has ended without an error.
    *
-   * @param tag the last statement's
+   * @param tag the last statement's, or ROLLBACK if the run left a transaction open
    * @param truncated whether the last result has more rows than were sent
    */
   record Done(String tag, boolean truncated, List<String> notices) implements RunEvent {}

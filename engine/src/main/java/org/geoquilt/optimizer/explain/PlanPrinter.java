@@ -54,8 +54,13 @@ import org.geoquilt.tiling.Layout;
  * flow upwards, and the first input of a join streams through it.
  *
  * @param snapshot for the names and sizes of tables, and the number of tiles
+ * @param countsTiles whether it tells how many tiles each stage visits
  */
-public record PlanPrinter(Snapshot snapshot) {
+public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
+  public PlanPrinter(Snapshot snapshot) {
+    this(snapshot, true);
+  }
+
   public List<String> lines(Plan plan) {
     ExplainNode root = step(plan);
     return new ExplainNode("At the gateway", List.of(), List.of(root), root.columns()).lines();
@@ -123,6 +128,10 @@ public record PlanPrinter(Snapshot snapshot) {
 
   private List<String> details(Plan plan, List<String> names) {
     if (plan instanceof Gather(_, Gather.Pruning(KeyRanges ranges, boolean dynamic))) {
+      String moves = "Moves: the rows of the step below, which runs on the workers";
+      if (!countsTiles) {
+        return List.of(moves);
+      }
       Layout layout = snapshot.layout();
       return List.of(
           "Tiles: %d of %d%s"
@@ -130,7 +139,7 @@ public record PlanPrinter(Snapshot snapshot) {
                   layout.countTouching(ranges),
                   layout.tiles().size(),
                   dynamic ? ", before dynamic pruning" : ""),
-          "Moves: the rows of the step below, which runs on the workers");
+          moves);
     }
     return plan instanceof Scan scan
         ? condition("Filter", scan.filter(), columns(scan, names))

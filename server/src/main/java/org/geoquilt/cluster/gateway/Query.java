@@ -17,7 +17,7 @@ public interface Query extends BatchSource {
   void profile();
 
   /** The lines of EXPLAIN, for the plan as it is run. */
-  List<String> explain();
+  List<String> explain(Disclosure shown);
 
   QueryStatus status();
 

@@ -24,6 +24,7 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
+import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.runtime.HeapGuard;
 
 /** The gateway's entry point for queries: starts, explains and lists them. Thread-safe. */
@@ -41,6 +42,7 @@ public final class QueryDriver {
       new CpuShares(Runtime.getRuntime().availableProcessors(), HeapGuard::isFilling);
   private final UniqueColumns uniqueColumns;
   private final QueryLog log = new QueryLog();
+  private final Map<Integer, Consumer<Query>> sessionListeners = new ConcurrentHashMap<>();
   private volatile Consumer<QueryStatus> whenEnded = log::ended;
   private final AtomicLong lastId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1, 9_000_000) * ID_BLOCK);
@@ -77,6 +79,12 @@ public final class QueryDriver {
     whenEnded = whenEnded.andThen(observer);
   }
 
+  /** Tells the listener of each query that one session starts. Returns the listener's removal. */
+  public Runnable listen(int pid, Consumer<Query> listener) {
+    sessionListeners.put(pid, listener);
+    return () -> sessionListeners.remove(pid);
+  }
+
   /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
   public Query start(QueryRequest request) {
     UniqueColumns.Use proofs = uniqueColumns.forQuery(request);
@@ -100,6 +108,7 @@ public final class QueryDriver {
             request.client().principal().budgetOn(memory));
     Query query = new RunningQuery(id, request, scope.metered(plan), scope, observer);
     log.started(id, query);
+    sessionListeners.getOrDefault(request.client().pid(), _ -> {}).accept(query);
     return query;
   }
 
@@ -109,20 +118,27 @@ public final class QueryDriver {
   }
 
   /** The lines of EXPLAIN: the join order, what runs where and what moves. */
-  public List<String> explain(QueryRequest request) {
-    return Optimizer.explain(uniqueColumns.forQuery(request).plan(), request.snapshot());
+  public List<String> explain(QueryRequest request, Disclosure shown) {
+    return shown.explain(uniqueColumns.forQuery(request).plan(), request.snapshot());
   }
 
   /** The lines of EXPLAIN ANALYZE: reads the query to its end, and closes it. */
-  public List<String> analyze(Query query) {
+  public List<String> analyze(Query query, Disclosure shown) {
     try (query) {
-      query.profile();
+      if (shown == Disclosure.EVERYTHING) {
+ query.profile();
+ }
       long rows = 0;
       for (Batch batch = query.next(); batch != null; batch = query.next()) {
         rows += batch.size();
       }
-      List<String> lines = new ArrayList<>(query.explain());
-      lines.addAll(statistics(query.status(), rows));
+      List<String> lines = new ArrayList<>(query.explain(shown));
+      QueryStatus status = query.status();
+      lines.add("Rows: " + rows);
+      if (shown == Disclosure.EVERYTHING) {
+        lines.addAll(costs(status));
+      }
+      lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", status.elapsedMillis()));
       return lines;
     }
   }
@@ -163,10 +179,8 @@ public final class QueryDriver {
     return dispatcher.rpc().callAll(nodes, method, new EmptyMessage(), ANSWER_LIMIT);
   }
 
-  /** What EXPLAIN ANALYZE adds. */
-  private static List<String> statistics(QueryStatus status, long rows) {
+  private static List<String> costs(QueryStatus status) {
     return List.of(
-        "Rows: " + rows,
         String.format(
             Locale.ROOT,
             "Workers: %d, CPU %.1f ms, busiest %.1f ms",
@@ -174,7 +188,6 @@ public final class QueryDriver {
             status.cpuMillis(),
             status.busiestWorkerCpuMillis()),
         "Exchanged: %d bytes, tasks: %d, retries: %d"
-            .formatted(status.exchangedBytes(), status.tasks(), status.retries()),
-        String.format(Locale.ROOT, "Execution Time: %.3f ms", status.elapsedMillis()));
+            .formatted(status.exchangedBytes(), status.tasks(), status.retries()));
   }
 }

@@ -179,8 +179,8 @@ final class RunningQuery implements Query {
   }
 
   @Override
-  public List<String> explain() {
-    return PlanBuilder.concat(Optimizer.explain(plan, request.snapshot()), scope.profileLines());
+  public List<String> explain(Disclosure shown) {
+    return PlanBuilder.concat(shown.explain(plan, request.snapshot()), scope.profileLines());
   }
 
   @Override

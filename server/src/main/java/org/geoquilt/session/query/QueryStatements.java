@@ -25,6 +25,7 @@ import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.StatementRights;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.sql.statement.Statement;
 
 /** Runs the statements that give rows and change nothing: queries, COPY TO, EXPLAIN and SHOW. */
@@ -64,20 +65,17 @@ public final class QueryStatements {
       throw SqlException.unsupported("EXPLAIN ANALYZE of anything but a query");
     }
     Plan plan = context.plan(explain.statement()).plan();
+    StatementRights rights = context.rights();
+    Disclosure shown =
+        Disclosure.of(rights.authority(), rights.conceals(), context.transaction().access()::latest);
     BatchSource lines;
-    if (context.rights().conceals()) {
-      // The tiles that a plan visits, its order of joins and its costs all depend on hidden rows.
-      lines =
-          lines(
-              List.of(
-                  "The plan is not shown, since the query reads a table that you cannot read in full."),
-              explain,
-              context);
+    if (shown == Disclosure.NOTHING) {
+      lines = lines(Disclosure.NO_PLAN, explain, context);
     } else if (explain.analyze()) {
       Query query = context.queries().start(plan);
-      lines = new LazySource(() -> lines(driver.analyze(query), explain, context), query::close);
+      lines = new LazySource(() -> lines(driver.analyze(query, shown), explain, context), query::close);
     } else {
-      lines = lines(driver.explain(context.queries().request(plan)), explain, context);
+      lines = lines(driver.explain(context.queries().request(plan), shown), explain, context);
     }
     return new StatementResult.Rows(columns(explain), lines, false, _ -> "EXPLAIN");
   }

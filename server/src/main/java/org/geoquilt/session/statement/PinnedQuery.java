@@ -8,6 +8,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.session.state.SessionMemory;
 
 /**
@@ -72,8 +73,8 @@ final class PinnedQuery implements Query {
   }
 
   @Override
-  public List<String> explain() {
-    return query.explain();
+  public List<String> explain(Disclosure shown) {
+    return query.explain(shown);
   }
 
   @Override

@@ -10,12 +10,12 @@ import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.metadata.Catalog;
 
 /**
- * Keeps the system tables from showing where hidden rows lie. The tiles are smallest where rows are
- * densest, and the workers that a query asks tell where a table has any. So a reader from whom a
- * policy hides rows gets only the columns that are listed here, and no rows of other tables.
+ * Keeps the system tables from showing where hidden rows lie. A reader from whom {@link Disclosure}
+ * hides the layout gets only the columns that are listed here, and no rows of other tables.
  */
 record PlaceCensor(Catalog catalog, Supplier<Authority> reader) {
   private static final Map<String, Set<String>> HARMLESS =
@@ -34,7 +34,7 @@ record PlaceCensor(Catalog catalog, Supplier<Authority> reader) {
   private Stream<Object[]> rows(SystemView view) {
     Set<String> shown = HARMLESS.getOrDefault(view.name(), Set.of());
     List<String> columns = view.columns().stream().map(Column::name).toList();
-    if (shown.containsAll(columns) || !hidesRows()) {
+    if (shown.containsAll(columns) || Disclosure.canSeeLayout(reader.get(), catalog::latest)) {
       return view.rows().get();
     }
     return shown.isEmpty()
@@ -46,15 +46,5 @@ record PlaceCensor(Catalog catalog, Supplier<Authority> reader) {
                     IntStream.range(0, values.length)
                         .mapToObj(at -> shown.contains(columns.get(at)) ? values[at] : null)
                         .toArray());
-  }
-
-  private boolean hidesRows() {
-    Authority authority = reader.get();
-    if (authority.holds(Role.ADMINISTRATOR)) {
-      return false;
-    }
-    Namespace namespace = catalog.latest().namespace();
-    return namespace.tables().stream()
-        .anyMatch(table -> authority.isSubjectToPolicies(table) && !namespace.isTemporary(table));
   }
 }

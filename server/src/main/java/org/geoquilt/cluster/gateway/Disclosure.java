@@ -1,0 +1,62 @@
+package org.geoquilt.cluster.gateway;
+
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Role;
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.explain.PlanPrinter;
+import java.util.function.Supplier;
+
+/**
+ * What a role may learn of how a query runs. EXPLAIN, the system tables and the console all ask
+ * here.
+ *
+ * <p>All tables share one tiling, whose tiles are smallest where rows are densest. So the tiles and
+ * workers of any query tell where hidden rows lie, even if it reads only other tables.
+ */
+public enum Disclosure {
+  /** The statement reads hidden data, on which even its order of joins depends. */
+  NOTHING,
+
+  /** The role sees the plan's steps, but no tiles, workers or costs. */
+  STEPS,
+
+  EVERYTHING;
+
+  /** The lines that stand in place of a plan that is not shown. */
+  public static final ImmutableList<String> NO_PLAN =
+      ImmutableList.of(
+          "The plan is not shown, since the query reads a table that you cannot read in full.");
+
+  /** The statement conceals if it reads a table that the role cannot read in full. */
+  public static Disclosure of(Authority role, boolean statementConceals, Supplier<Snapshot> latest) {
+    if (statementConceals) {
+      return NOTHING;
+    }
+    return canSeeLayout(role, latest) ? EVERYTHING : STEPS;
+  }
+
+  /** Returns the lines of EXPLAIN that may be shown for a distributed plan. */
+  List<String> explain(Plan plan, Snapshot snapshot) {
+    return switch (this) {
+      case NOTHING -> NO_PLAN;
+      case STEPS -> new PlanPrinter(snapshot, /* countsTiles= */ false).lines(plan);
+      case EVERYTHING -> Optimizer.explain(plan, snapshot);
+    };
+  }
+
+  /** Whether the role can read every row, so that tiles and work tell it nothing new. */
+  public static boolean canSeeLayout(Authority role, Supplier<Snapshot> latest) {
+    if (role.holds(Role.ADMINISTRATOR)) {
+      return true;
+    }
+    Namespace namespace = latest.get().namespace();
+    return role.holds(Role.READER)
+        && namespace.tables().stream()
+            .noneMatch(table -> role.isSubjectToPolicies(table) && !namespace.isTemporary(table));
+  }
+}

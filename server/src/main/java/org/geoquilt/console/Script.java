@@ -1,0 +1,33 @@
+package org.geoquilt.console;
+
+import java.util.List;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.session.Command;
+import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.sql.statement.Statement;
+
+/** The statements of one request, and what can be told of them before they run. */
+record Script(List<Command> commands) {
+  static boolean mayWrite(Statement statement) {
+    return statement instanceof Statement.UserManagement
+        || RequiredRoles.neededFor(statement, "").orElse(Role.READER) != Role.READER;
+  }
+
+  /**
+   * Returns the position of the query that may stop at the rows that the page shows, or -1. It is
+   * the last one of a script that writes nothing, since an error in a later row would have undone
+   * the writes and prevented the other queries.
+   */
+  int stoppableQuery() {
+    int last = -1;
+    for (int at = 0; at < commands.size(); at++) {
+      Statement statement = commands.get(at).statement();
+      if (mayWrite(statement)) {
+        return -1;
+      } else if (commands.get(at).returnsRows()) {
+        last = at;
+      }
+    }
+    return last;
+  }
+}
