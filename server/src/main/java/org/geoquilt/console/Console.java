@@ -12,7 +12,6 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.security.Certificates;
-import org.geoquilt.security.Secrets;
 import org.geoquilt.session.ClientErrors;
 import org.geoquilt.session.PlatformThread;
 import org.geoquilt.session.access.AccessControl;
@@ -86,6 +85,8 @@ public final class Console implements AutoCloseable {
     HttpListener.leaveLobby();
     if (request.path().equals("/api/login")) {
       request.answer(logins.logIn(request.authorization(), request.peer().getAddress()));
+    } else if (request.path().equals("/api/logout")) {
+      request.answer(logOut(request.authorization()));
     } else {
       admit(
           request,
@@ -95,6 +96,14 @@ public final class Console implements AutoCloseable {
     }
   }
 
+  private boolean logOut(String token) {
+    boolean wasGood = logins.logOut(token);
+    if (wasGood) {
+      sessions.cancelAllOf(token);
+    }
+    return wasGood;
+  }
+
   /** Each request is a session, so that a user can have only so many, however slowly they go. */
   private void admit(ConsoleRequest request, AccessControl access) throws IOException {
     if (request.path().equals("/api/cancel")) {
@@ -102,8 +111,7 @@ public final class Console implements AutoCloseable {
       return;
     }
     request.find("once").ifPresent(nonce -> runs.requireNew(access.name(), nonce));
-    try (ConsoleSession session =
-        sessions.open(access, request.peer(), request.find("id").orElseGet(Secrets::random))) {
+    try (ConsoleSession session = sessions.open(access, request)) {
       PlatformThread.run("console", () -> serve(request, access, session));
     }
   }

@@ -4,24 +4,23 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.cluster.gateway.Disclosure;
+import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.session.ClientErrors;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.SessionListener;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.StatementObserver;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.cluster.gateway.Disclosure;
-import java.util.function.Consumer;
-import org.geoquilt.cluster.gateway.Query;
-import org.geoquilt.session.ClientErrors;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -45,7 +44,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   ConsoleSession(
       GatewayServices services, AccessControl access, InetSocketAddress peer, Runnable whenClosed) {
     this.services = services;
- this.access = access;
+    this.access = access;
     this.session = new Session(services, access, STARTUP, peer, this);
     this.whenClosed = whenClosed;
     session.beginWork();

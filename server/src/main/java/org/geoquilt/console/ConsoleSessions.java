@@ -1,10 +1,10 @@
 package org.geoquilt.console;
 
-import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.security.Secrets;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
 
@@ -16,16 +16,18 @@ final class ConsoleSessions {
   private static final int MAX_VISITS_OF_A_USER = 50;
 
   private final GatewayServices services;
-  private final Map<Key, ConsoleSession> open = new HashMap<>();
+  private final Map<Key, Visit> open = new HashMap<>();
 
   private record Key(String user, String id) {}
+
+  private record Visit(ConsoleSession session, String authorization) {}
 
   ConsoleSessions(GatewayServices services) {
     this.services = services;
   }
 
-  synchronized ConsoleSession open(AccessControl access, InetSocketAddress peer, String id) {
-    Key key = new Key(access.name(), id);
+  synchronized ConsoleSession open(AccessControl access, ConsoleRequest request) {
+    Key key = new Key(access.name(), request.find("id").orElseGet(Secrets::random));
     long own = open.keySet().stream().filter(other -> other.user.equals(key.user)).count();
     if (open.size() >= MAX_VISITS || own >= MAX_VISITS_OF_A_USER) {
       throw new SqlException(
@@ -33,8 +35,9 @@ final class ConsoleSessions {
     } else if (open.containsKey(key)) {
       throw ConsoleRequest.invalid("the id is in use");
     }
-    ConsoleSession session = new ConsoleSession(services, access, peer, () -> forget(key));
-    open.put(key, session);
+    ConsoleSession session =
+        new ConsoleSession(services, access, request.peer(), () -> forget(key));
+    open.put(key, new Visit(session, request.authorization()));
     return session;
   }
 
@@ -44,14 +47,21 @@ final class ConsoleSessions {
 
   /** Whether there was such a session. */
   synchronized boolean cancel(AccessControl access, String id) {
-    ConsoleSession session = open.get(new Key(access.name(), id));
-    if (session != null) {
-      session.cancel();
+    Visit visit = open.get(new Key(access.name(), id));
+    if (visit != null) {
+      visit.session.cancel();
     }
-    return session != null;
+    return visit != null;
+  }
+
+  /** Cancels the requests that came with this token. */
+  synchronized void cancelAllOf(String token) {
+    open.values().stream()
+        .filter(visit -> visit.authorization.equals(token))
+        .forEach(visit -> visit.session.cancel());
   }
 
   synchronized void cancelAll() {
-    open.values().forEach(ConsoleSession::cancel);
+    open.values().forEach(visit -> visit.session.cancel());
   }
 }

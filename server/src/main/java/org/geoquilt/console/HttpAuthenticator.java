@@ -4,19 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetAddress;
-import java.security.MessageDigest;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.LoginThrottle;
-import org.geoquilt.security.Secrets;
 import org.geoquilt.security.User;
 import org.geoquilt.session.access.LoginClaim;
 
@@ -25,19 +21,16 @@ import org.geoquilt.session.access.LoginClaim;
  * token that was given for them. Neither is a cookie, so a browser never adds them to a request
  * that another site has made.
  *
- * <p>A token is signed and not stored. It ends with time, with this gateway, or with the user's
- * other logins.
+ * <p>A token ends at a logout, with time, with this gateway, or with the user's other logins.
  */
 final class HttpAuthenticator {
-  private static final Duration TOKEN_LIFE = Duration.ofHours(12);
   private static final Duration TURN_LIMIT = Duration.ofSeconds(10);
-  private static final Pattern TOKEN = Pattern.compile("Bearer (\\d{1,18})\\.([\\w-]+)\\.[\\w-]+");
   private static final String BASIC = "Basic ";
 
   private final WaitingLogins waiting = new WaitingLogins();
   private final Catalog catalog;
   private final LoginThrottle throttle;
-  private final String key = Secrets.random();
+  private final LoginTokens tokens = new LoginTokens(InstantSource.system());
 
   /** Passwords are checked one at a time, so that guessing cannot take the processors. */
   private final Semaphore turn = new Semaphore(1, true);
@@ -52,7 +45,7 @@ final class HttpAuthenticator {
     String given = Objects.toString(authorization, "");
     try {
       return given.startsWith(BASIC)
-          ? byPassword(decode(Base64.getDecoder(), given.substring(BASIC.length())), from)
+          ? byPassword(decode(given.substring(BASIC.length())), from)
           : byToken(given);
     } catch (IllegalArgumentException _) {
       throw unknown();
@@ -96,14 +89,9 @@ final class HttpAuthenticator {
   }
 
   private User byToken(String given) {
-    Matcher parts = TOKEN.matcher(given);
-    if (!parts.matches()) {
-      throw unknown();
-    }
-    long ends = Long.parseLong(parts.group(1));
-    User user = catalog.users().known().claimedBy(decode(Base64.getUrlDecoder(), parts.group(2)));
-    if (!MessageDigest.isEqual(given.getBytes(UTF_8), token(user, ends).getBytes(UTF_8))
-        || ends < Instant.now().getEpochSecond()) {
+    LoginTokens.Bearer bearer = tokens.holderOf(given).orElseThrow(HttpAuthenticator::unknown);
+    User user = catalog.users().known().claimedBy(bearer.name());
+    if (!LoginTokens.Bearer.of(user).equals(bearer)) {
       throw unknown();
     }
     return user;
@@ -114,21 +102,16 @@ final class HttpAuthenticator {
     if (authorization == null || !authorization.startsWith(BASIC)) {
       throw unknown();
     }
-    return token(identify(authorization, from), Instant.now().plus(TOKEN_LIFE).getEpochSecond());
+    return tokens.issue(LoginTokens.Bearer.of(identify(authorization, from)));
   }
 
-  private String token(User user, long ends) {
-    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
-    String claim = ends + "." + encoder.encodeToString(user.name().getBytes(UTF_8));
-    return "Bearer "
-        + claim
-        + "."
-        + encoder.encodeToString(
-            Secrets.sign(key, claim + "." + user.loginStamp() + user.verifier().storedKey()));
+  /** Ends a token, and says whether it was still good. */
+  boolean logOut(String authorization) {
+    return authorization != null && tokens.revoke(authorization);
   }
 
-  private static String decode(Base64.Decoder decoder, String text) {
-    return new String(decoder.decode(text), UTF_8);
+  private static String decode(String text) {
+    return new String(Base64.getDecoder().decode(text), UTF_8);
   }
 
   private static SqlException unknown() {

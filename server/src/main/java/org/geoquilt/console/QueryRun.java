@@ -8,19 +8,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
-import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.session.ClientErrors;
-import org.geoquilt.session.Command;
-import org.geoquilt.cluster.gateway.Disclosure;
-import java.util.Optional;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.session.Command;
 import org.geoquilt.session.state.StatementKinds;
-import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.statement.Statement;
 
 /** Runs what the analyst wrote, as psql's {@code -c} would, and tells the page how it goes. */
 final class QueryRun {

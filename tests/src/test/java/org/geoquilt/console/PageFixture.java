@@ -106,7 +106,8 @@ abstract class PageFixture {
   /** Logs in, and waits until the page takes a run. */
   static void enterAs(String user) {
     logIn(user, user.equals(ADMINISTRATOR) ? TestCluster.PASSWORD : user);
-    browser.await("!document.querySelector('#login').open && !!document.querySelector('#tables li')");
+    browser.await(
+        "!document.querySelector('#login').open && !!document.querySelector('#tables li')");
     awaitIdle();
   }
 

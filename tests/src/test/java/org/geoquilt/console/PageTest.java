@@ -11,14 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The page in a real browser. Each test leaves a picture in {@code target/screenshots}. */
 @Tag("peers")

@@ -1,15 +1,15 @@
 package org.geoquilt.cluster.gateway;
 
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
-import com.google.common.collect.ImmutableList;
-import java.util.List;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.plan.Plan;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.explain.PlanPrinter;
-import java.util.function.Supplier;
+import org.geoquilt.plan.Plan;
 
 /**
  * What a role may learn of how a query runs. EXPLAIN, the system tables and the console all ask
@@ -33,7 +33,8 @@ public enum Disclosure {
           "The plan is not shown, since the query reads a table that you cannot read in full.");
 
   /** The statement conceals if it reads a table that the role cannot read in full. */
-  public static Disclosure of(Authority role, boolean statementConceals, Supplier<Snapshot> latest) {
+  public static Disclosure of(
+      Authority role, boolean statementConceals, Supplier<Snapshot> latest) {
     if (statementConceals) {
       return NOTHING;
     }

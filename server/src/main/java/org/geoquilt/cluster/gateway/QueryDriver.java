@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -24,7 +25,6 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
-import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.runtime.HeapGuard;
 
 /** The gateway's entry point for queries: starts, explains and lists them. Thread-safe. */
@@ -126,8 +126,8 @@ public final class QueryDriver {
   public List<String> analyze(Query query, Disclosure shown) {
     try (query) {
       if (shown == Disclosure.EVERYTHING) {
- query.profile();
- }
+        query.profile();
+      }
       long rows = 0;
       for (Batch batch = query.next(); batch != null; batch = query.next()) {
         rows += batch.size();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.data.format.Json;
@@ -25,7 +26,6 @@ import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.StatementRights;
-import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.sql.statement.Statement;
 
 /** Runs the statements that give rows and change nothing: queries, COPY TO, EXPLAIN and SHOW. */
@@ -67,13 +67,15 @@ public final class QueryStatements {
     Plan plan = context.plan(explain.statement()).plan();
     StatementRights rights = context.rights();
     Disclosure shown =
-        Disclosure.of(rights.authority(), rights.conceals(), context.transaction().access()::latest);
+        Disclosure.of(
+            rights.authority(), rights.conceals(), context.transaction().access()::latest);
     BatchSource lines;
     if (shown == Disclosure.NOTHING) {
       lines = lines(Disclosure.NO_PLAN, explain, context);
     } else if (explain.analyze()) {
       Query query = context.queries().start(plan);
-      lines = new LazySource(() -> lines(driver.analyze(query, shown), explain, context), query::close);
+      lines =
+          new LazySource(() -> lines(driver.analyze(query, shown), explain, context), query::close);
     } else {
       lines = lines(driver.explain(context.queries().request(plan), shown), explain, context);
     }

@@ -2,13 +2,13 @@ package org.geoquilt.session.statement;
 
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.state.Cancellation;
-import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.session.state.SessionMemory;
 
 /**

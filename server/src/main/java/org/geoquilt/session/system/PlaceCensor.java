@@ -7,10 +7,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Role;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.cluster.gateway.Disclosure;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.metadata.Catalog;
 
 /**

@@ -3,12 +3,25 @@
 import * as login from "./login.js";
 
 export const CANCELLED = "57014";
+export const OUTCOME_UNKNOWN = "08007";
 
 const LOST = "The connection to the gateway was lost.";
+
+/** The tab stores this key while a run has no answer, so that the next page can tell of it. */
+const UNANSWERED = "unanswered";
 
 export const newId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 export const failure = ({ message, code, hint }) => Object.assign(new Error(message), { code, hint });
+
+const unanswered = () => failure({
+  code: OUTCOME_UNKNOWN,
+  message: "the last run got no answer from the gateway",
+  hint: "If it changes anything, that may have been stored. Look before you run it again.",
+});
+
+/** The failure of a run that this tab's previous page left without an answer, or null. */
+export const abandoned = sessionStorage.getItem(UNANSWERED) && unanswered();
 
 function lost() {
   throw new Error(LOST);
@@ -19,23 +32,19 @@ const awaited = new Set();
 window.addEventListener("pagehide", () => [...awaited].forEach(cancel));
 
 async function call(path, parameters, body, signal) {
-  const Authorization = await login.authorization();
   const keepalive = path === "cancel";
   if (parameters?.id && !keepalive) awaited.add(parameters.id);
   // The browser may repeat a request by itself, and a run may write.
   const once = path === "run" && { once: newId() };
   const response = await fetch(`api/${path}?${new URLSearchParams({ ...parameters, ...once })}`, {
     method: body === undefined ? "GET" : "POST",
-    headers: { "Geoquilt-Console": "1", Authorization },
+    headers: { "Geoquilt-Console": "1", Authorization: login.token },
     body,
     keepalive,
-    signal,
+    signal: AbortSignal.any([login.signal, signal].filter(Boolean)),
   }).catch(lost).finally(() => awaited.delete(parameters?.id));
   if (response.ok) return response;
-  if (response.status === 401) {
-    login.forget(Authorization);
-    return call(path, parameters, body, signal);
-  }
+  if (response.status === 401) login.end();
   throw response.status === 400 ? failure(await response.json()) : new Error(await response.text());
 }
 
@@ -63,8 +72,20 @@ export const cancel = (id) => call("cancel", { id }, "").catch(() => {});
 /** Stops a query of system.queries, at whichever gateway. False if it had ended. */
 export const stop = async (query) => (await call("stop", { query }, "")).json();
 
-/** The events of a run, up to and including Done. */
+/** The events of a run, up to and including Done. Only the gateway's own word proves that it failed. */
 export async function* run(id, sql) {
+  sessionStorage.setItem(UNANSWERED, id);
+  try {
+    yield* events(id, sql);
+    sessionStorage.removeItem(UNANSWERED);
+  } catch (error) {
+    if (!error.code) throw unanswered();
+    if (error.code !== OUTCOME_UNKNOWN) sessionStorage.removeItem(UNANSWERED);
+    throw error;
+  }
+}
+
+async function* events(id, sql) {
   const reader = (await call("run", { id }, sql)).body.pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = "";
   for (;;) {

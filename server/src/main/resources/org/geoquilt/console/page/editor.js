@@ -1,6 +1,8 @@
 // The SQL editor. It lives in a shadow root, where CodeMirror adds its styles without inline CSS.
 import { byId, element } from "./dom.js";
 import * as mirror from "./lib/codemirror.js";
+// The login must come first, since it clears another user's draft.
+import "./login.js";
 
 const DRAFT = "geoquilt.draft";
 

@@ -9,6 +9,7 @@ import { extentOf, inView, show } from "./map.js";
 import * as query from "./query.js";
 import * as quilt from "./quilt.js";
 import * as resultLayer from "./result-layer.js";
+import { whenAsked } from "./run-gestures.js";
 import * as tableLayers from "./table-layers.js";
 
 /** Over more rows than this, an example is real work and waits for Run. */
@@ -75,8 +76,8 @@ const tableColour = (index) => distinct(index + 1);
 /** A gateway that does not answer is reported in the header, so here the old list just stays. */
 const listTables = () => api.tables().then(list, () => {});
 
-async function run() {
-  await query.run(editor.text());
+async function run(sql) {
+  await query.run(sql);
   await listTables();
 }
 
@@ -86,10 +87,7 @@ function inspect(recorded) {
   query.inspect(recorded);
 }
 
-byId("run").onclick = run;
-byId("editor").addEventListener("keydown", ({ key, ctrlKey, metaKey }) => {
-  if (key === "Enter" && (ctrlKey || metaKey)) run();
-});
+whenAsked(run);
 byId("quilt").addEventListener("click", cluster.refresh);
 window.addEventListener("focus", listTables);
 cluster.watch(inspect);

@@ -50,8 +50,10 @@ function showFigures(captioned, ...more) {
   byId("work").replaceChildren(element("div", { className: "figures" }, ...figures(captioned)), ...more);
 }
 
-/** Of the page's own run, from its latest Work event. */
-export function showWork(millis, { cpuNanos, exchangedBytes, retries }) {
+/** Of the page's own run, from its latest Work event. A user from whom rows are hidden gets none. */
+export function showWork(millis, work) {
+  if (!work) return showFigures({ waited: duration(millis) });
+  const { cpuNanos, exchangedBytes, retries } = work;
   const workers = Object.entries(cpuNanos).sort(([a], [b]) => naturally(a, b));
   const busiest = Math.max(...Object.values(cpuNanos));
   const total = workers.reduce((sum, [, nanos]) => sum + nanos, 0);

@@ -5,7 +5,10 @@ import { bytes, duration, plural } from "./format.js";
 import * as output from "./output.js";
 import * as resultLayer from "./result-layer.js";
 
-const NO_WORK = { cpuNanos: {}, exchangedBytes: 0, retries: 0, progress: 0 };
+const VERDICTS = { [api.CANCELLED]: "Cancelled", [api.OUTCOME_UNKNOWN]: "Outcome unknown" };
+
+/** These tags say no more than the count of rows does. */
+const QUERY_TAG = /^(SELECT|SHOW|EXPLAIN|FETCH)/;
 
 let activeId = null;
 let downloadable = null;
@@ -19,6 +22,11 @@ const report = (text) => (byId("status").textContent = text);
 
 function say(className, lines) {
   Object.assign(byId("message"), { className, textContent: lines.join("\n"), hidden: lines.length === 0 });
+}
+
+function showFailure({ code, message, hint }) {
+  report(VERDICTS[code] ?? "Failed");
+  say("error", [[code, message].filter(Boolean).join(": "), hint].filter(Boolean));
 }
 
 function setActive(id) {
@@ -38,8 +46,7 @@ async function exclusively(work) {
   try {
     await work(activeId);
   } catch (error) {
-    report(error.code === api.CANCELLED ? "Cancelled" : "Failed");
-    say("error", [[error.code, error.message].filter(Boolean).join(": "), error.hint].filter(Boolean));
+    showFailure(error);
   } finally {
     setActive(null);
   }
@@ -53,7 +60,7 @@ function forgetResult() {
 }
 
 function progress(result, work, millis) {
-  const workers = Object.keys(work.cpuNanos).length;
+  const workers = Object.keys(work?.cpuNanos ?? {}).length;
   return [
     result && plural(result.rows.length, "row"),
     duration(millis),
@@ -76,7 +83,7 @@ export const run = (sql) =>
   exclusively(async (id) => {
     const started = performance.now();
     let result = null;
-    let work = NO_WORK;
+    let work = null;
     forgetResult();
     report("Running");
     for await (const event of api.run(id, sql)) {
@@ -84,18 +91,21 @@ export const run = (sql) =>
       if (event.event === "Start") {
         result = { columns: event.columns, rows: [], planned: event.plan.length > 0 };
         output.showPlan(event.plan);
+      } else if (event.event === "Planned") {
+        output.showPlan(event.plan);
       } else if (event.event === "Rows") {
         result.rows.push(...event.rows);
       } else if (event.event === "Done") {
         present(result, event);
         downloadable = result?.planned ? sql : null;
         output.showWork(millis, work);
-        report([!result && event.tag, progress(result, work, millis)].filter(Boolean).join(" · "));
+        report([!(result && QUERY_TAG.test(event.tag)) && event.tag, progress(result, work, millis)].filter(Boolean).join(" · "));
       } else {
         work = event.event === "Work" ? event : work;
         output.showWork(millis, work);
-        byId("progress").value = work.progress;
-        report(`Running · ${Math.floor(100 * work.progress)}% · ${progress(result, work, millis)}`);
+        byId("progress").value = work?.progress ?? 0;
+        const percent = work && `${Math.floor(100 * work.progress)}%`;
+        report(["Running", percent, progress(result, work, millis)].filter(Boolean).join(" · "));
       }
     }
   });
@@ -120,5 +130,6 @@ const download = (format) =>
     report(`Saved ${link.download} · ${bytes(file.size)}`);
   });
 
+if (api.abandoned) showFailure(api.abandoned);
 byId("cancel").onclick = () => api.cancel(activeId);
 byId("downloads").onclick = ({ target }) => target.value && download(target.value);
