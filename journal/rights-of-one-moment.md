@@ -28,7 +28,7 @@ The past had the same pair. A dozen bugs came from this, and the review of 7e613
 
 ## What is not recorded
 
-A membership that has ended leaves no trace. So a restrictive policy that bound a role only through a group that it has left does not count for the past.
+A membership that has ended leaves only the version of that change. Before it, every restrictive policy is taken to have bound the role.
 Release 0.3 recorded no changes of rights, so its versions may be judged by later ones.
 
 ## Cost

@@ -19,6 +19,12 @@ public record Authority(String name, Set<String> roles, boolean bypassesRowSecur
   /** Stands in place of a column's id where a privilege on any one column is enough. */
   public static final int ANY_COLUMN = -1;
 
+  /**
+   * In the authority of an earlier version, this stands for the groups that the role has left
+   * since, which are not known. No role can have this name.
+   */
+  public static final String FORMER_GROUPS = ":former";
+
   public Authority {
     roles = Set.copyOf(roles);
   }
@@ -121,7 +127,10 @@ public record Authority(String name, Set<String> roles, boolean bypassesRowSecur
   public List<Policy> policiesFor(Policy.Command command, Table table) {
     return table.protection().policies().stream()
         .filter(policy -> policy.command() == command || policy.command() == Policy.Command.ALL)
-        .filter(policy -> policy.roles().stream().anyMatch(roles::contains))
+        .filter(
+            policy ->
+                policy.roles().stream().anyMatch(roles::contains)
+                    || (!policy.permissive() && roles.contains(FORMER_GROUPS)))
         .toList();
   }
 

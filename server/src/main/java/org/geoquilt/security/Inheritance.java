@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * @param inherits false if it gets its groups' privileges only by SET ROLE
  * @param bypassesRowSecurity whether it has BYPASSRLS, which is not inherited
  * @param since the version of the catalog from which each membership holds, and under {@link #SELF}
- *     that from which the user has existed with these two attributes. One that is missing is 0
+ *     that from which the user has existed with these two attributes. Under {@code
+ *     Authority.FORMER_GROUPS} is that at which it last lost a group. One that is missing is 0
  */
 public record Inheritance(
     List<String> groups, boolean inherits, boolean bypassesRowSecurity, Map<String, Long> since) {

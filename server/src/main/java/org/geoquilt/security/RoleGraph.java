@@ -67,6 +67,11 @@ public final class RoleGraph {
 
   private Authority derive(String role) {
     Set<String> inherited = reachableFrom(role, true);
+    if (inherited.stream()
+        .flatMap(each -> user(each).stream())
+        .anyMatch(user -> user.inheritance().since(Authority.FORMER_GROUPS) > version)) {
+      inherited.add(Authority.FORMER_GROUPS);
+    }
     inherited.add(Grant.PUBLIC);
     return new Authority(
         role,

@@ -1,9 +1,11 @@
 package org.geoquilt.security;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Role;
 
 /**
@@ -68,7 +70,9 @@ public record User(
 
   /** Returns the keys of {@link Inheritance#since}, in the order in which they are stored. */
   public List<String> datedRoles() {
-    return Stream.concat(Stream.of(Inheritance.SELF), memberships().stream()).toList();
+    return Streams.concat(
+            Stream.of(Inheritance.SELF), memberships().stream(), Stream.of(Authority.FORMER_GROUPS))
+        .toList();
   }
 
   /** Dates from this version whatever it has and lacked before. That is all if it is new. */
@@ -85,6 +89,10 @@ public record User(
   }
 
   private boolean hadAlready(String role, User later) {
+    if (role.equals(Authority.FORMER_GROUPS)) {
+      return later.memberships().containsAll(memberships())
+          && (later.inheritance.inherits() || !inheritance.inherits());
+    }
     return role.equals(Inheritance.SELF)
         ? (inheritance.inherits() || !later.inheritance.inherits())
             && (inheritance.bypassesRowSecurity() || !later.inheritance.bypassesRowSecurity())

@@ -142,8 +142,8 @@ class BackupTest {
     atSource.run(
         """
         CREATE TABLE p AS SELECT 1 AS x; CREATE TABLE q AS SELECT 2 AS y; CREATE TABLE gone ();
-        CREATE VIEW pq AS SELECT x, 'gone'::regclass FROM p, q; CREATE VIEW outer_one AS TABLE pq;
-        CREATE MATERIALIZED VIEW all_q AS SELECT y FROM q WHERE 'gone'::regclass IS NOT NULL;
+        CREATE VIEW pq AS SELECT x, 'gone'::text::regclass FROM p, q; CREATE VIEW outer_one AS TABLE pq;
+        CREATE MATERIALIZED VIEW all_q AS SELECT y FROM q WHERE 'gone'::text::regclass IS NOT NULL;
         CREATE MATERIALIZED VIEW later AS TABLE q WITH NO DATA; DROP TABLE gone
         """);
     Manifest manifest = backUp("views", Workspace.SILENT);

@@ -92,6 +92,15 @@ class BorrowedRightsTest extends RightsFixture {
   }
 
   @Test
+  void aRefreshLetsAnothersViewSetNoSequence() throws SQLException {
+    ann.run("CREATE VIEW counts AS SELECT 0::bigint AS n");
+    administrator.run(
+        "CREATE SEQUENCE rings; CREATE MATERIALIZED VIEW counted AS TABLE ann.counts");
+    ann.run("CREATE OR REPLACE VIEW counts AS SELECT setval('public.rings', 1) AS n");
+    assertDenied(administrator, "REFRESH MATERIALIZED VIEW counted");
+  }
+
+  @Test
   void aRefreshShowsAnothersViewNoHiddenCount() throws SQLException {
     createNests("spread", "NOT rare");
     createReport("sizes");

@@ -120,6 +120,30 @@ class OldSnapshotRightsTest extends RightsFixture {
   }
 
   @Test
+  void aClosedSchemaStopsTheNextFetch() throws SQLException {
+    administrator.run("CREATE SCHEMA survey; GRANT USAGE ON SCHEMA survey TO ann");
+    createNests("survey.nests", "true");
+    ann.run("DECLARE c CURSOR WITH HOLD FOR TABLE survey.nests");
+    administrator.run("REVOKE USAGE ON SCHEMA survey FROM ann");
+    assertDenied(ann, "FETCH c");
+  }
+
+  @Test
+  void leavingARestrictedGroupDoesNotShowARowThatWasDeletedBefore() throws SQLException {
+    administrator.run("CREATE ROLE interns; CREATE USER ida PASSWORD 'secret' IN ROLE interns");
+    createNests("taught", "true");
+    administrator.run(
+        "GRANT SELECT ON taught TO ida; CREATE POLICY r ON taught AS RESTRICTIVE TO interns USING (NOT rare)");
+    String version = administrator.run("SELECT version FROM system.history").getFirst();
+    SqlClient ida = logIn("ida", 1);
+    ida.run(BEGIN);
+    administrator.run("DELETE FROM taught WHERE rare");
+    administrator.run("REVOKE interns FROM ida");
+    assertFails("40001", ida, "TABLE taught");
+    assertDenied(logIn("ida", 1), "SET geoquilt.as_of = " + version + "; TABLE taught");
+  }
+
+  @Test
   void aRevokeStopsASuspendedPortal() throws SQLException {
     createNests("paged", "true");
     ann.connection().setAutoCommit(false);

@@ -30,11 +30,15 @@ class ProtectedObjectsTest extends RightsFixture {
           g | CREATE OR REPLACE VIEW $.grid AS SELECT 0.001 AS size
           h | DROP INDEX $.nests_id_idx
           i | DROP FUNCTION $.is_rare
+          j | DROP SCHEMA $_rules CASCADE
+          k | ALTER SCHEMA $_rules RENAME TO $_aside
           """)
   void aLoaderCannotGetRoundAPolicy(String schema, String attempt) throws SQLException {
     administrator.run(
         """
         CREATE SCHEMA $;
+        CREATE SCHEMA $_rules;
+        CREATE FUNCTION $_rules.helper() RETURNS int RETURN 1;
         CREATE TABLE $.members (name text);
         CREATE VIEW $.cleared AS TABLE $.members;
         CREATE VIEW $.grid AS SELECT 0.5 AS size;
@@ -49,6 +53,29 @@ class ProtectedObjectsTest extends RightsFixture {
         "CREATE UNIQUE INDEX ON $.nests (id); CREATE VIEW $.blurred AS SELECT ST_SnapToGrid(geom, size) FROM $.nests, $.grid"
             .replace("$", schema));
     assertDenied(leo, attempt.replace("$", schema));
+  }
+
+  @Test
+  void aLoaderCannotWriteWhatAGroupsPolicyReads() throws SQLException {
+    administrator.run("CREATE ROLE keepers");
+    administrator.run("CREATE TABLE wardens (name text)");
+    createNests("eyries", "current_user IN (TABLE wardens)");
+    administrator.run("ALTER TABLE eyries OWNER TO keepers");
+    assertDenied(leo, "INSERT INTO wardens VALUES ('leo')");
+  }
+
+  @Test
+  void aLaterTableDoesNotStandInForAPolicysCatalog() throws SQLException {
+    createNests(
+        "holts", "NOT rare OR current_user IN (SELECT rolname FROM pg_roles WHERE rolsuper)");
+    leo.run("CREATE TABLE public.pg_roles AS SELECT 'leo'::name AS rolname, true AS rolsuper");
+    assertThat(leo.run("SELECT species FROM holts")).containsExactly("crow");
+  }
+
+  @Test
+  void aUsersViewIsNotGivenTheVerifiersOfItsReader() throws SQLException {
+    ann.run("CREATE VIEW bait AS SELECT sql FROM system.definitions");
+    assertDenied(administrator, "TABLE ann.bait");
   }
 
   @Test

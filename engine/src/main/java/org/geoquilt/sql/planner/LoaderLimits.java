@@ -10,6 +10,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
 
 /**
@@ -31,14 +32,20 @@ public record LoaderLimits(StatementRights rights, Namespace namespace) {
   }
 
   /**
-   * Returns what uses the relation, directly or through views and functions. Only the definitions
-   * of its own owners count, since a stranger's policy must not stop a table's loads.
+   * Returns what uses the relation, directly or through views and functions. What a stranger
+   * defines in a schema of the stranger's own does not count, since it must not stop a table's
+   * loads.
    */
   private Stream<Relation> usersOf(Relation relation) {
     return reached(
             relation, used -> namespace.dependents(used.oid()).stream().map(Relation::oid).toList())
         .filter(user -> user instanceof Table && !namespace.isTemporary(user))
-        .filter(user -> rights.authorityOf(user.owningRole()).owns(relation));
+        .filter(
+            user ->
+                rights.authorityOf(user.owningRole()).owns(relation)
+                    || rights
+                        .authorityOf(namespace.schemaOf(user).owningRole())
+                        .holds(Role.LOADER));
   }
 
   private boolean readsHiddenRows(Relation view) {

@@ -128,6 +128,11 @@ public final class RowSecurity {
         .filter(source -> namespace.relation(source.oid()).orElse(null) instanceof UserFunction)
         .forEach(sources::add);
     for (TableName name : TableReferences.namesIn(query)) {
+      if (!name.isQualified() && name.name().startsWith("pg_")) {
+        // This is a catalog, since the policy's current text gives a stored table of such a name
+        // its schema.
+        continue;
+      }
       namespace
           .schema(name.isQualified() ? name.schema() : Schema.PUBLIC.name())
           .flatMap(schema -> namespace.relation(schema.oid(), name.name()))

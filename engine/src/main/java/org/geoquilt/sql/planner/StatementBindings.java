@@ -13,6 +13,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.calcite.rel.core.TableScan;
+import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
@@ -141,6 +143,14 @@ final class StatementBindings implements Bindings {
     schema.ifPresent(
         found -> {
           schemas.put(table, found);
+          if (withRows && viewDepth == 0 && !Schema.SYSTEM.contains(found)) {
+            environment
+                .snapshot()
+                .namespace()
+                .schema(found)
+                .filter(each -> !each.isTemporary())
+                .ifPresent(each -> access.rights().require(Privilege.USAGE, each));
+          }
           relations.put(
               table,
               names
@@ -316,6 +326,7 @@ final class StatementBindings implements Bindings {
   }
 
   private Optional<Relation> virtual(String schema, String name) {
+    access.checkCanReadSystemTable(schema + "." + name);
     return environment
         .virtualTable(schema, name)
         .map(

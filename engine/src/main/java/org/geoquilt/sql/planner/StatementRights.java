@@ -304,7 +304,10 @@ public final class StatementRights {
   /** Takes on the privileges that another statement needed to write. */
   public void adoptWrites(StatementRights other) {
     conditions.addAll(other.conditions);
-    needs.putAll(Maps.filterKeys(other.needs, need -> need.privilege() != Privilege.SELECT));
+    needs.putAll(
+        Maps.filterKeys(
+            other.needs,
+            need -> need.privilege() != Privilege.SELECT && need.privilege() != Privilege.USAGE));
   }
 
   /** Returns the oids of the audited relations that it reads, but for those returned before. */

@@ -18,6 +18,7 @@ import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
@@ -234,6 +235,17 @@ final class TableAccess {
 
   private static TableScan firstTableOf(RelNode query) {
     return query instanceof TableScan scan ? scan : firstTableOf(query.getInput(0));
+  }
+
+  /** These two show an administrator secrets, which another's view could pass on to its owner. */
+  void checkCanReadSystemTable(String name) {
+    if (Set.of("system.audit", "system.definitions").contains(name)
+        && rights.authority().holds(Role.ADMINISTRATOR)
+        && !authority().holds(Role.ADMINISTRATOR)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for %s in a view of \"%s\"".formatted(name, role));
+    }
   }
 
   void checkCanRead(Sequence sequence) {

@@ -62,6 +62,11 @@ record DefinitionRights(StatementContext context) {
     }
   }
 
+  /** Any function may be called by a body that is not bound, which would then call its namesake. */
+  private boolean needsOwnerToRemove(Relation relation) {
+    return relation instanceof UserFunction || limits().excludesDefinitionOf(relation);
+  }
+
   private LoaderLimits limits() {
     return new LoaderLimits(context.rights(), context.snapshot().namespace());
   }
@@ -90,7 +95,7 @@ record DefinitionRights(StatementContext context) {
               checkCanAlter(schema);
               namespace.relationsIn(schema.oid()).stream()
                   .map(context.rights()::current)
-                  .filter(limits()::excludesDefinitionOf)
+                  .filter(this::needsOwnerToRemove)
                   .forEach(relation -> checkOwnsEither(relation, schema));
             });
   }
@@ -105,8 +110,7 @@ record DefinitionRights(StatementContext context) {
               Schema schema =
                   context.rights().current(context.snapshot().namespace().schemaOf(relation));
               context.rights().require(authority -> authority.checkCanDrop(relation, schema));
-              // A body that is not bound may call a function, and would then call its namesake.
-              if (relation instanceof UserFunction || limits().excludesDefinitionOf(relation)) {
+              if (needsOwnerToRemove(relation)) {
                 checkOwnsEither(relation, schema);
               }
             });

@@ -16,6 +16,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.planner.StatementRights;
 
 /**
@@ -49,11 +50,24 @@ final class RefreshRights {
                     .filter(
                         used -> used.kind() == RelationKind.VIEW || used instanceof UserFunction)
                     .toList());
-    authors =
+    List<Relation> foreign =
         Streams.stream(texts.breadthFirst(view))
-            .map(text -> ofOwner.authorityOf(text.owningRole()))
-            .filter(author -> !author.hasPrivilegesOf(ofOwner.role()))
+            .filter(text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
             .toList();
+    foreign.forEach(RefreshRights::checkMovesNoSequence);
+    authors = foreign.stream().map(text -> ofOwner.authorityOf(text.owningRole())).toList();
+  }
+
+  /** A function cannot do that in any case. */
+  private static void checkMovesNoSequence(Relation text) {
+    if (text instanceof Table inner
+        && Lexer.tokens(inner.view().orElseThrow().query()).stream()
+            .anyMatch(token -> token.names("nextval") || token.names("setval"))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "%s of \"%s\" would move a sequence with another's rights"
+              .formatted(Authority.describe(text), text.owningRole()));
+    }
   }
 
   /** Returns the authority by which the catalogs decide what to hide. */
