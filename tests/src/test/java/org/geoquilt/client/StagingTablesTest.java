@@ -62,6 +62,19 @@ class StagingTablesTest extends FileCases {
     assertThat(analyst.run("TABLE " + stagingTable(load))).isEmpty();
   }
 
+  @Test
+  void testOtherLoadersCannotChangeWaitingRows() throws Exception {
+    analyst.run("CREATE USER leo PASSWORD 'secret' IN ROLE loader");
+    table(COLUMNS);
+    BulkLoad failed = load("planted", "x", _ -> workspace.cluster().connect());
+    assertThatThrownBy(failed::run).hasMessageContaining("line 2");
+
+    run("leo", "UPDATE " + stagingTable(failed) + " SET id = 9");
+
+    load("planted", "2", _ -> workspace.cluster().connect()).run();
+    assertThat(select("id")).containsExactly("1", "2");
+  }
+
   /** A pooler may hand a connection to another client whenever no transaction is open on it. */
   @Test
   void testNoSettingOutlivesItsTransaction() throws Exception {

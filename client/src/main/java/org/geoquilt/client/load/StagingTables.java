@@ -35,13 +35,10 @@ record StagingTables(String label, List<String> targets) {
     connection.setAutoCommit(false);
     for (String target : targets) {
       TargetTable staged = new TargetTable(connection, of(target));
-      TargetTable model = new TargetTable(connection, target);
-      // All loaders reach every row of a table without row security, so they may share its load.
-      boolean isPrivate = model.hasRowSecurity();
       if (staged.columns().isEmpty()) {
-        staged.createLike(model);
-        staged.alter(List.of("OWNER TO " + (isPrivate ? "CURRENT_USER" : "loader")));
-      } else if (isPrivate && !staged.belongsToUser()) {
+        staged.createLike(new TargetTable(connection, target));
+        staged.alter(List.of("OWNER TO CURRENT_USER"));
+      } else if (!staged.belongsToUser()) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
             "the rows of %s would wait in a table of another role; start again after %s"
