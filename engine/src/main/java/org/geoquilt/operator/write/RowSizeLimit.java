@@ -73,15 +73,12 @@ final class RowSizeLimit {
   }
 
   private static long bytes(Object value, ToLongFunction<String> ofText) {
-    if (value instanceof String text) {
-      return ofText.applyAsLong(text);
-    } else if (value instanceof Geometry shape) {
-      return (long) VERTEX_BYTES * shape.getNumPoints();
-    } else if (value instanceof byte[] binary) {
-      return 2L * binary.length;
-    } else if (value instanceof List<?> array) {
-      return array.stream().mapToLong(element -> 1 + bytes(element, ofText)).sum();
-    }
-    return OTHER_BYTES;
+    return switch (value) {
+      case String text -> ofText.applyAsLong(text);
+      case Geometry shape -> (long) VERTEX_BYTES * shape.getNumPoints();
+      case byte[] binary -> 2L * binary.length;
+      case List<?> array -> array.stream().mapToLong(element -> 1 + bytes(element, ofText)).sum();
+      case null, default -> OTHER_BYTES;
+    };
   }
 }
