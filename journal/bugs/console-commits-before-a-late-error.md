@@ -6,7 +6,7 @@
 
 **Cause.** Every result was closed at the page's limit, and the run went on as if the statement had succeeded.
 
-**Fix.** The remaining rows are computed and dropped. Only the last result of a run that writes nothing stops early (`Script`), so a look at a huge table stays quick.
+**Fix.** The remaining rows are computed and dropped. Only the last result of a run that writes nothing stops early (`SubmittedSql`), so a look at a huge table stays quick.
 
 **Test.** Without the fix, `PageWritesTest.testErrorBeyondTheShownRowsFailsTheRun` stored the row in three cases and showed no error in the fourth.
 

@@ -83,7 +83,7 @@ final class QueryRun {
   }
 
   private RunEvent run(List<Command> commands) throws IOException {
-    Script script = new Script(commands);
+    SubmittedSql script = new SubmittedSql(commands);
     int stoppable = script.stoppableQuery();
     String tag = "";
     for (int at = 0; at < commands.size(); at++) {
@@ -131,7 +131,7 @@ final class QueryRun {
     hasCommittedWrites |= hasUncommittedWrites && statement instanceof Statement.Commit;
     hasUncommittedWrites =
         !StatementKinds.endsTransaction(statement)
-            && (hasUncommittedWrites || Script.mayWrite(statement));
+            && (hasUncommittedWrites || SubmittedSql.mayWrite(statement));
   }
 
   private RunEvent report(SqlException error) {

@@ -7,7 +7,7 @@ import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.sql.statement.Statement;
 
 /** The statements of one request, and what can be told of them before they run. */
-record Script(List<Command> commands) {
+record SubmittedSql(List<Command> commands) {
   static boolean mayWrite(Statement statement) {
     return statement instanceof Statement.UserManagement
         || RequiredRoles.neededFor(statement, "").orElse(Role.READER) != Role.READER;
