@@ -1,17 +1,18 @@
 """History under faults, and the verdict on it.
 
 After each change a client reads two tables, together with the version that it sees. Whatever fails later, that version must give the
-same rows again, by its number and under a snapshot's name. A visitor, whose policy hides the odd ids, must see exactly those even
-rows that no statement has updated or deleted since.
+same rows again, by its number and under a snapshot's name. A visitor, whose policy hides the odd ids, must see exactly all the even
+rows of a table if no statement has updated or deleted any of them since, and must be refused otherwise.
 """
 
 import itertools
 import random
 
 from .unlabelled import Event, Events, Recorder, Violations, answered, create_once, violation
-from .wire import UNDECIDED, Connection
+from .wire import UNDECIDED, Connection, Failure
 
 EXPIRED = "72000"
+DENIED = "42501"
 KEPT_SNAPSHOTS = 2
 FAULTS_THAT_COST_HISTORY = ("fill_disk", "cramp_disk", "jump_clock")
 
@@ -112,7 +113,18 @@ def _visit(connection: Connection, go_back: str) -> object:
     connection.run(go_back)
     result = {"rows": _read(connection, TABLES), "remaining": _read(connection, remaining)}
     connection.run("SET ROLE visitor")
-    return result | {"shown": _read(connection, GUARDED)}
+    return result | {"shown": [_read_unless_refused(connection, table) for table in GUARDED]}
+
+
+def _read_unless_refused(connection: Connection, table: str) -> object:
+    connection.run("SAVEPOINT visit")
+    try:
+        return connection.run(SUMS.format(table))
+    except Failure as failure:
+        if failure.code != DENIED:
+            raise
+    connection.run("ROLLBACK TO visit")
+    return [[DENIED]]
 
 
 def _read_present(connection: Connection) -> object:
@@ -124,7 +136,8 @@ def history_violations(events: Events) -> Violations:
     rows = {moment["result"]["version"]: moment["result"]["rows"] for moment in answered(events["moment"])}
     for read in answered(events["recollection"]):
         then = rows[read["version"]]
-        even = [[sums for sums in table if sums[0] == "0"] for table in read["result"].get("remaining", [])]
+        remaining = read["result"].get("remaining", [])
+        even = [_even(whole) if _even(whole) == _even(left) else [[DENIED]] for whole, left in zip(then, remaining)]
         if read["result"]["rows"] != then or (read["as_visitor"] and read["result"]["shown"] != even):
             yield violation("the past reads as it did, under today's rights", read, got=read["result"], then=then)
     for moment in answered(events["moment"]):
@@ -133,6 +146,10 @@ def history_violations(events: Events) -> Violations:
     for event in events["recollection"] + events["season"] + events["naming"]:
         if event["error"] and event["error"][0] == EXPIRED and (event.get("by_name") or not _may_have_expired(event, events)):
             yield violation("history is kept", event)
+
+
+def _even(table: list[list[str]]) -> list[list[str]]:
+    return [sums for sums in table if sums[0] == "0"]
 
 
 def _follows_doubt(moment: Event, events: Events) -> bool:
