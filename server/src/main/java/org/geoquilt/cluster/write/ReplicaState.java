@@ -15,7 +15,10 @@ import org.geoquilt.storage.write.Spool;
 
 /** What a load knows of one worker: what it has synced, what it is doing, and how it has failed. */
 final class ReplicaState {
-  /** Failed segments after which a worker that answers probes is given up, as with a full disk. */
+  /**
+   * After so many failed segments, a worker that answers probes is given up until it restarts.
+   * Unless its disk is full, the next statement tries it again too.
+   */
   private static final int MAX_FAILED_SHIPMENTS = 3;
 
   /** So that one worker that takes nothing in cannot occupy all of a load's senders. */
@@ -43,6 +46,7 @@ final class ReplicaState {
   private KeyRanges current = KeyRanges.NONE;
   private SqlException failure;
   private int failedShipments;
+  private boolean wasFull;
 
   /** Returns those of the worker's keys at which the part may have rows. It is cached. */
   KeyRanges share(Part part, KeyRanges assigned) {
@@ -137,6 +141,9 @@ final class ReplicaState {
     current = KeyRanges.NONE;
     probingEarlier = probing;
     shippingEarlier.addAll(shipping);
+    if (!wasFull) {
+      failedShipments = 0;
+    }
   }
 
   /** Takes in a report. The member is the worker as the catalog now has it. */
@@ -175,6 +182,7 @@ final class ReplicaState {
     probedAt = now;
     if (request instanceof ReplicaRequest.Shipment) {
       failedShipments++;
+      wasFull = error.state() == SqlState.DISK_FULL;
     } else {
       answers = false;
       current = KeyRanges.NONE;
@@ -186,6 +194,7 @@ final class ReplicaState {
     if (done.incarnation() != incarnation) {
       incarnation = done.incarnation();
       synced.clear();
+      failedShipments = 0;
     }
     switch (done.request()) {
       case ReplicaRequest.Shipment shipment ->

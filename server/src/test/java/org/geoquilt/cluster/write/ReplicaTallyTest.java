@@ -17,6 +17,8 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One tile lies on the workers a, b and c, and a load has two parts. */
 class ReplicaTallyTest {
@@ -60,6 +62,28 @@ class ReplicaTallyTest {
 
     refuse("b", first);
     assertThat(tally.unsavable(load)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void testWorkerThatWasGivenUpIsTriedAgain(boolean restarts) {
+    sync("a", first);
+    SqlException refused = new SqlException(SqlState.UNAVAILABLE, "Connection refused");
+    for (int part = 3; part < 6; part++) {
+      absorb(new ReplicaRequest.Failed(shipment("a", part(part, KeyRanges.ALL)), refused));
+    }
+    ReplicaRequest probe = new ReplicaRequest.Probe("a", List.of());
+    absorb(new ReplicaRequest.Done(probe, 1, KeyRanges.ALL));
+    assertThat(tally.stateOf("a").beginShipment(2, KeyRanges.ALL)).isFalse();
+
+    if (restarts) {
+      catalog.members().join(new Registration("a", Member.Role.WORKER, "a", "a", 2));
+    } else {
+      tally.stateOf("a").forgetProbe();
+    }
+    absorb(new ReplicaRequest.Done(probe, restarts ? 2 : 1, KeyRanges.ALL));
+
+    assertThat(tally.stateOf("a").beginShipment(2, KeyRanges.ALL)).isTrue();
   }
 
   private static StagedPart part(long id, KeyRanges footprint) {
