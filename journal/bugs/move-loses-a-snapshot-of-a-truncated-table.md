@@ -8,8 +8,8 @@ Repairs and moves copy a log at its last version. So no worker seemed to hold th
 **Fix.** `Retention` keeps each retired log's last version in the horizon for as long as the log is kept.
 Copying each named version instead would keep fewer rows, but the trimming of logs, the health of replicas and garbage collection would all have to know of them.
 
-A layer that release 0.3 has already purged in this way still cannot answer that last version. The fix does not protect such a snapshot from a move.
+A layer that release 0.3 has already purged in this way still cannot answer that last version. Where a worker reports such a layer, repairs and moves also copy the newest named version, and a cutover waits for it.
 
-**Test.** `RetiredLogTest` purges the successor under the controller's horizon, and makes the copies that the controller plans. Without the fix the taker held the snapshot at no key.
+**Test.** `RetiredLogTest` purges the successor under the controller's horizon, and makes the copies that the controller plans. Without the fix the taker held the snapshot at no key. A second case purges as release 0.3 did, and the tile then cut over to an empty worker.
 
 **Cost.** Rows of the shared versions that are deleted later stay in an archive until the snapshot is released.

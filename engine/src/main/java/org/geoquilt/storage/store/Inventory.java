@@ -1,7 +1,10 @@
 package org.geoquilt.storage.store;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartRef;
@@ -57,18 +60,40 @@ public record Inventory(
     return map(log).unlayered(keys);
   }
 
+  /** Returns the keys at which one disk could answer for a log if it had all that these have. */
+  public static KeyRanges heldTogether(Collection<Inventory> disks, ChangeLog log) {
+    return map(
+            log,
+            storage -> disks.stream().flatMap(disk -> disk.layers.of(storage).stream()).toList(),
+            part ->
+                disks.stream()
+                    .map(disk -> disk.coverageOf(part))
+                    .reduce(KeyRanges.NONE, KeyRanges::union))
+        .snapshot()
+        .held();
+  }
+
+  private KeyRanges coverageOf(PartRef part) {
+    return coverage.getOrDefault(part.id(), KeyRanges.NONE);
+  }
+
   private LayerMap map(ChangeLog log) {
+    return map(log, layers::of, this::coverageOf);
+  }
+
+  private static LayerMap map(
+      ChangeLog log, LongFunction<List<Layer>> layers, Function<PartRef, KeyRanges> coverage) {
     return new LayerMap(
         log,
         new LayerMap.Holdings() {
           @Override
           public List<Layer> layers(long storage) {
-            return layers.of(storage);
+            return layers.apply(storage);
           }
 
           @Override
           public KeyRanges coverage(PartRef part) {
-            return coverage.getOrDefault(part.id(), KeyRanges.NONE);
+            return coverage.apply(part);
           }
         });
   }

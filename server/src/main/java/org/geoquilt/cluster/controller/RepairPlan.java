@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas.Copy;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Retention;
@@ -26,8 +27,13 @@ final class RepairPlan {
   /** For all that may be pinned, the latest first. A query looks where its own layout says. */
   static Map<String, List<Copy>> copies(Retention retention, ReplicaReports reports) {
     Map<String, List<Copy>> copies = new TreeMap<>();
+    Snapshot latest = retention.snapshots().getLast();
     for (Retention.Era era : retention.eras()) {
-      copies(era.layout(), era.logs(), reports)
+      List<ChangeLog> logs = new ArrayList<>(era.logs());
+      if (era.layout().equals(latest.layout())) {
+        logs.addAll(reports.namedVersions(latest));
+      }
+      copies(era.layout(), logs, reports)
           .forEach((worker, more) -> copies.merge(worker, more, RepairPlan::extended));
     }
     return copies;

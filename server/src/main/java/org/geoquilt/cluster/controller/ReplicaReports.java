@@ -1,9 +1,12 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.NamedSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Member;
@@ -46,19 +49,47 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
 
   /**
    * Returns the logs that a replica must hold to be healthy. Those of history count only at the
-   * keys that some worker can supply. So a lost table that has been dropped holds up no move.
+   * keys that the workers can supply between them. So a lost table that has been dropped holds up
+   * no move.
    */
   public List<ChangeLog> requiredLogs(Snapshot snapshot) {
-    return Stream.concat(
-            snapshot.logs().stream(), snapshot.history().logs().stream().map(this::whereHeld))
-        .toList();
+    Stream<ChangeLog> past =
+        Stream.concat(snapshot.history().logs().stream(), namedVersions(snapshot).stream());
+    return Stream.concat(snapshot.logs().stream(), past.map(this::whereHeld)).toList();
+  }
+
+  /**
+   * Returns the named versions of the retired logs whose last version some worker has purged, as
+   * release 0.3 could. A copy of the last version does not bring them along.
+   */
+  List<ChangeLog> namedVersions(Snapshot snapshot) {
+    List<ChangeLog> logs = new ArrayList<>();
+    for (ChangeLog retired : snapshot.history().logs()) {
+      snapshot.history().snapshots().stream()
+          .map(NamedSnapshot::version)
+          .filter(version -> retired.floor() < version && version < retired.version())
+          .max(Comparator.naturalOrder())
+          .filter(_ -> isPurged(retired))
+          .map(retired::at)
+          .ifPresent(logs::add);
+    }
+    return logs;
+  }
+
+  private boolean isPurged(ChangeLog log) {
+    return inventories.values().stream()
+        .flatMap(inventory -> inventory.layers().of(log.storage()).stream())
+        .anyMatch(layer -> !layer.header().answers(log.version()));
   }
 
   private ChangeLog whereHeld(ChangeLog log) {
-    return log.within(
+    KeyRanges byOne =
         inventories.values().stream()
             .map(inventory -> inventory.held(log))
-            .reduce(KeyRanges.NONE, KeyRanges::union));
+            .reduce(KeyRanges.NONE, KeyRanges::union);
+    return byOne.equals(KeyRanges.ALL)
+        ? log
+        : log.within(byOne.union(Inventory.heldTogether(inventories.values(), log)));
   }
 
   /** The keys at which a worker holds a log's rows. */

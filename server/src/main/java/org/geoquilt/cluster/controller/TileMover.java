@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.error.SqlException;
@@ -76,7 +77,7 @@ final class TileMover {
       Snapshot before = begin(repaired);
       fill(
           repaired,
-          before.version(),
+          before,
           before.keptLogs(),
           rate.equals(CopyRate.UNLIMITED) ? rate : CopyRate.REBUILD);
       catchUp(repaired);
@@ -86,7 +87,7 @@ final class TileMover {
     logs.addAll(handover(target).logs());
     // A tile's only copy is one fault from loss.
     boolean endangered = current.tiles().stream().anyMatch(tile -> tile.replicas().size() == 1);
-    fill(target, start.version(), logs, endangered ? CopyRate.UNLIMITED : rate);
+    fill(target, start, logs, endangered ? CopyRate.UNLIMITED : rate);
     return catchUp(target);
   }
 
@@ -99,9 +100,9 @@ final class TileMover {
   boolean complete(CopyRate rate) {
     Snapshot latest = catalog.latest();
     Handover handover = handover(latest.layout());
-    fill(latest.layout(), latest.version(), latest.keptLogs(), CopyRate.UNLIMITED);
+    fill(latest.layout(), latest, latest.keptLogs(), CopyRate.UNLIMITED);
     return handover.logs().isEmpty()
-        || handover.isDone(fill(latest.layout(), latest.version(), handover.logs(), rate));
+        || handover.isDone(fill(latest.layout(), latest, handover.logs(), rate));
   }
 
   /**
@@ -129,8 +130,7 @@ final class TileMover {
   private boolean catchUp(Layout target) {
     for (int round = 1; ; round++) {
       Snapshot copied = catalog.latest();
-      ReplicaReports reports =
-          fill(target, copied.version(), copied.keptLogs(), CopyRate.UNLIMITED);
+      ReplicaReports reports = fill(target, copied, copied.keptLogs(), CopyRate.UNLIMITED);
       Snapshot committed =
           CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports));
       Layout ready =
@@ -152,7 +152,7 @@ final class TileMover {
     Map<String, Long> incarnations = incarnations(catalog.members().workers());
     Snapshot joined =
         CutoverPriority.update(catalog, term, base -> new CatalogChange(base.withLayout(shared)));
-    ReplicaReports reports = fill(next, joined.version(), joined.keptLogs(), CopyRate.UNLIMITED);
+    ReplicaReports reports = fill(next, joined, joined.keptLogs(), CopyRate.UNLIMITED);
     Function<Snapshot, CatalogChange> decide =
         base -> {
           // A quorum of the new replicas has synced each later change. That holds only while no
@@ -189,16 +189,19 @@ final class TileMover {
   }
 
   /** Has the workers fetch what a layout gives them of some logs, and returns what they hold. */
-  private ReplicaReports fill(Layout layout, long version, List<ChangeLog> logs, CopyRate rate) {
-    ReplicaReports reports = fanOut.reports(version);
-    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, logs, reports);
+  private ReplicaReports fill(
+      Layout layout, Snapshot snapshot, List<ChangeLog> logs, CopyRate rate) {
+    ReplicaReports reports = fanOut.reports(snapshot.version());
+    List<ChangeLog> wanted =
+        Stream.concat(logs.stream(), reports.namedVersions(snapshot).stream()).toList();
+    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, wanted, reports);
     if (copies.isEmpty()) {
       return reports;
     }
     Layout current = catalog.latest().layout();
     Set<String> givenUp = detector.givenUp(current);
     fanOut.copy(copies, rate, () -> supervise(current, layout, givenUp));
-    ReplicaReports after = fanOut.reports(version);
+    ReplicaReports after = fanOut.reports(snapshot.version());
     judgeNewcomers(copies, current.workers(), after);
     return after;
   }

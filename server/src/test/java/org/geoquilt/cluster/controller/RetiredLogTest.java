@@ -24,12 +24,15 @@ import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.TableCheckpoint;
 import org.geoquilt.storage.layer.TestLayers;
 import org.geoquilt.storage.layer.VersionHorizon;
+import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.TestSegments;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A truncation spares a concurrent load, so the retired log and its successor share a version. */
 class RetiredLogTest {
@@ -38,7 +41,36 @@ class RetiredLogTest {
   @TempDir Path directory;
 
   @Test
-  void testMoveTakesANamedSnapshotAlongAfterTheSuccessorIsPurged() {
+  void testMoveWaitsForARetiredLogWhoseChangesLieOnDifferentReplicas() {
+    ChangeLog retired =
+        ChangeLog.empty(STORAGE)
+            .with(10, List.of(new PartRef(1, false, KeyRanges.ALL)), List.of())
+            .with(11, List.of(new PartRef(2, false, KeyRanges.ALL)), List.of());
+    History history =
+        new History(
+            Duration.ofDays(1),
+            0,
+            List.of(new Revision(12, table(retired).oid(), Optional.of(table(retired)), true)),
+            List.of());
+    Layout current = new Layout(List.of(new Tile(Cell.ROOT, 1, List.of("a", "b"))));
+    Snapshot snapshot = new Snapshot(15, List.of(), current).withHistory(history);
+    ReplicaReports reports =
+        new ReplicaReports(
+            Map.of(
+                "a",
+                new Inventory(1, 1, Map.of(1L, KeyRanges.ALL)),
+                "b",
+                new Inventory(1, 1, Map.of(2L, KeyRanges.ALL)),
+                "taker",
+                new Inventory(1, 0, Map.of())));
+
+    assertThat(Cutover.towards(current, layout("taker"), reports.requiredLogs(snapshot), reports))
+        .isEqualTo(current);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testMoveTakesANamedSnapshotAlongAfterTheSuccessorIsPurged(boolean purgedByRelease03) {
     RandomRows old = RandomRows.of(new Random(1), 200, 0, true);
     RandomRows spared = RandomRows.of(new Random(2), 20, 1000, true);
     RandomRows reloaded = RandomRows.of(new Random(3), 200, 2000, true);
@@ -63,7 +95,10 @@ class RetiredLogTest {
               List.of(new NamedSnapshot("season", 10, Instant.EPOCH)));
       Snapshot snapshot =
           new Snapshot(15, List.of(table(latest)), layout("giver")).withHistory(history);
-      VersionHorizon horizon = new Retention(0, List.of(snapshot)).horizons().get(STORAGE);
+      VersionHorizon horizon =
+          purgedByRelease03
+              ? new VersionHorizon(14, 14, List.of(10L))
+              : new Retention(0, List.of(snapshot)).horizons().get(STORAGE);
       giver.compactor().checkpoint(new TableCheckpoint(latest, horizon), KeyRanges.ALL);
       giver.compactor().mergeLoaded(STORAGE, () -> {});
       assertThat(giver.layers().snapshot(successor).held())
@@ -72,17 +107,25 @@ class RetiredLogTest {
 
       ReplicaReports reports =
           new ReplicaReports(Map.of("giver", giver.inventory(0), "taker", taker.inventory(0)));
-      for (Replicas.Copy copy :
-          RepairPlan.copies(layout("taker"), snapshot.keptLogs(), reports).get("taker")) {
+      assertThat(
+              Cutover.towards(
+                  snapshot.layout(),
+                  layout("taker"),
+                  reports.requiredLogs(snapshot.withoutTable(STORAGE)),
+                  reports))
+          .isEqualTo(snapshot.layout());
+      Retention moved = new Retention(0, List.of(snapshot.withLayout(layout("taker"))));
+      for (Replicas.Copy copy : RepairPlan.copies(moved, reports).get("taker")) {
         taker
             .layers()
             .gaps(copy.log(), copy.ranges())
             .forEach(gap -> TestLayers.copy(giver, taker, copy.log(), gap));
       }
 
+      assertThat(giver.layers().snapshot(retired).held())
+          .isEqualTo(purgedByRelease03 ? KeyRanges.NONE : KeyRanges.ALL);
       assertThat(taker.layers().snapshot(retired.at(10)).held()).isEqualTo(KeyRanges.ALL);
-      assertThat(reports.healthyReplicas(snapshot.layout(), snapshot.keptLogs()))
-          .containsExactly(1);
+      assertThat(reports.healthyReplicas(snapshot)).containsExactly(1);
     }
   }
 
