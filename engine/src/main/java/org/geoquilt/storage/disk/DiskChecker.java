@@ -105,7 +105,9 @@ public final class DiskChecker implements AutoCloseable {
   /** Scraps of room, which the worker itself keeps freeing, do not make a full disk fit. */
   private void requireRoom() throws IOException {
     File directory = volume.path().toFile();
-    long least = Math.min(LEAST_ROOM_BYTES, directory.getTotalSpace() / 100);
+    long least =
+        Math.max(
+            volume.disk().sparedBytes, Math.min(LEAST_ROOM_BYTES, directory.getTotalSpace() / 100));
     if (directory.getUsableSpace() + volume.disk().temporaryBytes.get() < least) {
       throw new IOException("No space left to speak of");
     }

@@ -91,6 +91,17 @@ class DiskCheckerTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void testDiskWithOnlyTheSparedRoomIsSick() {
+    disk.spare(Long.MAX_VALUE / 2);
+    probe(DiskChecker.FAILED_PROBES);
+    assertThat(health.sickness()).isPresent();
+
+    disk.spare(1);
+    probe(1);
+    assertThat(health).isEqualTo(DiskHealth.SOUND);
+  }
+
   private void tick(int times) {
     IntStream.range(0, times).forEach(_ -> checker.tick());
   }
