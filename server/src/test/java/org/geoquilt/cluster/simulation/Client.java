@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.simulation;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadPreparation;
+import org.geoquilt.cluster.write.LoadQueries;
 import org.geoquilt.cluster.write.SimulatedCommitters;
 import org.geoquilt.cluster.write.SimulatedTransport;
 import org.geoquilt.data.type.Column;
@@ -57,6 +59,8 @@ final class Client implements LoadPreparation {
   /** The referee's number for the attempt at hand, or 0 before it has begun to write. */
   private long load;
 
+  private boolean readsOwnWrites;
+
   /** Without committers, each of its loads commits by itself. */
   Client(World world, Optional<SimulatedCommitters> committers) {
     this.committers = committers;
@@ -82,15 +86,46 @@ final class Client implements LoadPreparation {
 
   /** The same for these values, which are also the label. */
   boolean write(Set<Long> values) {
+    return retry(labelOf(values), snapshot -> attempt(snapshot, values));
+  }
+
+  /** From now on, it sends each row to the workers as a part of its own. */
+  void readOwnWrites() {
+    readsOwnWrites = true;
+  }
+
+  /** Empties the table, in a transaction that may stay open while others append. */
+  void truncate() {
+    String label = labelOf(drawValues(world.random()));
+    retry(
+        label,
+        snapshot -> {
+          Set<Long> removed =
+              read(snapshot).stream().map(SimulatedRow::value).collect(Collectors.toSet());
+          try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this, committers)) {
+            writes.truncate(snapshot.table(TABLE).orElseThrow().id());
+            load = referee.attempted(new Referee.Intent(label, Set.of(), removed));
+            world.time().sleep(world.random().nextLong(world.random().nextBoolean() ? 1 : 4000));
+            referee.acknowledged(label, load, writes.commit(request(label), LoadQueries.NONE));
+            referee.count("truncations without a load");
+          }
+        });
+  }
+
+  private LoadRequest request(String label) {
+    return new LoadRequest(label, true, null, Long.toString(load), List.of(), 0, List.of());
+  }
+
+  private boolean retry(String label, Consumer<Snapshot> transaction) {
     RandomGenerator random = world.random();
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       load = 0;
       try (SnapshotPin pin = catalog.pin()) {
-        attempt(pin.snapshot(), values);
+        transaction.accept(pin.snapshot());
         return true;
       } catch (SqlException e) {
         if (e.state() == SqlState.LOAD_ALREADY_COMMITTED) {
-          referee.alreadyCommitted(labelOf(values), load);
+          referee.alreadyCommitted(label, load);
           return true;
         }
         referee.failed(load, e);
@@ -130,18 +165,28 @@ final class Client implements LoadPreparation {
         new SimulatedStatement(world, writes, table).run(values, Client::keyOf, deleted);
       } else {
         writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
-        writes.append(table, batch(values.stream().map(value -> placed(value, value))));
+        append(writes, table, values);
       }
       if (!deleted.isEmpty() && world.isStormy() && world.random().nextInt(8) == 0) {
         // It stays open until the log may have been trimmed of others' deletions.
         world.time().sleep(world.random().nextLong(LONGEST_TRANSACTION));
       }
-      LoadRequest request =
-          new LoadRequest(label, true, null, Long.toString(load), List.of(), 0, List.of());
+
       referee.acknowledged(
           label,
           load,
-          writes.commit(request, (plan, head, _, answer) -> count(plan, head, deleted, answer)));
+          writes.commit(
+              request(label), (plan, head, _, answer) -> count(plan, head, deleted, answer)));
+    }
+  }
+
+  private void append(Load writes, long table, Set<Long> values) {
+    for (List<Long> some : Iterables.partition(values, readsOwnWrites ? 1 : values.size())) {
+      writes.append(table, batch(some.stream().map(value -> placed(value, value))));
+      if (readsOwnWrites) {
+        writes.snapshot();
+        world.time().sleep(world.random().nextLong(500));
+      }
     }
   }
 

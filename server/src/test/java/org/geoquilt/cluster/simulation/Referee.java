@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.simulation;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -138,6 +139,7 @@ final class Referee {
       count(shared ? "layouts shared" : "layouts");
     }
     checkQuorums(before);
+    checkWholeCopies(before);
     checkNothingIsLost();
   }
 
@@ -168,6 +170,25 @@ final class Referee {
           require(copies >= 2, "a tile was entrusted to fewer than two replicas");
         }
       }
+    }
+  }
+
+  /** Two replicas of each tile have all the parts of a new change. */
+  private void checkWholeCopies(Snapshot before) {
+    List<PartRef> added =
+        List.copyOf(Maps.filterValues(parts, version -> version > before.version()).keySet());
+    for (Tile tile : added.isEmpty() ? List.<Tile>of() : head.layout().tiles()) {
+      long whole =
+          owners(tile).stream()
+              .filter(
+                  worker ->
+                      added.stream()
+                          .allMatch(
+                              part ->
+                                  copies(part, tile, List.of(worker), SimulatedWorker::promised)
+                                      == 1))
+              .count();
+      require(whole >= 2, "fewer than two replicas of a tile have all of a load");
     }
   }
 

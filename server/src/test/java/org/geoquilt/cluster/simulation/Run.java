@@ -15,11 +15,15 @@ import org.geoquilt.cluster.write.SimulatedCommitters;
  * now and then without one worker that stays up but out of reach, or that can fetch nothing.
  *
  * <p>Each seed then runs again with a feed: more writers, whose small loads share epochs, and who
- * now and then send the same load at once. Every third seed runs once more with history.
+ * now and then send the same load at once. Every third seed runs once more with history. Every
+ * fourth also runs with writers that reload the table: they may leave it empty, their loads have
+ * several parts, and orders to discard may be many seconds late.
  */
 final class Run {
   private static final int WRITERS = 2;
   private static final int SEEDS_A_HISTORY = 3;
+  private static final int SEEDS_A_RELOAD = 4;
+  private static final int RELOADS_PER_WRITER = 5;
   private static final int FEED_WRITERS = 4;
   private static final int LOADS_PER_WRITER = 3;
   private static final long LONGEST_OUTAGE = 5000;
@@ -32,6 +36,7 @@ final class Run {
   private Optional<SimulatedCommitters> committers = Optional.empty();
   private Set<Long> lastValues = Set.of(1L);
   private int writing;
+  private boolean reloads;
   private Optional<SimulatedHistory> history;
 
   private Run(long seed, boolean feeds) {
@@ -48,12 +53,24 @@ final class Run {
     if (seed % SEEDS_A_HISTORY == 0) {
       of(seed, seed % 2 == 0, true).forEach((what, count) -> counts.merge(what, count, Long::sum));
     }
+    if (seed % SEEDS_A_RELOAD == 0) {
+      Run run = new Run(seed, false);
+      run.reloads = true;
+      run.world.delayDiscardsFor(15_000);
+      run.world.workers().forEach(worker -> worker.missChangesWhen(run.world::loses));
+      of(seed, run, seed / SEEDS_A_RELOAD % 2 == 0)
+          .forEach((what, count) -> counts.merge(what, count, Long::sum));
+    }
     return counts;
   }
 
   private static Map<String, Long> of(long seed, boolean feeds, boolean keepsHistory) {
-    Run run = new Run(seed, feeds);
-    run.history = keepsHistory ? Optional.of(new SimulatedHistory(run.world)) : Optional.empty();
+    return of(seed, new Run(seed, feeds), keepsHistory);
+  }
+
+  private static Map<String, Long> of(long seed, Run run, boolean keepsHistory) {
+    run.history =
+        keepsHistory ? Optional.of(new SimulatedHistory(run.world, run.reloads)) : Optional.empty();
     run.time.spawn(run::start);
     Optional<Throwable> failure = run.time.run();
     if (failure.isPresent()) {
@@ -73,7 +90,7 @@ final class Run {
     }
     for (int writer = 0; writer < writing; writer++) {
       Client client = newClient();
-      time.spawn(feeds ? () -> feed(client) : () -> write(client));
+      time.spawn(feeds ? () -> feed(client) : reloads ? () -> reload(client) : () -> write(client));
     }
     for (String name : List.of("first", "second")) {
       SimulatedController controller = new SimulatedController(name, world);
@@ -101,6 +118,19 @@ final class Run {
     for (int load = 0; load < LOADS_PER_WRITER; load++) {
       time.sleep(world.random().nextLong(world.random().nextBoolean() ? 100 : 3000));
       client.write();
+    }
+    writing--;
+  }
+
+  private void reload(Client client) {
+    client.readOwnWrites();
+    for (int load = 0; load < RELOADS_PER_WRITER; load++) {
+      time.sleep(world.random().nextLong(world.random().nextBoolean() ? 100 : 5000));
+      if (world.random().nextInt(3) == 0) {
+        client.truncate();
+      } else {
+        client.write();
+      }
     }
     writing--;
   }

@@ -24,7 +24,11 @@ final class SimulatedHistory {
   private final World world;
   private final Catalog catalog;
 
-  SimulatedHistory(World world) {
+  /** Whether it mostly keeps no version but the named ones. */
+  private final boolean isShort;
+
+  SimulatedHistory(World world, boolean isShort) {
+    this.isShort = isShort;
     this.world = world;
     catalog = world.newCatalog();
   }
@@ -68,6 +72,8 @@ final class SimulatedHistory {
     long kept = world.random().nextLong(history.oldest(), head.version() + 1);
     if (!world.isStormy()) {
       return History.NONE;
+    } else if (isShort && (history.snapshots().size() > 3 || world.random().nextBoolean())) {
+      return history.expiring(head.version());
     }
     return switch (world.random().nextInt(5)) {
       case 0, 1 ->

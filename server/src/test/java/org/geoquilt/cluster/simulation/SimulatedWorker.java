@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -19,6 +20,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.layer.CatalogView;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Layer;
 import org.geoquilt.storage.layer.LayerCompactor;
@@ -27,6 +29,8 @@ import org.geoquilt.storage.layer.LayerStore;
 import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.layer.Piece;
 import org.geoquilt.storage.layer.Rewrite;
+import org.geoquilt.storage.layer.Timelines;
+import org.geoquilt.storage.layer.VersionSpan;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.write.Spool;
 
@@ -58,6 +62,22 @@ public final class SimulatedWorker {
   private boolean full;
   private boolean reachable = true;
   private boolean fetches = true;
+  private BooleanSupplier missesChanges = () -> false;
+
+  /** It may fail to list the changes that an abridged log leaves out. */
+  private final class UnreliableCatalog implements CatalogView {
+    @Override
+    public Timelines timelines(long version) {
+      return catalog.history().timelines(version);
+    }
+
+    @Override
+    public Optional<ChangeLog> changes(VersionSpan wanted, long snapshot) {
+      return missesChanges.getAsBoolean()
+          ? Optional.empty()
+          : catalog.history().changes(wanted, snapshot);
+    }
+  }
 
   SimulatedWorker(String name, MemoryEnsemble ensemble, IntSupplier serials, LongSupplier nanos) {
     this.serials = serials;
@@ -76,7 +96,7 @@ public final class SimulatedWorker {
     disk.addSynced(found);
     LayerStore layers = new LayerStore(disk, disk.manifests(), nanos);
     disk.parts().keySet().removeIf(part -> MergedParts.isMerged(part) && !layers.uses(part));
-    layers.follow(catalog.history());
+    layers.follow(new UnreliableCatalog());
     incarnations.put(incarnation, new Incarnation(disk, layers, new LayerCompactor(layers)));
   }
 
@@ -287,6 +307,10 @@ public final class SimulatedWorker {
 
   boolean fetches() {
     return fetches;
+  }
+
+  void missChangesWhen(BooleanSupplier condition) {
+    missesChanges = condition;
   }
 
   void setFull(boolean full) {

@@ -25,6 +25,7 @@ class SimulationTest {
               "checkpoints",
               "merges in memory",
               "logs trimmed",
+              "truncations without a load",
               "changes of history",
               "layouts",
               "layouts shared",

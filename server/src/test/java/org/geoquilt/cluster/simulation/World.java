@@ -40,6 +40,8 @@ public final class World implements Replicas {
   /** Whether orders to discard wait in a queue, so that the tiles may be back by their turn. */
   private final boolean slowDiscards;
 
+  private long longestDiscardDelay = 3000;
+
   World(long seed) {
     random = new SplittableRandom(seed);
     slowDiscards = random.nextBoolean();
@@ -113,6 +115,10 @@ public final class World implements Replicas {
       return 0;
     }
     return random.nextLong(random.nextInt(8) == 0 && loses() ? 3000 : 40);
+  }
+
+  void delayDiscardsFor(long milliseconds) {
+    longestDiscardDelay = milliseconds;
   }
 
   void healNetwork() {
@@ -193,7 +199,7 @@ public final class World implements Replicas {
   @Override
   public void discard(String worker, Discard order) {
     if (isStormy() && slowDiscards) {
-      time.after(random.nextLong(3000), () -> obey(worker, order));
+      time.after(random.nextLong(longestDiscardDelay), () -> obey(worker, order));
     } else {
       obey(worker, order);
     }
