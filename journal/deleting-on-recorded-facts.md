@@ -23,7 +23,7 @@ The rule is now that rows go only on a recorded fact, that an order to delete st
 | Truncated changes | `LayerStore.drop`, `LayerStore.split` | The catalog has a floor at that version, and no kept snapshot reads below it. A floor never falls. A layer is cut in a saved manifest before any of its files goes. |
 | A dropped storage | `LayerStore.dropWholeLayers` | No table has it at a version of the catalog. Only layers that end by that version go, and a later table has none. |
 | Keys that have moved | `LayerStore.keepOnly`, `LayerStore.shrink` | The layout gives them to others, which hold them. This can stop being true, so every move first commits a version that voids all earlier orders. Files go before the manifest, since a full disk needs that; a crash then spoils only what was given up. |
-| A load's part | `SegmentService.discard`, `Discard.applyTo`, `SegmentStore.discard` | Its write has ended without a commit, or this worker's layers have its rows, or a quorum's layers had them when the log was trimmed. The worker spares a part that a layer uses. |
+| A load's part | `SegmentService.discard`, `Discard.applyTo`, `SegmentStore.discard` | Its write has ended without a commit, or this worker's layers have its rows, or a quorum's layers had them when the log was trimmed. The worker spares a part that a layer uses, and the controller one that [a version from before an upgrade](bugs/forced-recovery-across-an-upgrade.md) names. |
 | The sources of a merge or a copy | `LayerStore.install`, `LayerCompactor.absorb` | A synced manifest lists a sound layer with the same keys and versions. |
 | A merge that was never listed | `LayerStore.deleteUnused`, `SegmentLayerFiles.rewrite`, `LayerStore.installInMemory` | Its sources are still there. If the write of the manifest is in doubt, both stay. |
 | The same, after a crash | `SegmentStore.<init>`, `LayerStore.<init>`, `UnlistedSegments.setAside` | The table's manifest was read and does not list it. Otherwise the file first gets a synced link in `abandoned/`. |
@@ -33,7 +33,7 @@ The rule is now that rows go only on a recorded fact, that an order to delete st
 | A corrupt file | `Salvage.delete`, `SegmentDirectory.deleteQuarantined` | Its part goes for one of these reasons, or all replicas of its keys have reported that they are whole. |
 | A segment in memory that fails a check | `SegmentStore.quarantine` | This is still an inference: its record in the log is released, and the rows are left to the other replicas. It takes damage to the heap. |
 | A file of the log | `CountedFile.release` | Each record was released, or is synced in a later file, and each damaged one is stored elsewhere. |
-| An old manifest | `LayerStore.save`, `LayerStore.saveAgainUnless`, `ManifestFiles.write`, `Volume.replaceFile` | A synced successor takes its name atomically. One that was not read has been moved away before. |
+| An old manifest | `LayerStore.save`, `LayerStore.saveAgainUnless`, `ManifestFiles.write`, `Volume.replaceFile`, `DurableFiles.replace` | A synced successor takes its name atomically. One that was not read has been moved away before. |
 | A file that was never finished | `SegmentDirectory.tidy`, `SegmentDirectory.create`, `SegmentDirectory.writeChecked`, `WriteAheadLog.create` | Its write was never reported. |
 | Scratch files and indexes | `ScratchFile.open`, `CacheFiles.delete`, `CacheFiles.write` | They hold no stored rows. |
 | Nothing | `SegmentDirectory.rename`, `SegmentDirectory.addCorrupt`, `LoggedSegments.keepDamaged` | These set files aside. |
@@ -47,6 +47,12 @@ The unit is a whole change at a key. [The quorum](bugs/parts-have-different-quor
 A replica that has missed an *earlier* change still counts for a load's quorum. Each change has two whole copies, one replica of every tile must be up to date, and replicas that missed different changes complete each other.
 So no single loss costs a row. But if a second worker is still down, the tile is unreadable until one of the two returns.
 Counting only up-to-date replicas was not built. A cluster's second worker is a replica before it has any rows, and so is a tile's new replica during a joint cutover, precisely so that loads need not wait for the copy. The stricter rule would stop all loads for that long.
+
+## What the simulation sees
+
+Every fourth seed now also runs with writers that leave the table empty and send several parts, with orders that are up to 15 seconds late, and with workers that fail to hear of changes. The earlier runs are unchanged.
+The planted `late-discard-cuts-load`, `quorum-for-each-part` and `merge-across-gap` were caught. A patch that put back [the snapshot that a move left behind](bugs/move-loses-a-snapshot-of-a-truncated-table.md) survived 200 seconds on four cores, even with a history that mostly expires at once, so only `RetiredLogTest` guards that.
+The simulated disks have no columns and no read errors.
 
 ## Wrong guesses
 

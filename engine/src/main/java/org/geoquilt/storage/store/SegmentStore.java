@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
@@ -59,6 +61,12 @@ public final class SegmentStore implements AutoCloseable {
   private final LayerCompactor compactor;
   private final AtomicInteger writing = new AtomicInteger();
 
+  /**
+   * No merge deletes the files of these loads, since the start may have been an upgrade. Only the
+   * controller knows whether a copy of the catalog still names them.
+   */
+  private final Set<Long> partsAtStart;
+
   /** Discards that were decided before this catalog version are ignored. */
   private volatile long promisedVersion = Long.MIN_VALUE;
 
@@ -74,6 +82,11 @@ public final class SegmentStore implements AutoCloseable {
     spools = new Spools(directory.scratch());
     salvage = new Salvage(directory, this);
     directory.recover().forEach(segmentSet::add);
+    partsAtStart =
+        segmentSet.all().stream()
+            .map(stored -> stored.segment().part())
+            .filter(part -> !MergedParts.isMerged(part))
+            .collect(Collectors.toUnmodifiableSet());
     logged = new LoggedSegments(directory, heapSize, segmentSet::add, this::publish);
     manifests = new ManifestFiles(directory.scratch(), directory.cluster());
     layerFiles = new SegmentLayerFiles(this, directory, manifests);
@@ -362,7 +375,7 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   void delete(long part) {
-    deleteUnless(part, () -> false);
+    deleteUnless(part, () -> partsAtStart.contains(part));
   }
 
   private boolean deleteUnless(long part, BooleanSupplier spared) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +56,12 @@ final class GarbageCollection {
    */
   private final Map<Long, RangeSet<Long>> read = new HashMap<>();
 
+  /**
+   * These parts are named by a version from before an upgrade, from which a forced recovery may go
+   * on.
+   */
+  private final Set<Long> notUpgraded = new HashSet<>();
+
   private final Map<String, KeyRanges> assigned;
   private final KeyRanges endangered;
 
@@ -84,6 +91,7 @@ final class GarbageCollection {
 
   private void note(ChangeLog log) {
     noteRead(log.storage(), Range.openClosed(log.floor(), log.version()));
+    log.pending().forEach(part -> notUpgraded.add(part.id()));
     for (Change change : log.changes()) {
       for (PartRef part : change.parts()) {
         listed.computeIfAbsent(
@@ -142,7 +150,7 @@ final class GarbageCollection {
 
   private boolean isGarbage(long part, Inventory worker, KeyRanges kept) {
     ListedPart change = listed.get(part);
-    if (worker.layers().usedParts().contains(part)) {
+    if (worker.layers().usedParts().contains(part) || notUpgraded.contains(part)) {
       return false;
     } else if (retention.superseded().contains(part)) {
       return true;

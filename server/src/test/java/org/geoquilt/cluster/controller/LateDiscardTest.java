@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Retention;
 import org.geoquilt.storage.PartRef;
@@ -80,6 +82,33 @@ class LateDiscardTest {
     decide(new Snapshot(20, List.of(), LAYOUT)).applyTo(store.layers(), () -> true);
 
     assertThat(store.inventory(0).layers().synced()).isEmpty();
+  }
+
+  /**
+   * A coordinator that missed an upgrade pins a version whose tables list their parts as pending.
+   */
+  @Test
+  void testMergedPartStaysWhileAVersionFromBeforeTheUpgradeNamesIt() {
+    ChangeLog upgraded = load(ChangeLog.empty(STORAGE), 10);
+    close();
+    open();
+    ChangeLog loaded = load(upgraded, 11);
+    TestLayers.merge(store, loaded);
+    assertThat(store.layers().uses(10)).isFalse();
+    Part part = new Part(10, false, 20, KeyRanges.ALL, GeometrySummary.NONE);
+    Snapshot old =
+        new Snapshot(9, List.of(new Table(STORAGE, "t", List.of(), List.of(part))), LAYOUT);
+    Snapshot latest = snapshot(20, loaded.trimmed(11));
+    ReplicaReports reports = new ReplicaReports(Map.of("w", store.inventory(0)));
+
+    assertThat(store.held(old.logs())).isEqualTo(KeyRanges.ALL);
+    assertThat(GarbageCollection.discards(new Retention(99, List.of(old, latest)), reports))
+        .isEmpty();
+    assertThat(
+            GarbageCollection.discards(new Retention(99, List.of(latest)), reports)
+                .get("w")
+                .deleted())
+        .containsExactly(10L);
   }
 
   private ChangeLog load(ChangeLog log, long version) {
