@@ -43,6 +43,17 @@ Gateways renew their transactions twice a second, and declare again what the kee
 
 The early validation looks at a version that is later than the load's snapshot. If it recorded that progress, as the commit does, the keys of later statements under `REPEATABLE READ` would never be checked against the commits in between. `UniqueKeyCheck.checkAhead` discards it.
 
+## What the checks found
+
+`RandomSchedulesTest` plays seeded schedules on Geoquilt and on PostgreSQL. It is deterministic because only one statement at a time is left waiting. Its six seeds have 44 waits, 52 timeouts and 3 deadlocks.
+Its first run found a difference that stays: under `REPEATABLE READ`, PostgreSQL inserts a key whose row the snapshot still shows, and Geoquilt answers 40001. The test does not draw that statement. Nor does it change definitions yet.
+
+The dense feed passed with its committer and its senders killed, paused and cut off, although a long wait no longer excuses 40001.
+
+**A wrong guess.** I expected that the black-box check needed only to learn 40P01. It reported a lost update instead. One transfer deleted an account's row and inserted it again, and another's waiting `UPDATE` then answered `UPDATE 0`, which its client ignored.
+PostgreSQL 15 answers the same, so the client had relied on the old restart. Taking a new row with the same key for the successor would have passed the check, but that is the very difference from PostgreSQL that was to be mended.
+The client now repeats such an update, and the verdict demands a stored deleter for each miss. Programs of that shape need the same change.
+
 ## Costs
 
 - An idle transaction holds up the writers of its rows without a limit, as in PostgreSQL. If a large statement waits for it, so do all later changes of that table.
@@ -54,4 +65,6 @@ The early validation looks at a version that is later than the load's snapshot. 
 - `DROP TABLE` and `ALTER TABLE` take no locks, so they can still fail an open editor.
 - After an error under a savepoint, locks go at `ROLLBACK TO`, and in PostgreSQL at once.
 - A new keeper does not know the order of the old queue.
+- A load that is sent again under its label waits for its first attempt, if that is still open and has the same keys.
+- What the calls to the keeper cost a feed has not been timed.
 - An upsert and a `MERGE` restart whole, so their source is read again.
