@@ -61,6 +61,7 @@ class Tellers:
 
     def _transfer(self, transfer: Transfer, draw: random.Random, meeting: threading.Barrier) -> None:
         missed: list[int] = []
+        undone: list[bool] = []
 
         def send(connection: Connection) -> None:
             if transfer.way == "by the workers":
@@ -68,6 +69,7 @@ class Tellers:
             connection.run(f"BEGIN ISOLATION LEVEL {transfer.isolation}")
             if transfer.way == "after an undone update":
                 connection.run("SAVEPOINT s; UPDATE accounts SET balance = balance + 1; ROLLBACK TO s")
+                undone.append(True)
             for account, amount in ((transfer.payer, -transfer.number), (transfer.payee, transfer.number)):
                 _credit(connection, transfer.way, account, amount, f"'POINT({draw.uniform(0, 10)} {draw.uniform(0, 10)})'", missed)
             connection.run(f"INSERT INTO transfers VALUES ({transfer.number})")
@@ -75,7 +77,7 @@ class Tellers:
                 meeting.wait(MEETING_SECONDS)
             commit(connection, draw)
 
-        self.clients.request("transfer", draw.choice(self.clients.gateways), send, missed=missed, **transfer._asdict())
+        self.clients.request("transfer", draw.choice(self.clients.gateways), send, missed=missed, undone=undone, **transfer._asdict())
         meeting.abort()
 
 
@@ -154,18 +156,20 @@ def _stored_during(transfer: Event, transfers: dict[int, Event], stored: dict[in
 
 def _rows_that_may_conflict(transfer: Event) -> set[int]:
     """As in PostgreSQL, an update of all rows fails at once under REPEATABLE READ, before it can be undone."""
-    if (transfer["way"], transfer["isolation"]) == ("after an undone update", "REPEATABLE READ"):
+    if (transfer["way"], transfer["isolation"]) == ("after an undone update", "REPEATABLE READ") and not transfer.get("undone", True):
         return set(ACCOUNTS)
     return {transfer["payer"], transfer["payee"]}
 
 
 def _deadlock_violations(transfers: list[Event]) -> Violations:
-    """A transfer holds its payer while it waits for its payee. Only a cycle of such waits at one time excuses a deadlock."""
+    """A transfer holds its payer while it waits for its payee. A deadlock needs a cycle of such waits, and must spare a rival."""
     for loser in transfers:
         if loser["error"] and loser["error"][0] == DEADLOCK:
             rivals = [rival for rival in transfers if rival["begin"] < loser["end"] and loser["begin"] < rival["end"]]
             awaited = {loser["payee"]}
             for _ in rivals:
                 awaited |= {rival["payee"] for rival in rivals if rival["payer"] in awaited}
-            if loser["payer"] not in awaited:
+            rows = {loser["payer"], loser["payee"]}
+            spared = any(rows & {rival["payer"], rival["payee"]} for rival in rivals if (rival["error"] or [""])[0] != DEADLOCK)
+            if loser["payer"] not in awaited or not spared:
                 yield {"promise": "only a cycle of waits is a deadlock", "event": loser}

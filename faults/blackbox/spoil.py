@@ -62,6 +62,11 @@ def update_misses_its_row(events: Events) -> None:
     answered(events["transfer"])[0]["missed"] = [-1]
 
 
+def undone_update_conflicts(events: Events) -> None:
+    different_rows_conflict(events)
+    events["transfer"][-1] |= {"way": "after an undone update", "isolation": "REPEATABLE READ", "undone": [True]}
+
+
 def deadlock_has_no_cycle(events: Events) -> None:
     beside = answered(events["transfer"])[0]
     events["transfer"].append(beside | {"number": -1, "payer": -1, "error": [DEADLOCK, ""]})
@@ -134,6 +139,7 @@ SPOILERS: dict[Callable[[Events], None], str] = {
     failed_transfer_is_stored: "a load that failed is absent",
     different_rows_conflict: "changes of different rows never conflict",
     update_misses_its_row: "an update misses only a row that was deleted",
+    undone_update_conflicts: "changes of different rows never conflict",
     deadlock_has_no_cycle: "only a cycle of waits is a deadlock",
     duplicate_is_accepted: "a duplicate key fails its own statement",
     undone_row_is_stored: "ROLLBACK TO undoes exactly what followed its savepoint",
