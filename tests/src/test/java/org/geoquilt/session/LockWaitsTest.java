@@ -85,6 +85,10 @@ class LockWaitsTest {
         "INSERT INTO t VALUES (3, 3) # COMMIT # INSERT INTO t VALUES (3, 0) # 23505 # 1|1 2|2 3|3",
         "INSERT INTO t VALUES (3, 3) # COMMIT # BEGIN; INSERT INTO t VALUES (3, 0) # 23505 # 1|1 2|2 3|3",
         "INSERT INTO t VALUES (3, 3) # ROLLBACK # INSERT INTO t VALUES (3, 0) # ok # 1|1 2|2 3|0",
+        "INSERT INTO t VALUES (7, 7) # COMMIT"
+            + " # INSERT INTO t SELECT i, 0 FROM generate_series(3, 5000) i # 23505 # 1|1 2|2 7|7",
+        "SET LOCAL geoquilt.load_label = 'twice'; INSERT INTO t VALUES (3, 3) # COMMIT"
+            + " # SET geoquilt.load_label = 'twice'; INSERT INTO t VALUES (3, 3) # 23G01 # 1|1 2|2 3|3",
         "DELETE FROM t # COMMIT # INSERT INTO t VALUES (1, 0) # ok # 1|0",
         "DELETE FROM t # ROLLBACK # INSERT INTO t VALUES (1, 0) # 23505 # 1|1 2|2",
         "DELETE FROM t # INSERT INTO t VALUES (1, 9); COMMIT # INSERT INTO t VALUES (1, 0) # 23505 # 1|9",
@@ -108,6 +112,8 @@ class LockWaitsTest {
       delimiter = '#',
       value = {
         "UPDATE @ SET n = n + 1 # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
+        "UPDATE @ SET n = 5; INSERT INTO @ VALUES (3, 3)"
+            + " # UPDATE @ SET n = (SELECT count(*) FROM @ o WHERE o.id <= @.id) + 10 # 1|11 2|12 3|3",
         "UPDATE @ SET n = n + 1; TABLE @ # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
         "DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (2, 2) # DELETE FROM @ WHERE n = 2 # 1|1 2|2",
         "UPDATE @ SET id = id + 2; UPDATE @ SET id = id + 2; INSERT INTO @ VALUES (1, 0) # UPDATE @ SET n = n + 10 # 1|0 5|11 6|12",
@@ -173,6 +179,28 @@ class LockWaitsTest {
     assertThat(bob.failure(IMPATIENT + INCREMENT)).isEqualTo("55P03");
     bob.run("INSERT INTO large VALUES (-1, -1)");
     ann.run("COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {"bytea # \\x2000 # \\x0101", "int[] # {1,32} # {2,1}", "text[] # {Aa} # {BB}"})
+  void testKeysWithOneJavaHashCodeShareNoLock(String type, String one, String other)
+      throws SQLException {
+    ann.run("CREATE TABLE large (id " + type + " PRIMARY KEY)");
+    ann.run("BEGIN; INSERT INTO large VALUES ('" + one + "')");
+    bob.run(IMPATIENT + "INSERT INTO large VALUES ('" + other + "')");
+    assertThat(ann.run("TABLE large; COMMIT")).hasSize(2);
+  }
+
+  @Test
+  void testNumberThatIsDrawnAgainWaitsForItsFirstRow() throws Exception {
+    ann.run("CREATE TABLE large (id serial PRIMARY KEY)");
+    ann.run("BEGIN; INSERT INTO large DEFAULT VALUES");
+    bob.run("SELECT setval('large_id_seq', 1, false)");
+    Future<?> waiting = startWaiting(bob, "INSERT INTO large DEFAULT VALUES", 1);
+    ann.run("COMMIT");
+    assertThat(stateOf(waiting)).isEqualTo("23505");
   }
 
   @Test

@@ -12,9 +12,10 @@ public sealed interface LockOutcome {
    * Another transaction has held one of the items, and has committed since the snapshot.
    *
    * @param successors the ids that the wanted rows have had since, which are locked too
+   * @param changed those of all these rows whose change the keeper has been told of
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Changed(long[] successors) implements Grant {}
+  record Changed(long[] successors, long[] changed) implements Grant {}
 
   /** Only a query can tell whether the items have changed. */
   record Uncertain() implements Grant {}

@@ -34,6 +34,7 @@ final class QueuedRequest {
   private final List<Wanted> wanted;
   private final CompletableFuture<LockOutcome> outcome = new CompletableFuture<>();
   private final LongSet successors = new LongOpenHashSet();
+  private final LongSet changedRows = new LongOpenHashSet();
   private boolean changed;
   private boolean uncertain;
 
@@ -93,6 +94,9 @@ final class QueuedRequest {
     LongList later = changes.successorsOf(each.space(), each.items());
     each.items().addAll(later);
     successors.addAll(later);
+    if (each.space().isOfRows()) {
+      changes.changedAmong(each.space(), each.items(), request.version()).forEach(changedRows::add);
+    }
   }
 
   void grant() {
@@ -101,7 +105,7 @@ final class QueuedRequest {
     } else {
       outcome.complete(
           changed
-              ? new LockOutcome.Changed(successors.toLongArray())
+              ? new LockOutcome.Changed(successors.toLongArray(), changedRows.toLongArray())
               : new LockOutcome.Unchanged());
     }
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * A sliding window over the commits that held locks: when each item was last changed, and which id
@@ -110,6 +111,14 @@ final class RecentChanges {
         && window.lastChange > version
         && (claim.whole()
             || Arrays.stream(claim.items()).anyMatch(item -> window.changedAt.get(item) > version));
+  }
+
+  /** Returns those of the items that it knows to have changed after this version. */
+  LongStream changedAmong(LockSpace space, LongCollection items, long version) {
+    Window window = windows.get(space);
+    return items
+        .longStream()
+        .filter(item -> window != null && window.changedAt.get(item) > version);
   }
 
   /** Returns all the ids that these rows are known to have had later. */

@@ -44,6 +44,12 @@ public final class TransactionLocks implements AutoCloseable {
   /** Of those, the ones from this number on end with the statement. */
   private int momentaryFrom;
 
+  /**
+   * The rows of the statement's first attempt, if their new ids are unknown. Later attempts lock
+   * them too. Otherwise all who wait for the old ids would wake, and run again after every commit.
+   */
+  private List<LockClaim> uncertainRows = List.of();
+
   private long version = LockRelease.UNCHANGED;
   private Map<Long, RowSuccessors> successors = Map.of();
 
@@ -79,6 +85,9 @@ public final class TransactionLocks implements AutoCloseable {
         brief.add(claim);
       }
     }
+    if (!claims.isEmpty()) {
+      needed(uncertainRows).stream().filter(this::hasRoomFor).forEach(claims::add);
+    }
     claims.addAll(brief);
     if (claims.isEmpty()) {
       releaseFrom(unsettledFrom);
@@ -87,6 +96,10 @@ public final class TransactionLocks implements AutoCloseable {
     try {
       LockOutcome.Grant grant = await(claims, snapshot, checkpoint);
       momentaryFrom = next - brief.size();
+      if (grant instanceof LockOutcome.Uncertain && uncertainRows.isEmpty()) {
+        uncertainRows =
+            lasting.stream().filter(claim -> claim.space().isOfRows() && !claim.whole()).toList();
+      }
       return grant;
     } catch (RuntimeException stopped) {
       releaseFrom(unsettledFrom);
@@ -147,6 +160,7 @@ public final class TransactionLocks implements AutoCloseable {
     forget(from);
     unsettledFrom = next;
     momentaryFrom = next;
+    uncertainRows = List.of();
     if (from < next) {
       service.release(LockRelease.ofClaims(id, from, next));
     }

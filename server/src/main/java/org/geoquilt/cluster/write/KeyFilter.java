@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -133,15 +134,31 @@ final class KeyFilter {
   static long hash(UniqueKey key, Batch values, int row) {
     long hash = key.positions().hashCode();
     for (int column = 0; column < key.types().size(); column++) {
-      long bits =
-          switch (ValueOrder.key(key.types().get(column), values.column(column).get(row))) {
-            case Long number -> number;
-            case String text -> Hashing.murmur3_128().hashUnencodedChars(text).asLong();
-            case Object other -> other.hashCode();
-          };
-      hash = HashCommon.murmurHash3(HashCommon.murmurHash3(hash) + bits);
+      hash =
+          combine(
+              hash,
+              bitsOf(ValueOrder.key(key.types().get(column), values.column(column).get(row))));
     }
     return hash;
+  }
+
+  private static long combine(long hash, long bits) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(hash) + bits);
+  }
+
+  /** The hashes also name locks, so different keys must almost never share one. */
+  private static long bitsOf(Object value) {
+    return switch (value) {
+      case Long number -> number;
+      case ByteBuffer bytes -> Hashing.murmur3_128().hashBytes(bytes.duplicate()).asLong();
+      case List<?> elements ->
+          elements.stream()
+              .mapToLong(KeyFilter::bitsOf)
+              .reduce(elements.size() + 1L, KeyFilter::combine);
+      case null, default ->
+          Hashing.murmur3_128().hashUnencodedChars(String.valueOf(value)).asLong()
+              + (value == null ? 1 : 0);
+    };
   }
 
   static boolean hasNull(Batch values, int row) {

@@ -313,6 +313,13 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  /** Whether the load's snapshot has all the rows with these ids, each of which is given once. */
+  public boolean seesAll(long table, long[] ids, LoadQueries queries) {
+    Snapshot own = snapshot();
+    return RowSearch.liveAmong(ids, own.table(table).orElseThrow(), own, queries).length
+        == ids.length;
+  }
+
   /** Nobody else can change the load's own rows, so those are left out. */
   private void addCommitted(long id, long[] rows, ReadSet reads, LoadQueries queries) {
     base()

@@ -106,7 +106,8 @@ public final class ChangeExecution {
       return count;
     }
     isOutdated = true;
-    Optional<RowChanges> narrowed = outdated.candidates().flatMap(recheck::narrowedTo);
+    Optional<RowChanges> narrowed =
+        outdated.candidates().map(StatementLocks.Candidates::ids).flatMap(recheck::narrowedTo);
     if (narrowed.isEmpty()) {
       return count;
     }
@@ -115,7 +116,8 @@ public final class ChangeExecution {
     context.invalidShapes().reset();
     transaction.moveToLatestSnapshot();
     Optional<Snapshot> snapshot = recheck.snapshotWith(transaction.contents());
-    if (snapshot.isPresent()) {
+    long[] untouched = outdated.candidates().orElseThrow().untouched();
+    if (snapshot.isPresent() && load.seesAll(table.id(), untouched, transaction.loadQueries())) {
       written = new WrittenItems(table.id());
       count = load.recording(written, prepareWrite(change, narrowed.get(), snapshot, returning));
       isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;

@@ -36,12 +36,18 @@ record RowRecheck(RowChanges changes, Snapshot before) {
   /** Marks the id of a table as it was before. No id of a storage has this bit. */
   private static final long BEFORE = 1L << 60;
 
-  /** Returns the changes of the rows with these ids, or nothing if the plan cannot be narrowed. */
+  /**
+   * Returns the changes of the rows with these ids, or nothing if the condition is volatile. Where
+   * the target's scan cannot be told from the others, all of them read the latest rows.
+   */
   Optional<RowChanges> narrowedTo(long[] ids) {
     // A condition like random() < 0.5 must not be put to one row twice.
     return Optional.of(changes.plan())
         .filter(_ -> Determinism.isDeterministic(changes.selection()))
-        .flatMap(plan -> narrow(plan, changes.oldId(), ids))
+        .map(
+            plan ->
+                narrow(plan, changes.oldId(), ids)
+                    .orElseGet(() -> onlyRows(plan, changes.oldId(), ids)))
         .map(
             plan ->
                 new RowChanges(
@@ -78,14 +84,14 @@ record RowRecheck(RowChanges changes, Snapshot before) {
     return narrow(plan.inputs().getFirst(), column, ids).map(rows -> plan.mapInputs(_ -> rows));
   }
 
-  private static Plan onlyRows(Scan scan, int column, long[] ids) {
+  private static Plan onlyRows(Plan rows, int column, long[] ids) {
     List<Type> types = List.of(Type.BIGINT);
-    Expr wanted = PlanBuilder.columns(types, scan.types().size()).getFirst();
+    Expr wanted = PlanBuilder.columns(types, rows.types().size()).getFirst();
     return new Join(
         JoinKind.SEMI,
-        scan,
+        rows,
         new Values(types, new Batch(ids.length, List.of(new LongVector(ids)))),
-        Expressions.call("=", PlanBuilder.columns(scan).get(column), wanted));
+        Expressions.call("=", PlanBuilder.columns(rows).get(column), wanted));
   }
 
   private Plan asBefore(Plan plan) {

@@ -1,12 +1,13 @@
 package org.geoquilt.session.dml;
 
 import com.google.common.base.Stopwatch;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.LockClaim;
@@ -41,7 +42,24 @@ final class StatementLocks {
    *
    * @param candidates the ids that its rows had or have got since, if those are known
    */
-  record Outdated(Optional<long[]> candidates) implements Verdict {}
+  record Outdated(Optional<Candidates> candidates) implements Verdict {}
+
+  /**
+   * The ids of the rows that a statement has found, and of their later versions.
+   *
+   * @param untouched those of them that no known commit has changed. If one is gone all the same,
+   *     the keeper has missed a commit, and the row may live on under an id that is not listed
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Candidates(long[] ids, long[] untouched) {
+    static Candidates of(long[] found, LockOutcome.Changed grant) {
+      LongSet rows = new LongOpenHashSet(found);
+      Arrays.stream(grant.successors()).forEach(rows::add);
+      long[] all = rows.toLongArray();
+      Arrays.stream(grant.changed()).forEach(rows::remove);
+      return new Candidates(all, rows.toLongArray());
+    }
+  }
 
   private final StatementContext context;
   private final Transaction transaction;
@@ -92,14 +110,11 @@ final class StatementLocks {
           || !(grant instanceof LockOutcome.Unchanged || isValid(skipped.isPresent()))) {
         throw concurrentUpdate();
       }
-    } else if (grant instanceof LockOutcome.Changed(long[] successors)) {
+    } else if (grant instanceof LockOutcome.Changed changed) {
       return new Outdated(
           Optional.of(written.rows())
               .filter(rows -> !rows.whole())
-              .map(
-                  rows ->
-                      LongStream.concat(Arrays.stream(rows.items()), Arrays.stream(successors))
-                          .toArray()));
+              .map(rows -> Candidates.of(rows.items(), changed)));
     } else if (grant instanceof LockOutcome.Uncertain
         && !(areLive(skipped) && isValid(skipped.isPresent()))) {
       return new Outdated(Optional.empty());

@@ -68,6 +68,16 @@ class TransactionLocksTest {
   }
 
   @Test
+  void testRestartKeepsTheQueueOfRowsWhoseNewIdsAreUnknown() {
+    outcomes.add(new LockOutcome.Uncertain());
+    locks.acquire(List.of(LockClaim.ofRows(TABLE, 7)), List.of(), 1, () -> {});
+    lock(LockClaim.ofRows(TABLE, 17), () -> {});
+    assertThat(locks.held().claims().values())
+        .extracting(claim -> claim.items()[0])
+        .containsExactlyInAnyOrder(7L, 17L);
+  }
+
+  @Test
   void testCancelledWaitWithdrawsOnlyItsOwnRequest() {
     lock(LockClaim.ofRows(TABLE, 7), () -> {});
     outcomes.add(new LockOutcome.Waiting());

@@ -1,0 +1,46 @@
+package org.geoquilt.cluster.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LockKeeperTerm;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Test;
+
+class MissedCommitTest {
+  /** The keeper reports a change, but not that of row 2, as if that writer's gateway had died. */
+  @Test
+  void testUpdateSkipsNoRowWhoseChangeTheKeeperHasMissed() throws Exception {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient ann = new SqlClient(cluster.connect());
+        SqlClient bob = new SqlClient(cluster.connect())) {
+      ann.run("CREATE TABLE t AS SELECT generate_series(1, 2) AS id, 0 AS n");
+      AtomicBoolean isFirst = new AtomicBoolean(true);
+      cluster
+          .node("worker-1")
+          .server()
+          .serve(
+              LockProtocol.CALL,
+              call -> {
+                if (!(call.operation() instanceof LockProtocol.Acquire)) {
+                  return new LockProtocol.Done(List.of());
+                }
+                boolean changed =
+                    isFirst.getAndSet(false) && bob.sees("UPDATE t SET n = 1 WHERE id = 2");
+                return new LockProtocol.Decided(
+                    changed
+                        ? new LockOutcome.Changed(new long[0], new long[0])
+                        : new LockOutcome.Unchanged());
+              });
+      Catalog catalog = cluster.catalog();
+      catalog
+          .lockKeeper()
+          .tryReplace(LockKeeperTerm.NONE, new LockKeeperTerm(catalog.newId(), "worker-1"));
+      ann.run("UPDATE t SET n = n + 100");
+      assertThat(ann.run("TABLE t ORDER BY id")).containsExactly("1|100", "2|101");
+    }
+  }
+}
