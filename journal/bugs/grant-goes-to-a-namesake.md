@@ -10,4 +10,4 @@
 
 **Test.** `ProtectedObjectsTest.anOpenGrantDoesNotGoToANamesake` committed without the fix.
 
-**Cost.** A new password for the grantee also fails such an open transaction.
+**Cost.** The first version compared the whole login stamp, so a grantee's new password failed the commit too, as `anOpenGrantOutlivesItsGranteesNewPassword` showed. A stamp now keeps its first part.

@@ -11,14 +11,16 @@ import java.util.stream.Stream;
  * @param groups the users and roles of which it is a member, without the three predefined roles
  * @param inherits false if it gets its groups' privileges only by SET ROLE
  * @param bypassesRowSecurity whether it has BYPASSRLS, which is not inherited
- * @param since the version of the catalog from which each membership holds, and under {@link #SELF}
- *     that from which the user has existed with these two attributes. Under {@code
- *     Authority.FORMER_GROUPS} is that at which it last lost a group. One that is missing is 0
+ * @param since the version of the catalog from which each of {@link User#datedRoles} holds. One
+ *     that is missing is 0
  */
 public record Inheritance(
     List<String> groups, boolean inherits, boolean bypassesRowSecurity, Map<String, Long> since) {
-  /** No role has this name. */
+  /** These keys date the user itself and its two attributes. No role has such a name. */
   public static final String SELF = "";
+
+  static final String INHERIT = ":inherit";
+  static final String BYPASS = ":bypass";
 
   public static final Inheritance INITIAL = new Inheritance(List.of(), true, false, Map.of());
 

@@ -76,7 +76,9 @@ public final class RoleGraph {
     return new Authority(
         role,
         inherited,
-        users.containsKey(role) && users.get(role).inheritance().bypassesRowSecurity());
+        users.containsKey(role)
+            && users.get(role).inheritance().bypassesRowSecurity()
+            && users.get(role).inheritance().since(Inheritance.BYPASS) <= version);
   }
 
   /** Returns the role and all those of which it is a member, directly or not. */
@@ -111,12 +113,13 @@ public final class RoleGraph {
           .flatMap(role -> Stream.of(Role.values()).filter(role::includes))
           .map(Role::sqlName);
     }
-    return user.memberships().stream()
+    return user.heldRoles().stream()
         .filter(role -> user.inheritance().since(role) <= version)
         .filter(
             role ->
                 !onlyInherited
-                    || user.inheritance().inherits()
+                    || (user.inheritance().inherits()
+                        && user.inheritance().since(Inheritance.INHERIT) <= version)
                     || role.equals(Role.ADMINISTRATOR.sqlName()));
   }
 }

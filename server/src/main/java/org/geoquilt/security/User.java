@@ -46,10 +46,19 @@ public record User(
     return roles.stream().anyMatch(own -> own.includes(role));
   }
 
+  /** Returns the part of its stamp that never changes, which tells it from a later namesake. */
+  public String lastingId() {
+    return loginStamp.replaceFirst(":.*", "");
+  }
+
+  private String newStamp() {
+    return lastingId() + ":" + Secrets.random();
+  }
+
   public User withVerifier(ScramVerifier other) {
     return other.equals(verifier)
         ? this
-        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random(), inheritance);
+        : new User(name, other, mayLogIn, roles, connectionLimit, newStamp(), inheritance);
   }
 
   public User withLogin(boolean allowed) {
@@ -59,7 +68,7 @@ public record User(
         allowed,
         roles,
         connectionLimit,
-        allowed ? loginStamp : Secrets.random(),
+        allowed ? loginStamp : newStamp(),
         inheritance);
   }
 
@@ -71,7 +80,21 @@ public record User(
   /** Returns the keys of {@link Inheritance#since}, in the order in which they are stored. */
   public List<String> datedRoles() {
     return Streams.concat(
-            Stream.of(Inheritance.SELF), memberships().stream(), Stream.of(Authority.FORMER_GROUPS))
+            Stream.of(Inheritance.SELF, Authority.FORMER_GROUPS),
+            heldRoles().stream(),
+            Stream.of(Inheritance.INHERIT).filter(_ -> inheritance.inherits()),
+            Stream.of(Inheritance.BYPASS).filter(_ -> inheritance.bypassesRowSecurity()))
+        .toList();
+  }
+
+  /**
+   * Returns its memberships, and reader if it is a loader, since it may have been that for longer.
+   */
+  List<String> heldRoles() {
+    return Stream.concat(
+            memberships().stream(),
+            Stream.of(Role.READER.sqlName()).filter(_ -> roles.contains(Role.LOADER)))
+        .distinct()
         .toList();
   }
 
@@ -90,13 +113,10 @@ public record User(
 
   private boolean hadAlready(String role, User later) {
     if (role.equals(Authority.FORMER_GROUPS)) {
-      return later.memberships().containsAll(memberships())
+      return later.heldRoles().containsAll(heldRoles())
           && (later.inheritance.inherits() || !inheritance.inherits());
     }
-    return role.equals(Inheritance.SELF)
-        ? (inheritance.inherits() || !later.inheritance.inherits())
-            && (inheritance.bypassesRowSecurity() || !later.inheritance.bypassesRowSecurity())
-        : memberships().contains(role);
+    return datedRoles().contains(role);
   }
 
   User withMemberships(List<String> names) {

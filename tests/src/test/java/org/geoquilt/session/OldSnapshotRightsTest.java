@@ -120,6 +120,18 @@ class OldSnapshotRightsTest extends RightsFixture {
   }
 
   @Test
+  void aPromotionClosesNoOldRow() throws SQLException {
+    administrator.run("CREATE USER pia PASSWORD 'secret' IN ROLE reader");
+    createNests("known");
+    SqlClient pia = logIn("pia", 1);
+    pia.run(BEGIN);
+    administrator.run("DELETE FROM known");
+    administrator.run("GRANT loader TO pia");
+    administrator.run("REVOKE reader FROM pia; ALTER USER pia BYPASSRLS");
+    assertThat(pia.run("TABLE known")).hasSize(2);
+  }
+
+  @Test
   void aClosedSchemaStopsTheNextFetch() throws SQLException {
     administrator.run("CREATE SCHEMA survey; GRANT USAGE ON SCHEMA survey TO ann");
     createNests("survey.nests", "true");

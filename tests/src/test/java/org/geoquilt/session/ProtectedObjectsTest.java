@@ -145,6 +145,25 @@ class ProtectedObjectsTest extends RightsFixture {
   }
 
   @Test
+  void anOpenGrantOutlivesItsGranteesNewPassword() throws SQLException {
+    administrator.run("CREATE USER gwen");
+    ann.run("CREATE TABLE lent (id int)");
+    ann.run("BEGIN; GRANT SELECT ON lent TO gwen");
+    administrator.run("ALTER USER gwen PASSWORD 'another'");
+    ann.run("COMMIT");
+    assertThat(ann.run("SELECT has_table_privilege('gwen', 'lent', 'SELECT')"))
+        .containsExactly("t");
+  }
+
+  @Test
+  void aLoadersOpenWriteDoesNotOutliveANewPolicy() throws SQLException {
+    administrator.run("CREATE TABLE rangers (name text)");
+    leo.run("BEGIN; INSERT INTO rangers VALUES ('leo')");
+    createNests("setts", "current_user IN (TABLE rangers)");
+    assertDenied(leo, "COMMIT");
+  }
+
+  @Test
   void aReadIsRecordedThoughItsTransactionTurnedTheAuditOff() throws SQLException {
     ann.run("CREATE TABLE watched AS SELECT 1; ALTER TABLE watched SET (audit_reads = true)");
     ann.run("BEGIN; ALTER TABLE watched SET (audit_reads = false); TABLE watched; ROLLBACK");

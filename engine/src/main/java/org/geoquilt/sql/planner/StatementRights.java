@@ -181,7 +181,7 @@ public final class StatementRights {
     Authority authority = authorityOf(holder);
     authority.checkHas(privilege, now, column);
     if (privilege != Privilege.SELECT && now instanceof Table table) {
-      checkIsOpenToLoaders(privilege, table, column);
+      states().ifPresent(states -> checkIsOpenToLoaders(privilege, table, column, states.latest()));
     }
     Need need = new Need(holder, privilege, object.oid(), column);
     needs.put(need, now);
@@ -191,14 +191,21 @@ public final class StatementRights {
     }
   }
 
-  private void checkIsOpenToLoaders(Privilege privilege, Table table, int column) {
+  /** Fails with 42501 if a policy has come to rely on a table that it writes only as a loader. */
+  public void checkLoaderLimits(Snapshot latest) {
+    needs.forEach(
+        (need, object) -> {
+          if (need.privilege() != Privilege.SELECT && object instanceof Table table) {
+            checkIsOpenToLoaders(need.privilege(), table, need.column(), latest);
+          }
+        });
+  }
+
+  private void checkIsOpenToLoaders(Privilege privilege, Table table, int column, Snapshot latest) {
     Authority writer = authority();
     if (!writer.owns(table)
         && !writer.hasAsOwnerOrGrantee(privilege, table, column)
-        && states()
-            .filter(
-                states -> new LoaderLimits(this, states.latest().namespace()).excludesRowsOf(table))
-            .isPresent()) {
+        && new LoaderLimits(this, latest.namespace()).excludesRowsOf(table)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           Authority.denied(table).getMessage(),

@@ -58,7 +58,7 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
               if (!stampOf(role).equals(stamp)) {
                 throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: another transaction dropped or changed the role \""
+                    "could not serialize access: another transaction dropped the role \""
                         + role
                         + "\"");
               }
@@ -67,7 +67,7 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
   }
 
   private Optional<String> stampOf(String role) {
-    return access().roles().user(role).map(User::loginStamp);
+    return access().roles().user(role).map(User::lastingId);
   }
 
   /** Returns the names of roles that exist, among which PUBLIC may be. */

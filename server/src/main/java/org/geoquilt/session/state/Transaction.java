@@ -486,8 +486,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Every kind of commit passes this one last check of the login and its rights. */
   private void commitChanges() {
-    access.confirm();
-    rights.checkAgain();
+    rights.checkAgain(access.latest());
     LoadRequest request = label.request(this::oidOf).withAudit(audit.events());
     if (userChanges != null) {
       services.catalog().checkNotCommitted(request);

@@ -2,6 +2,7 @@ package org.geoquilt.session.state;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.planner.StatementRights;
@@ -15,8 +16,9 @@ public final class TransactionRights {
     byRole.computeIfAbsent(statement.role(), _ -> statement.emptyCopy()).adoptWrites(statement);
   }
 
-  void checkAgain() {
+  void checkAgain(Snapshot latest) {
     byRole.values().forEach(StatementRights::checkAgain);
+    byRole.values().forEach(rights -> rights.checkLoaderLimits(latest));
   }
 
   /** Says that it writes to a table that it cannot read in full. */
