@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the transcript {@code sequences.sql} cannot show, since it has one session and one user. */
@@ -166,6 +167,22 @@ class SequencesTest {
     ann.run("INSERT INTO t (n) VALUES (1), (2), (3)");
     ann.run(change);
     assertThat(ann.failure(DRAW)).isEqualTo("23505");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "ALTER SEQUENCE t_id_seq INCREMENT 10; COMMIT; INSERT INTO t VALUES (13) | 23",
+        "BEGIN; ALTER SEQUENCE t_id_seq INCREMENT 10; INSERT INTO t VALUES (13) | 23",
+        "ALTER SEQUENCE s INCREMENT 2; ALTER TABLE t ALTER id SET DEFAULT nextval('s') | 5"
+      })
+  void testSequenceWithAnotherIncrementPassesTheStoredKeys(String change, String next)
+      throws SQLException {
+    ann.run("INSERT INTO t (n) VALUES (1), (2), (3)");
+    ann.run(change);
+    assertThat(ann.run(DRAW)).containsExactly(next);
   }
 
   @Test
