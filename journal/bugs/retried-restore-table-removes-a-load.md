@@ -1,13 +1,13 @@
-# A repeated `restore_table` removed a load
+# A retried restore_table removed a load
 
-**Found by.** An independent test of the fixes to commits and history.
+**Found by** an independent test of the fix for [lone-statements-are-not-retried](lone-statements-are-not-retried.md), which had caused it. No release has it.
 
-**How it showed.** A row that was acknowledged during the call was gone after the call had succeeded. No release had this.
+**How it showed.** An `INSERT` was acknowledged during a `system.restore_table`. The call succeeded, and the row was gone, though such a load is promised to be kept or to fail the call.
 
-**Cause.** Lone statements had just begun to run again after a conflict. The second run's snapshot had the new row, so it removed that too.
+**Cause.** The commit rightly failed with 40001, and the gateway ran the call again on a snapshot that had the row. I had assumed that any procedure whose effect is a load may run again.
 
-**Fix.** The call is not run again, and fails with 40001, as the manual says.
+**Fix.** Of the procedures, only `system.append` runs again.
 
-**Test.** `LoneRestoreTableTest` holds the commit back. Without the fix the call succeeded.
+**Test.** `LoneStatementsTest.testRestoreIsNotRunAgainOverALoadThatCameDuringIt`, which failed without the fix.
 
-**Cost.** None that is known.
+**Cost.** None.
