@@ -13,6 +13,7 @@ from blackbox.cluster import GATEWAYS
 from blackbox.wire import PATIENCE_SECONDS
 
 from .clients import Client, Feed
+from .editors import EPISODES_THAT_HARM_GATEWAYS
 
 SENDER, COMMITTER = GATEWAYS[0], GATEWAYS[-1]  # The gateway with the shortest name commits.
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
@@ -32,7 +33,8 @@ class Episodes:
         self.history.tell("episode", name=name)
         spared = getattr(self, name)()  # An episode returns the gateways at which nothing may fail.
         self.heal()
-        self.client.feed.outages.update(set(self.client.feed.gateways) - set(spared or []))
+        if name.startswith(EPISODES_THAT_HARM_GATEWAYS):
+            self.client.feed.outages.update(set(self.client.feed.gateways) - set(spared or []))
         self.history.add("played", name=name, begin=begin, spared=spared or [])
 
     def heal(self) -> None:
