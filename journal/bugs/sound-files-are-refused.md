@@ -10,6 +10,6 @@ Parquet's distant years were printed as Java does. A GeoJSON feature needed a sp
 **Fix.** `InputFile.wholeHeading` reads all features. `CrsIdentifier` takes a system's horizontal part, and has a second generated table for renamed datums. Matching by numbers alone would confuse datums that share an ellipsoid.
 The other causes each took a few lines.
 
-**Test.** `FaithfulValuesTest.testPropertyOfALaterFeatureIsAFieldOfAll` and `testOwnExportsLoad`, and `CrsIdentifierTest.testDatumIsKnownByItsLaterName` and `testVerticalPartIsLeftOut`. All failed without the fixes. Only the case tries the language drivers and the compound URN.
+**Test.** `FaithfulValuesTest.testPropertyOfALaterFeatureIsAFieldOfAll` and `testOwnExportsLoad`, and `CrsIdentifierTest.testDatumIsKnownByItsLaterName`  failed without the fixes. The vertical part has [a test of its own](compound-system-is-refused-by-its-own-table.md). Only the case tries the language drivers and the compound URN.
 
 **Cost.** GeoJSON that is added to a table is read once more.

@@ -113,7 +113,7 @@ public final class CrsIdentifier {
     String text = wellKnownText.strip();
     Matcher code = OWN_CODE.matcher(text);
     if (code.find() && !contradicts(text, Integer.parseInt(code.group(1)))) {
-      return OptionalInt.of(horizontalPartOf(Integer.parseInt(code.group(1))));
+      return OptionalInt.of(Integer.parseInt(code.group(1)));
     }
     if (CRS84.matcher(text).matches()) {
       return OptionalInt.of(ReferenceSystem.WGS_84);
@@ -190,7 +190,7 @@ public final class CrsIdentifier {
   }
 
   private static String datumKey(String name) {
-    return plain(name.strip().replace("-", ""));
+    return plain(name.strip().replaceFirst("^(D|GCS)_", "").replace("-", ""));
   }
 
   private static String datumOf(String text) {

@@ -35,11 +35,6 @@ class CrsIdentifierTest {
         .hasValue(4737);
   }
 
-  @Test
-  void testVerticalPartIsLeftOut() {
-    assertThat(CrsIdentifier.identify(textOf(7415))).hasValue(28992);
-  }
-
   private static String textOf(int srid) {
     return LISTINGS.stream()
         .filter(each -> each.srid() == srid)

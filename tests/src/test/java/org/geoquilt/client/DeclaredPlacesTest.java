@@ -67,7 +67,8 @@ class DeclaredPlacesTest extends FileCases {
   void testDatumMayBeNamed() throws Exception {
     String header = "decimalLongitude,decimalLatitude,geodeticDatum\n139.7,35.6,";
     assertThat(loaded(null, header + "Tokyo\n", PLACE)).containsExactly(SHIFTED);
-    for (String datum : List.of("WGS84", "wgs 84", "World Geodetic System 1984", "unknown")) {
+    for (String datum :
+        List.of("WGS84", "wgs 84", "D_WGS_1984", "World Geodetic System 1984", "unknown")) {
       assertThat(loaded(null, header + datum + "\n", PLACE)).containsExactly(UNSHIFTED);
     }
     assertRefused(null, header + "Atlantis 1900\n", "line 2", "Atlantis", "--from-srid");
@@ -78,7 +79,45 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(null, "x,y,epsg\n111319.49,0,3857\n", PLACE)).containsExactly("POINT(1 0)");
     assertThat(loaded(null, "lon,lat,x,y,epsg\n1,0,111319.49,0,3857\n", PLACE))
         .containsExactly("POINT(1 0)");
-    assertRefused(null, "lon,lat,epsg\n1,0,3857\n", "line 2", "--from-srid");
+    assertThat(loaded(null, "lon,lat,epsg\n1,0,3857\n", PLACE)).containsExactly("POINT(1 0)");
+  }
+
+  @Test
+  void testProjectedPrjDoesNotGovernDegrees() throws Exception {
+    file("a.prj", "PROJCS[\"Mercator\",AUTHORITY[\"EPSG\",\"3857\"]]");
+    for (String text :
+        List.of("lon,lat\n1,0\n", "X,Y,lon,lat\n111319.49,0,1,0\n", "X,Y\n111319.49,0\n")) {
+      assertThat(loaded(null, NO_HINTS, PLACE, file("a.csv", text))).containsExactly("POINT(1 0)");
+    }
+  }
+
+  @Test
+  void testProjectedCodeBesidePossibleDegreesIsRefused() throws Exception {
+    assertRefused(null, "epsg,geometry\n32633,POINT(15 51.45)\n", "line 2", "--from-srid");
+    assertRefused(null, "crs,x,y\nEPSG:32633,15,51.45\n", "line 2", "--from-srid");
+  }
+
+  @Test
+  void testColumnsWithASystemOfTheirOwnAreNotShifted() throws Exception {
+    assertThat(loaded(null, "epsg,lon_wgs84,lat_wgs84\n4301,139.7,35.6\n", PLACE))
+        .containsExactly(UNSHIFTED);
+    assertThat(
+            loaded(
+                null,
+                "geodeticDatum,footprintSRS,footprintWKT\nTokyo,EPSG:4326,POINT(139.7 35.6)\n",
+                PLACE))
+        .containsExactly(UNSHIFTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7415, 28992})
+  void testSystemWithHeightsLoads(int stored) throws Exception {
+    String feature =
+        """
+        {"type": "Feature", "crs": {"properties": {"name": "EPSG:7415"}},
+         "geometry": {"type": "Point", "coordinates": [155000, 463000, 5]}}""";
+    assertThat(loaded("geom geometry(PointZ, " + stored + ")", feature, PLACE))
+        .containsExactly("POINT Z (155000 463000 5)");
   }
 
   @Test
@@ -102,6 +141,15 @@ class DeclaredPlacesTest extends FileCases {
                 axes + "<field index='3' term='dwc/geodeticDatum'/>",
                 "id,X,Y,d\n1,35.6,139.7,EPSG:4301\n"))
         .containsExactly(SHIFTED);
+  }
+
+  @Test
+  void testProjectedDatumOfADescriptorDoesNotGovernDegrees() throws Exception {
+    assertThat(
+            darwinCore(
+                "<field default='EPSG:32633' term='dwc/geodeticDatum'/>",
+                "decimalLongitude,decimalLatitude\n139.7,35.6\n"))
+        .containsExactly(UNSHIFTED);
   }
 
   private List<String> darwinCore(String fields, String rows) throws Exception {

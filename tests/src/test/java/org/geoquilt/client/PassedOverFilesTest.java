@@ -149,6 +149,19 @@ class PassedOverFilesTest {
   }
 
   @Test
+  void testWorkFilesAndDocumentsAreNamedAndLeftOut() throws IOException {
+    add(
+        "_temperature.csv",
+        "_tmp.000000_1",
+        "_impala_insert_staging/0",
+        "_README.txt",
+        "_manifest.json");
+    files.put("meta.xml", "<!DOCTYPE a SYSTEM 'a.dtd'><a>From the archive</a>".getBytes(UTF_8));
+    assertThat(contents(Container.FOLDER)).containsExactly("_temperature.csv");
+    assertThat(notes).hasSize(5);
+  }
+
+  @Test
   void testListingThatCannotBeContinuedIsRefused() throws IOException {
     add("1.csv", "2.csv", "3.csv", "4.csv", "5.csv");
     assertThat(contents(Container.S3)).hasSize(5);

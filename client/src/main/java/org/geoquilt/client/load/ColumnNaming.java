@@ -1,6 +1,7 @@
 package org.geoquilt.client.load;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -117,9 +118,22 @@ final class ColumnNaming {
     List<String> of(List<Column> heading) {
       List<Field> own = counted(heading.stream().map(Column::name).toList());
       synchronized (ColumnNaming.this) {
+        List<String> spelt = Lists.transform(own, Field::name);
+        if (own.stream().anyMatch(field -> isDisplacedTo(field, spelt))
+            && existing.containsAll(spelt)) {
+          return spelt;
+        }
         own.stream().filter(given::containsKey).forEach(this::claim);
         return own.stream().map(this::claim).toList();
       }
+    }
+
+    /**
+     * A file that has both "id" and the "id_2" which was made for it uses the table's own names.
+     */
+    private boolean isDisplacedTo(Field field, List<String> names) {
+      String column = given.getOrDefault(field, field.name());
+      return !column.equals(field.name()) && names.contains(column);
     }
 
     private String claim(Field field) {

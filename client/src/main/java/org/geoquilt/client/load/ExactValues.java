@@ -66,7 +66,10 @@ final class ExactValues {
       return text;
     }
     double value = (Double) TextFormat.parse(field, text);
-    return value != 0 && value == Math.rint(value) && Math.abs(value) <= 0x1p64
+    return value != 0
+            && value == Math.rint(value)
+            && Math.abs(value) <= 0x1p64
+            && text.equals(TextFormat.print(field, value))
         ? new BigDecimal(value).toPlainString()
         : text;
   }

@@ -1,7 +1,10 @@
 package org.geoquilt.client.load;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
@@ -24,6 +27,7 @@ final class ShapeFitter {
   private static final ThreadLocal<GeometryConversions> FUNCTIONS =
       ThreadLocal.withInitial(GeometryConversions::new);
 
+  private final Map<Integer, Integer> horizontalParts = new ConcurrentHashMap<>();
   private final int srid;
   private final boolean makeValid;
   private final boolean round;
@@ -45,7 +49,10 @@ final class ShapeFitter {
     if (declared == Type.GEOGRAPHY && column == Type.GEOMETRY) {
       requireStraightEnough(shape);
     }
-    Geometry moved = FUNCTIONS.get().transform(shape, target);
+    Geometry moved =
+        FUNCTIONS
+            .get()
+            .transform(shape.getSRID() == target ? shape : withoutVerticalDatum(shape), target);
     requireOnGlobe(moved);
     if (declared == Type.GEOMETRY
         && column == Type.GEOGRAPHY
@@ -76,6 +83,13 @@ final class ShapeFitter {
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
         ? FUNCTIONS.get().makeValid(moved)
         : moved;
+  }
+
+  /** Heights cannot be transformed, so they are carried along as they are. */
+  private Geometry withoutVerticalDatum(Geometry shape) {
+    int horizontal =
+        horizontalParts.computeIfAbsent(shape.getSRID(), CrsIdentifier::horizontalPartOf);
+    return horizontal == shape.getSRID() ? shape : Geometries.withSrid(shape, horizontal);
   }
 
   private static void requireOnGlobe(Geometry shape) {

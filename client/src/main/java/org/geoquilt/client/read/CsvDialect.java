@@ -89,7 +89,7 @@ record CsvDialect(char separator, char quote) {
         && count(',', header) == 1
         && !rows.isEmpty()
         && rows.stream().allMatch(DECIMAL_COMMA.asMatchPredicate())
-        && !GeometryNames.havePair(List.of(header.split(",", -1)), InputOptions.NONE)) {
+        && count('\t', header) > 0) {
       throw new IllegalArgumentException(
           "its commas may separate two columns, or start the decimals of one; put a line sep=, or sep=; first");
     }

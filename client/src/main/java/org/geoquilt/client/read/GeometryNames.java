@@ -101,8 +101,8 @@ final class GeometryNames {
         || joined(List.of(name)).getFirst().matches(".*lat(itude)?");
   }
 
-  static boolean haveNorthing(List<String> names) {
-    return !mentioning(names, List.of("y", "ycoord"), List.of("northing")).isEmpty();
+  static boolean saysWgs84(String name) {
+    return joined(List.of(name)).getFirst().matches(".*(wgs(19)?84|4326).*");
   }
 
   /** Every column that has a usual name of a shape. */

@@ -47,9 +47,21 @@ public final class InputFile {
   }
 
   public InputFile(SourceFile source, InputOptions hints) {
+    this(source, hints, true);
+  }
+
+  private InputFile(SourceFile source, InputOptions hints, boolean readsDeclarations) {
     this.source = source;
-    this.hints = withDeclaredSystem(hints);
+    this.hints = readsDeclarations ? withDeclaredSystem(hints) : hints;
     spellings = new Spellings(this);
+  }
+
+  /** Whether the names of the file's coordinates rule out a system that is declared beside it. */
+  private boolean describesOtherColumns(int system, InputOptions given) {
+    List<Column> fields = new InputFile(source, given, false).firstHeading().geometryFields();
+    String y = fields.size() == 2 ? fields.getLast().name() : "";
+    return GeometryNames.saysWgs84(y)
+        || (GeometryNames.isLatitude(y) && !InputOptions.isInDegrees(system));
   }
 
   /**
@@ -61,15 +73,15 @@ public final class InputFile {
     }
     try {
       if (source.isTextWithPrj()) {
-        return given.declaring(given.sridOfDefinition(source.sidecarText("prj")));
+        int system = given.sridOfDefinition(source.sidecarText("prj"));
+        return describesOtherColumns(system, given) ? given : given.declaring(system);
       }
       Map<String, String> constants =
           source.description().map(DarwinCoreTable::constants).orElse(Map.of());
       return SystemColumn.among(List.copyOf(constants.keySet()))
-          .map(
-              column ->
-                  given.declaring(
-                      column.sridOf(constants.get(column.name())).orElse(Geometries.WGS_84)))
+          .map(column -> column.sridOf(constants.get(column.name())).orElse(Geometries.WGS_84))
+          .filter(InputOptions::isInDegrees)
+          .map(given::declaring)
           .orElse(given);
     } catch (IOException | IllegalArgumentException | SqlException e) {
       throw new IllegalArgumentException(name() + ": " + e.getMessage(), e);

@@ -33,7 +33,6 @@ public record InputOptions(
     Charset encoding,
     boolean addColumns,
     ValueOptions values) {
-  static final InputOptions NONE = new InputOptions(null, null, null, null);
 
   /**
    * The files of one load mostly share a definition, and finding its code takes a tenth of a
@@ -113,7 +112,7 @@ public record InputOptions(
     // Of a compound URN, the first part is the horizontal system.
     String first = system.replaceFirst("(?i)^urn:ogc:def:crs,([^,]*),.*", "$1");
     if (first.matches("(?i)(.*[:/])?(EPSG|ESRI)[:/](.*[:/])?\\d{1,6}")) {
-      return CrsIdentifier.horizontalPartOf(Integer.parseInt(first.replaceAll(".*[:/]", "")));
+      return Integer.parseInt(first.replaceAll(".*[:/]", ""));
     }
     throw noCode();
   }

@@ -5,12 +5,15 @@ import java.util.Optional;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
 /**
  * Tells what the coordinates in the rows of one table of values mean: their system and spelling.
  */
 final class RowCoordinates {
+  private static final Envelope DEGREES = new Envelope(-180, 180, -90, 90);
+
   private final Spellings spellings;
   private final CsvLayout csv;
   private final List<String> names;
@@ -21,9 +24,6 @@ final class RowCoordinates {
   /** Whether the coordinates' names, such as lon and lat, say that they are degrees. */
   private final boolean namedAsDegrees;
 
-  /** Whether the table has an x and a y, or an easting and a northing. */
-  private final boolean hasGrid;
-
   /** For a column of shapes whose system the file declares. */
   RowCoordinates(InputFile file, List<String> names, int srid) {
     spellings = file.spellings();
@@ -33,7 +33,6 @@ final class RowCoordinates {
     usualSrid = srid;
     systems = Optional.empty();
     namedAsDegrees = false;
-    hasGrid = false;
   }
 
   /**
@@ -53,40 +52,53 @@ final class RowCoordinates {
     this.names = names;
     this.positions = positions;
     usualSrid = file.hints().sridOrLonLat();
-    systems = file.hints().srid() == null ? SystemColumn.among(meanings) : Optional.empty();
-    namedAsDegrees =
-        positions.size() == 2 && GeometryNames.isLatitude(meanings.get(positions.getLast()));
-    hasGrid = GeometryNames.haveNorthing(meanings);
+    String y = positions.size() == 2 ? meanings.get(positions.getLast()) : "";
+    namedAsDegrees = GeometryNames.isLatitude(y);
+    if (file.hints().srid() != null || GeometryNames.saysWgs84(y)) {
+      systems = Optional.empty();
+    } else {
+      systems =
+          positions.isEmpty() ? SystemColumn.ofShapesAmong(meanings) : SystemColumn.among(meanings);
+    }
   }
 
   boolean systemVaries() {
     return systems.isPresent();
   }
 
-  /** Returns the system of a row. A projected one is that of the grid, if there are degrees too. */
-  int sridOf(List<String> values) {
+  /** Returns the system of a row. A projected one is never that of a longitude and a latitude. */
+  private int sridOf(List<String> values) {
     if (systems.isEmpty()) {
       return usualSrid;
     }
-    SystemColumn column = systems.get();
-    int srid = column.sridOf(values.get(column.position())).orElse(usualSrid);
-    if (!namedAsDegrees || InputOptions.isInDegrees(srid)) {
-      return srid;
-    }
-    if (!hasGrid) {
+    int srid = systems.get().sridOf(values.get(systems.get().position())).orElse(usualSrid);
+    return !namedAsDegrees || InputOptions.isInDegrees(srid) ? srid : usualSrid;
+  }
+
+  /** Gives a shape the system of its row. */
+  Geometry locate(Geometry shape, List<String> values) {
+    return unambiguous(Geometries.withSrid(shape, sridOf(values)));
+  }
+
+  /** A catalogue of images has shapes in degrees, beside the projected system of each image. */
+  private Geometry unambiguous(Geometry shape) {
+    if (systems.isPresent()
+        && !InputOptions.isInDegrees(shape.getSRID())
+        && DEGREES.covers(shape.getEnvelopeInternal())) {
       throw InputRow.bad(
-          "its %s %d is no system of longitude and latitude; say with --from-srid which system its coordinates have"
-              .formatted(column.name(), srid));
+          "its coordinates may be degrees, or be in its %s %d; say which with --from-srid"
+              .formatted(systems.get().name(), shape.getSRID()));
     }
-    return usualSrid;
+    return shape;
   }
 
   Geometry point(List<String> values, String place) {
     int srid = sridOf(values);
-    return Geometries.point(
-        ordinate(values, positions.getFirst(), srid, place),
-        ordinate(values, positions.getLast(), srid, place),
-        srid);
+    return unambiguous(
+        Geometries.point(
+            ordinate(values, positions.getFirst(), srid, place),
+            ordinate(values, positions.getLast(), srid, place),
+            srid));
   }
 
   private double ordinate(List<String> values, int at, int srid, String place) {

@@ -194,9 +194,7 @@ public record ShapeColumns(
         shape = Geometries.withSrid(shape, other.getSRID());
       }
     }
-    return shape != null && shape.getSRID() == 0
-        ? Geometries.withSrid(shape, coordinates.sridOf(values))
-        : shape;
+    return shape != null && shape.getSRID() == 0 ? coordinates.locate(shape, values) : shape;
   }
 
   /** Reads WKT or hexadecimal WKB. The SRID is for a shape that names none. */

@@ -59,8 +59,7 @@ final class ShapefileInput {
     SourceFile attributes =
         source.sidecar("dbf").orElseThrow(() -> new IOException("its .dbf file is missing"));
     int srid = hints.sridOfDefinition(source.sidecarText("prj"));
-    // GeoServer names the encoding in a .cst file.
-    String codePage = source.sidecarText(source.sidecar("cpg").isPresent() ? "cpg" : "cst");
+    String codePage = source.sidecarText("cpg");
     Charset encoding = codePage.isEmpty() ? hints.encoding() : TextEncodings.named(codePage);
     try (FileChannel file = FileChannel.open(source.localPath());
         InputStream rows = attributes.bytes().openBufferedStream()) {

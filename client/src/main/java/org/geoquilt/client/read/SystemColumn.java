@@ -1,6 +1,7 @@
 package org.geoquilt.client.read;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -35,6 +36,12 @@ record SystemColumn(String name, int position, boolean isCertain) {
                     .filter(at -> kind.matcher(names.get(at)).matches())
                     .mapToObj(at -> new SystemColumn(names.get(at), at, kind.equals(CERTAIN))))
         .findFirst();
+  }
+
+  /** The same for a column of shapes. Darwin Core's footprint has a system of its own. */
+  static Optional<SystemColumn> ofShapesAmong(List<String> names) {
+    int own = Iterables.indexOf(names, "footprintSRS"::equalsIgnoreCase);
+    return own < 0 ? among(names) : Optional.of(new SystemColumn(names.get(own), own, false));
   }
 
   /** Returns the SRID that a value names, if it names one. It throws SqlException for a bad row. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -36,9 +37,13 @@ public record DarwinCoreTable(
     Map<Integer, String> terms,
     Map<String, String> constants) {
 
+  private static final Pattern CORE_TAG = Pattern.compile("<(\\w+:)?core[\\s>]");
+
   /** Returns nothing if the file describes something other than a Darwin Core archive. */
   static Optional<DarwinCoreTable> coreOf(SourceFile descriptor) throws IOException {
-    if (!descriptor.bytes().asCharSource(ISO_8859_1).read().contains("archive")) {
+    if (!CORE_TAG
+        .matcher(descriptor.bytes().asCharSource(ISO_8859_1).read().replace("\0", ""))
+        .find()) {
       return Optional.empty();
     }
     try (InputStream in = descriptor.bytes().openStream()) {

@@ -31,12 +31,13 @@ final class DataFiles {
   /** Hidden files, and the folders of a job's unfinished work, may hold rows or copies of them. */
   private static final Pattern HIDDEN =
       Pattern.compile(
-          "(?s)\\.(?!\\.?$)[^=]*|_temporary|_logs|_spark_metadata|_symlink_format_manifest");
+          "(?s)\\.(?!\\.?$)[^=]*|_temporary|_(task_)?te?mp([._-].*)?|_\\w*staging"
+              + "|_logs|_spark_metadata|_\\w*manifest(\\..*)?");
 
   private static final Pattern DOCUMENT =
       Pattern.compile(
           "(?is).*\\.(xml|html?|pdf|md|rtf|docx?|png|jpe?g|atx)"
-              + "|(.*\\.)?(read_?me|licen[cs]e|copyright|version|citations?|rights)(\\.txt)?");
+              + "|(.*\\.|_)?(read_?me|licen[cs]e|copyright|version|citations?|rights)(\\.txt)?");
   private static final Pattern SQLITE_LOG = Pattern.compile("(?is)(.*)-(wal|shm|journal)");
 
   private DataFiles() {}
