@@ -24,6 +24,8 @@ SETUP = [
     " ALTER TABLE seasons ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON seasons USING (id % 2 = 0)",
     f"CREATE TABLE rings (id, turn, geom) AS {ROWS.format(0)}; GRANT SELECT ON rings TO visitor;"
     " ALTER TABLE rings ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON rings USING (id % 2 = 0)",
+    f"CREATE TABLE dens (id, turn, geom) AS {ROWS.format(0)}; GRANT SELECT ON dens TO visitor;"
+    " ALTER TABLE dens ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON dens USING (id % 2 = 0)",
 ]
 CHANGES = [
     "UPDATE seasons SET turn = {0}, geom = ST_Point(-ST_X(geom), ST_Y(geom)) WHERE id % 3 = {0} % 3",
@@ -35,8 +37,10 @@ CHANGES = [
 ]
 # Few rows of seasons last long, so a visitor also reads rings, in which each change hides or uncovers only a few.
 RING_CHANGE = "UPDATE rings SET id = id + 1, turn = {0} WHERE id % 97 = {0} % 97; INSERT INTO rings VALUES ({0}, {0}, ST_Point(0, 0))"
-TABLES = ["seasons", "rings", "drafts"]
-GUARDED = TABLES[:2]
+# A visitor is mostly refused those two. In dens only hidden rows are replaced, so its past must always be shown.
+DEN_CHANGE = "UPDATE dens SET turn = {0} WHERE id % 2 = 1 AND id % 7 = {0} % 7; INSERT INTO dens VALUES ({0}, {0}, ST_Point(0, 0))"
+TABLES = ["seasons", "rings", "dens", "drafts"]
+GUARDED = TABLES[:3]
 SUMS = "SELECT id % 2, count(*), md5(string_agg(t::text, ';' ORDER BY t::text)) FROM {} t GROUP BY 1 ORDER BY 1"
 
 
@@ -57,7 +61,7 @@ class Historian:
         if restored:
             sql = f"CALL system.restore_table('seasons', {restored})"
         else:
-            sql = f"{self.draw.choice(CHANGES)}; {RING_CHANGE}".format(next(self.numbers))
+            sql = f"{self.draw.choice(CHANGES)}; {RING_CHANGE}; {DEN_CHANGE}".format(next(self.numbers))
         change = self._run("season", sql)
         moment = self.clients.request("moment", self._gateway(), _read_present, restored=None if change["error"] else restored)
         if not moment["error"]:

@@ -111,7 +111,7 @@ def past_row_is_lost(events: Events) -> None:
 def hidden_row_shows_in_the_past(events: Events) -> None:
     read = next(read for read in answered(events["recollection"]) if not read["as_visitor"])
     rows = read["result"]["rows"]
-    read.update(as_visitor=True, result={"rows": rows, "remaining": rows[:2], "shown": rows[:2]})
+    read.update(as_visitor=True, result={"rows": rows, "remaining": rows[:3], "shown": rows[:3]})
 
 
 def _visits(events: Events) -> list[Event]:
@@ -120,7 +120,7 @@ def _visits(events: Events) -> list[Event]:
 
 def changed_row_shows_in_the_past(events: Events) -> None:
     for visit in _visits(events):
-        visit["shown"] = [[sums for sums in table if sums[0] == "0"] for table in visit["rows"][:2]]
+        visit["shown"] = [[sums for sums in table if sums[0] == "0"] for table in visit["rows"][:3]]
 
 
 def unchanged_row_is_hidden_in_the_past(events: Events) -> None:
