@@ -130,7 +130,11 @@ class SavepointsTest {
   void aCursorThatWasCancelledDoesNotSeemToHaveEnded() throws SQLException {
     ann.run("BEGIN; DECLARE early CURSOR FOR TABLE t; SAVEPOINT s; SET statement_timeout = 300");
     assertThat(ann.failure(ENDLESS)).isEqualTo("57014");
-    assertThat(ann.failure("ROLLBACK TO s; FETCH ALL FROM early")).isEqualTo("57014");
+    ann.run("ROLLBACK TO s");
+    assertThat(ann.run("FETCH ALL FROM early")).containsExactlyInAnyOrder("1", "2");
+    ann.run("DECLARE slow CURSOR FOR " + ENDLESS + "; SAVEPOINT s; SET statement_timeout = 300");
+    assertThat(ann.failure("FETCH ALL FROM slow")).isEqualTo("57014");
+    assertThat(ann.failure("ROLLBACK TO s; FETCH ALL FROM slow")).isEqualTo("34000");
   }
 
   @Test
