@@ -33,6 +33,7 @@ final class TaskAttempt implements AutoCloseable {
   private final Backpressure backpressure;
   private final boolean streams;
   private final Consumer<TaskAttempt> whenNews;
+  private long meteredBytes;
   private final QueryProgress.Share share;
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
@@ -188,6 +189,7 @@ final class TaskAttempt implements AutoCloseable {
     try {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
         meter.add(reply.usage());
+        meterTraffic();
         cpuNanos += reply.usage().nodes().getOrDefault(worker, NodeUsage.NONE).cpuNanos();
         share.reach(reply.progress());
         keep(reply.batches());
@@ -213,8 +215,15 @@ final class TaskAttempt implements AutoCloseable {
       return new TaskReply.Failed(SqlState.INTERNAL_ERROR, "receiving rows failed: " + e, null);
     } finally {
       backpressure.ended(this);
-      meter.addCall(scope.node(), worker, call.bytesSent() + call.bytesReceived());
+      meterTraffic();
     }
+  }
+
+  /** Bytes count before their rows are handed on, since the query subtracts those of its result. */
+  private void meterTraffic() {
+    long bytes = call.bytesSent() + call.bytesReceived();
+    meter.addCall(scope.node(), worker, bytes - meteredBytes);
+    meteredBytes = bytes;
   }
 
   private void awaitRoom() throws InterruptedException {
