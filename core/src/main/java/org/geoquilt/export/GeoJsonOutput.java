@@ -16,6 +16,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.GeometryConversions;
 import org.geoquilt.geometry.StraightEdges;
+import java.util.stream.Stream;
+import org.geoquilt.geometry.Irregularities;
 import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection. The first spatial column is the geometry, in longitude and latitude. */
@@ -83,6 +85,13 @@ public final class GeoJsonOutput implements RowWriter {
           "Write GeoParquet or CSV, or drop it with ST_Force2D or ST_Force3D.",
           null);
     }
+    if (!hasFiniteOrdinates(shape)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "GeoJSON cannot hold the NaN or infinite coordinate in " + column.name(),
+          "Write GeoParquet or CSV, or leave that row out.",
+          null);
+    }
     if (column.type() == Type.GEOGRAPHY && !StraightEdges.followGeodesics(shape)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -93,6 +102,13 @@ public final class GeoJsonOutput implements RowWriter {
           null);
     }
     return functions.asGeoJson(shape);
+  }
+
+  /** JSON has no way to write a number that is not finite. */
+  public static boolean hasFiniteOrdinates(Geometry shape) {
+    return Irregularities.isFinite(shape)
+        && (!Dimensions.of(shape).hasZ()
+            || Stream.of(shape.getCoordinates()).allMatch(at -> Double.isFinite(at.getZ())));
   }
 
   private void property(Type type, Object value) throws IOException {
