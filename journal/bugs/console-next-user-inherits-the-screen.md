@@ -6,7 +6,7 @@
 
 **Cause.** A request that got 401 opened the login over the live page, and was sent again with whatever token came of it.
 
-**Fix.** A page serves one login. Its end aborts all requests and reloads the page, and nothing is sent again. What the tab has stored is cleared unless the same user returns. Clearing each module's state instead would have left the editor's history, and whatever the next module forgets.
+**Fix.** A page serves one login. Its end aborts all requests and reloads the page, and nothing is sent again. What the tab has stored is cleared unless the same user returns. Clearing each module's state instead would have left the editor's history, and whatever the next module forgets. The first version still leaked the editor's text, which was read before the login; the test caught that.
 
 **Test.** Without the fix, `PagePrivacyTest.testNextUserGetsACleanPage` found the osprey on the page, and `testPendingWriteDoesNotRunAsTheNextUser` found the row stored. `testSameUserKeepsTheDraft` guards what worked before.
 

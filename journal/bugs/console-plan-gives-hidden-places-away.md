@@ -8,6 +8,6 @@
 
 **Fix.** `Disclosure` decides for `EXPLAIN`, the system tables (and so the quilt) and the console. A statement that reads hidden data shows no plan. A role that cannot read every row sees other plans without tiles, workers or costs. Hiding every plan from such a role would have been simpler, but one policy would then take `EXPLAIN` from all analysts. The console's errors go through `Session.fail`.
 
-**Test.** `PagePrivacyTest.testQueryOfHiddenRowsShowsNoPlanOrWork` showed "Tiles: 19 of 286" without the fix. The other two leaks have `testPlanOfOpenTableShowsNoTilesOrWorkers` and `testErrorDoesNotNameAHiddenKey`.
+**Test.** `PagePrivacyTest.testQueryOfHiddenRowsShowsNoPlanOrWork` showed "Tiles: 19 of 286" without the fix. With their parts of the fix taken out, `testPlanOfOpenTableShowsNoTilesOrWorkers` showed the workers, and `testErrorDoesNotNameAHiddenKey` the key.
 
 **Cost.** Such roles lose the progress bar, and the lines `Tiles`, `Workers` and `Exchanged` and the stages' profile in `EXPLAIN`. A statement in the console reads the catalog's head once more, unless an administrator runs it.

@@ -32,6 +32,7 @@ public final class Console implements AutoCloseable {
   private final ConsoleSessions sessions;
   private final HttpAuthenticator logins;
   private final RecentRuns runs = new RecentRuns();
+  private final LateFailures lateFailures = new LateFailures();
 
   private Console(HttpListener listener, OriginGuard guard, GatewayServices services) {
     this.listener = listener;
@@ -109,6 +110,9 @@ public final class Console implements AutoCloseable {
     if (request.path().equals("/api/cancel")) {
       request.answer(sessions.cancel(access, request.parameter("id")));
       return;
+    } else if (request.path().equals("/api/failure")) {
+      request.answer(lateFailures.take(access.name(), request.parameter("id")));
+      return;
     }
     request.find("once").ifPresent(nonce -> runs.requireNew(access.name(), nonce));
     try (ConsoleSession session = sessions.open(access, request)) {
@@ -125,9 +129,18 @@ public final class Console implements AutoCloseable {
       case "POST /api/stop" -> request.answer(stop(request, access));
       case "POST /api/run" -> run(request, session.admitted(request));
       case "POST /api/plan" -> request.answer(session.admitted(request).plan(request.text()));
-      case "POST /api/download" -> Download.send(session.admitted(request), request);
-
+      case "POST /api/download" -> download(request, access, session.admitted(request));
       default -> Assets.serve(request);
+    }
+  }
+
+  private void download(ConsoleRequest request, AccessControl access, ConsoleSession session)
+      throws IOException {
+    try {
+      Download.send(session, request);
+    } catch (SqlException error) {
+      request.find("id").ifPresent(id -> lateFailures.note(access.name(), id, error));
+      throw error;
     }
   }
 
@@ -145,9 +158,9 @@ public final class Console implements AutoCloseable {
       Namespace namespace = pin.snapshot().namespace();
       List<MapLayer> tables =
           namespace.tables().stream()
-              .filter(table -> table.storesRows() && !namespace.isTemporary(table))
+              .filter(table -> !namespace.isTemporary(table))
               .filter(table -> MapLayer.isShown(table, namespace, access.authority()))
-              .map(table -> MapLayer.of(table, namespace, access.authority()))
+              .map(table -> MapLayer.of(table, pin.snapshot(), access.authority()))
               .toList();
       return new Overview(tables, ExampleQuery.over(tables));
     }
@@ -174,7 +187,7 @@ public final class Console implements AutoCloseable {
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     MapLayer layer;
     try (SnapshotPin pin = access.pin()) {
-      layer = MapLayer.named(name, pin.snapshot().namespace(), access.authority());
+      layer = MapLayer.named(name, pin.snapshot(), access.authority());
     }
     request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(session, layer, tile).draw());
   }

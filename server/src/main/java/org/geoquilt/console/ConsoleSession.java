@@ -21,6 +21,7 @@ import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
+import java.util.function.Supplier;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -69,12 +70,14 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     return session.execute(command, List.of());
   }
 
-  /** The rows of one query, which can change nothing. The caller closes them. */
+  /** Returns the rows of a script that {@link SubmittedSql#isDownloadable}. The caller closes them. */
   StatementResult.Rows query(String sql) {
-    if (!isOneQuery(sql)) {
-      throw SqlException.unsupported("downloading anything but a single query");
+    List<Command> commands = parse(sql);
+    if (!new SubmittedSql(commands).isDownloadable()) {
+      throw SqlException.unsupported("downloading anything but a single query and its settings");
     }
-    return (StatementResult.Rows) execute(parse(sql).getFirst());
+    commands.subList(0, commands.size() - 1).forEach(this::execute);
+    return (StatementResult.Rows) execute(commands.getLast());
   }
 
   private boolean isOneQuery(String sql) {
@@ -115,7 +118,12 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   /** The next batch, or null after the last. */
   Batch next(StatementResult.Rows rows) {
     session.checkpoint();
-    return rows.source().next();
+    return withSettings(rows.source()::next);
+  }
+
+  /** Computes or prints values in the session's time zone and date style. */
+  <T> T withSettings(Supplier<T> work) {
+    return session.interruptibly(work);
   }
 
   /** Tells the listener of each query that this session starts. Returns the listener's removal. */

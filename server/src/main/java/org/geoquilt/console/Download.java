@@ -7,6 +7,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.export.GeoJsonOutput;
 import org.geoquilt.export.RowWriter;
+import java.io.UncheckedIOException;
 import org.geoquilt.session.statement.StatementResult;
 
 /** All the rows of one query, as a file. */
@@ -29,11 +30,23 @@ final class Download {
               : new GeoJsonOutput(rows.columns(), out);
       for (; batch != null; batch = session.next(rows)) {
         Batch flat = batch.flat();
-        for (int row = 0; row < flat.size(); row++) {
-          file.row(values(flat, row));
-        }
+        var _ = session.withSettings(() -> write(flat, file));
       }
       file.finish();
+    } catch (UncheckedIOException broken) {
+ throw broken.getCause();
+ }
+  }
+
+  /** Returns the number of rows. */
+  private static int write(Batch rows, RowWriter file) {
+    try {
+      for (int row = 0; row < rows.size(); row++) {
+        file.row(values(rows, row));
+      }
+      return rows.size();
+    } catch (IOException broken) {
+      throw new UncheckedIOException(broken);
     }
   }
 

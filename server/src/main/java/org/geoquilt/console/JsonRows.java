@@ -14,11 +14,18 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.export.GeoJsonOutput;
 import org.locationtech.jts.geom.Point;
 
 /** Rows for the page. Values are PostgreSQL's text, since JavaScript would round a bigint. */
 final class JsonRows {
   private static final int LABEL_DECIMALS = 6;
+  private static final Box EARTH = new Box(-180, -90, 180, 90);
+
+  /** A shape may run on across the date line, and its buffer a little beyond a pole. */
+  private static final Box DEGREES = new Box(-360, -100, 360, 100);
 
   /** The shape is GeoJSON, or null if it cannot be had in longitude and latitude. */
   record Shape(String label, @JsonRawValue String shape) {}
@@ -70,11 +77,20 @@ final class JsonRows {
             Locale.ROOT, "%s, %,d points", geometry.getGeometryType(), geometry.getNumPoints());
   }
 
+  /** A shape without a reference system is taken for degrees only if all of it can be. */
+  private static boolean isOnEarth(Geometry geometry) {
+    return switch (geometry.getSRID()) {
+      case 0 -> DEGREES.contains(Box.of(geometry)) && EARTH.intersects(Box.of(geometry));
+      case Geometries.WGS_84 -> EARTH.intersects(Box.of(geometry));
+      default -> true;
+    };
+  }
+
   private String drawable(Geometry geometry) {
     try {
-      // JSON has no way to write a number that is not finite.
-      boolean finite = Stream.of(geometry.getCoordinates()).allMatch(Coordinate::isValid);
-      return geometry.isEmpty() || !finite ? null : shapes.asGeoJson(geometry);
+      return !geometry.isEmpty() && GeoJsonOutput.hasFiniteOrdinates(geometry) && isOnEarth(geometry)
+          ? shapes.asGeoJson(geometry)
+          : null;
     } catch (SqlException _) {
       // The row is still right, and the page says how many rows are not on the map.
       return null;

@@ -11,16 +11,18 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.GeometrySummary;
 
 /**
  * A table as the console shows it.
  *
  * @param name a {@link ListedName}
- * @param rows -1 if a policy hides some of them
+ * @param rows -1 if a policy hides some of them, and null for a view
+ * @param revision changes whenever the rows that its viewer sees may have
  * @param place null if the table cannot be drawn
  */
-record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place place) {
+record MapLayer(String name, Long rows, String revision, List<RunEvent.Heading> columns, Place place) {
   /**
    * The column that a table is drawn by.
    *
@@ -41,14 +43,15 @@ record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place pl
   }
 
   /** Fails with 42P01 unless a lasting table or view has this {@link ListedName}. */
-  static MapLayer named(String text, Namespace namespace, Authority viewer) {
+  static MapLayer named(String text, Snapshot snapshot, Authority viewer) {
+ Namespace namespace = snapshot.namespace();
     ListedName name = ListedName.parse(text);
     return namespace
         .schema(name.schemaOrPublic())
         .filter(schema -> !schema.isTemporary())
         .flatMap(schema -> namespace.relation(schema.oid(), name.name()))
         .flatMap(relation -> namespace.table(relation.oid()))
-        .map(table -> of(table, namespace, viewer))
+        .map(table -> of(table, snapshot, viewer))
         .orElseThrow(() -> SqlException.noSuchTable(text));
   }
 
@@ -63,7 +66,8 @@ record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place pl
   }
 
   /** Fails with 42501 unless the table {@link #isShown}. */
-  static MapLayer of(Table table, Namespace namespace, Authority viewer) {
+  static MapLayer of(Table table, Snapshot snapshot, Authority viewer) {
+ Namespace namespace = snapshot.namespace();
     if (!isShown(table, namespace, viewer)) {
       throw Authority.denied(table);
     }
@@ -78,7 +82,11 @@ record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place pl
                 : place(columns.get(tiled), table.geometry());
     return new MapLayer(
         new ListedName(namespace.schemaOf(table).name(), table.name()).text(),
-        hidesRows ? -1 : table.rows(),
+        table.storesRows() ? Long.valueOf(hidesRows ? -1 : table.rows()) : null,
+        // A policy can read any table, and the table's own counters would count its hidden rows.
+        hidesRows
+            ? snapshot.version() + "." + viewer.hashCode()
+            : table.id() + "." + table.committed().everAdded() + "." + table.rows(),
         columns,
         place);
   }

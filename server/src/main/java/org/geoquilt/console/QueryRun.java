@@ -89,7 +89,7 @@ final class QueryRun {
     for (int at = 0; at < commands.size(); at++) {
       tag = run(commands.get(at), at == stoppable);
     }
-    return new RunEvent.Done(session.inBlock() ? "ROLLBACK" : tag, truncated, session.finish());
+    return new RunEvent.Done(session.inBlock() ? "ROLLBACK" : tag, truncated, script.isDownloadable(), session.finish());
   }
 
   /** Returns the command's tag. */
@@ -157,13 +157,17 @@ final class QueryRun {
       for (Batch batch = session.next(rows); batch != null; batch = session.next(rows)) {
         for (int from = 0; from < batch.size() && sent < MAX_ROWS && bytes <= MAX_BYTES; ) {
           int count = Math.min(ROWS_PER_EVENT, Math.min(batch.size() - from, MAX_ROWS - sent));
-          bytes += send(new RunEvent.Rows(cells.of(batch.slice(from, from + count))));
+          Batch part = batch.slice(from, from + count);
+ bytes += send(new RunEvent.Rows(session.withSettings(() -> cells.of(part))));
           from += count;
           sent += count;
         }
         computed += batch.size();
         truncated = computed > sent;
         if (truncated && canStopEarly) {
+          if (rows.source() instanceof Query query) {
+ query.finishEarly();
+ }
           return "";
         }
       }

@@ -31,8 +31,9 @@ sealed interface RunEvent {
    *
    * @param tag the last statement's, or ROLLBACK if the run left a transaction open
    * @param truncated whether the last result has more rows than were sent
+   * @param downloadable whether a download would take the same SQL
    */
-  record Done(String tag, boolean truncated, List<String> notices) implements RunEvent {}
+  record Done(String tag, boolean truncated, boolean downloadable, List<String> notices) implements RunEvent {}
 
   record Failure(String code, String message, String hint) implements RunEvent {
     static Failure of(SqlException error) {

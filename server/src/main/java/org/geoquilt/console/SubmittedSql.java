@@ -13,6 +13,15 @@ record SubmittedSql(List<Command> commands) {
         || RequiredRoles.neededFor(statement, "").orElse(Role.READER) != Role.READER;
   }
 
+  /** Whether it is one query after any number of SETs, so that running it again changes nothing. */
+  boolean isDownloadable() {
+    return !commands.isEmpty()
+        && commands.getLast().statement() instanceof Statement.Query
+        && commands.stream()
+            .limit(commands.size() - 1L)
+            .allMatch(command -> command.statement() instanceof Statement.Set);
+  }
+
   /**
    * Returns the position of the query that may stop at the rows that the page shows, or -1. It is
    * the last one of a script that writes nothing, since an error in a later row would have undone

@@ -109,6 +109,17 @@ final class Browser implements AutoCloseable {
     post("/goog/cdp/execute", Map.of("cmd", command, "params", parameters));
   }
 
+  /** Makes every request of the page fail at once while the steps last. */
+  void whileOffline(Runnable steps) {
+    devTools("Network.enable", Map.of());
+    devTools("Network.setBlockedURLs", Map.of("urls", List.of("*/api/*")));
+    try {
+      steps.run();
+    } finally {
+      devTools("Network.setBlockedURLs", Map.of("urls", List.of()));
+    }
+  }
+
   private String find(String selector) {
     return post("/element", Map.of("using", "css selector", "value", selector))
         .elements()

@@ -13,6 +13,9 @@ public interface Query extends BatchSource {
   /** Stops the tasks, and makes the current or the next call of {@link #next} throw the reason. */
   void cancel(SqlException reason);
 
+  /** Ends it as finished, as a LIMIT would, because its reader has all the rows that it wants. */
+  void finishEarly();
+
   /** Before the first {@link #next}: has {@link #explain} show what each stage uses. */
   void profile();
 

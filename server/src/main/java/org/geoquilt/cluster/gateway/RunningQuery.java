@@ -172,6 +172,11 @@ final class RunningQuery implements Query {
   }
 
   @Override
+  public void finishEarly() {
+    close(State.FINISHED);
+  }
+
+  @Override
   public void close() {
     if (finalStatus == null) {
       close(State.CANCELLED);

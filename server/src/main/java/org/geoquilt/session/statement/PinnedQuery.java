@@ -61,6 +61,11 @@ final class PinnedQuery implements Query {
     query.cancel(reason);
   }
 
+  @Override
+  public void finishEarly() {
+    query.finishEarly();
+  }
+
   /** Less the rows that are counted already, which are often those very results. */
   @Override
   public long unbudgetedBytes() {

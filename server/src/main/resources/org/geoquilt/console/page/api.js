@@ -3,6 +3,7 @@
 import * as login from "./login.js";
 
 export const CANCELLED = "57014";
+export const DENIED = "42501";
 export const OUTCOME_UNKNOWN = "08007";
 
 const LOST = "The connection to the gateway was lost.";
@@ -63,8 +64,15 @@ export const tile = async (id, table, [z, x, y], signal) =>
 
 export const plan = async (sql) => (await call("plan", { id: newId() }, sql)).json();
 
-export const download = async (id, sql, format) =>
-  (await call("download", { id, format }, sql)).blob().catch(lost);
+/** A file that fails halfway is cut off, and the gateway keeps the reason. */
+export async function download(id, sql, format) {
+  try {
+    return await (await call("download", { id, format }, sql)).blob().catch(lost);
+  } catch (error) {
+    const reason = error.code ? null : await (await call("failure", { id }, "")).json();
+    throw reason ? failure(reason) : error;
+  }
+}
 
 /** If this fails, so does the request that it was meant for, which reports it. */
 export const cancel = (id) => call("cancel", { id }, "").catch(() => {});

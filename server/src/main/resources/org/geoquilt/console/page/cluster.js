@@ -1,7 +1,7 @@
 // The state of the cluster, read again and again while the page can be seen.
 import * as api from "./api.js";
 import { ofWorker } from "./colours.js";
-import { bar, byId, cell, element, figures, row, table } from "./dom.js";
+import { bar, byId, cell, element, empty, figures, row, table } from "./dom.js";
 import { bytes, compact, count, duration, naturally, plural } from "./format.js";
 import * as quilt from "./quilt.js";
 
@@ -27,19 +27,35 @@ function showHealth(mood, text) {
   Object.assign(byId("health"), { className: `badge ${mood}`, textContent: text });
 }
 
+/** A user from whom a policy hides rows gets no tiles, and so is told nothing of replicas. */
 function showSummary(workers, tiles) {
-  const up = workers.filter((worker) => worker.state !== "down").length;
+  const down = workers.filter((worker) => worker.state === "down").length;
   const short = tiles.filter(quilt.isShort).length;
   const lost = tiles.filter((tile) => tile.healthy_replicas === 0).length;
-  if (lost > 0) showHealth("bad", `${plural(lost, "tile")} unreachable`);
-  else if (short > 0) showHealth("", `${plural(short, "tile")} short of replicas`);
-  else showHealth("good", `${plural(up, "worker")} · ${plural(tiles.length, "tile")} · all replicas healthy`);
+  const faults = [
+    down > 0 && `${count(down)} of ${plural(workers.length, "worker")} down`,
+    lost > 0 ? `${plural(lost, "tile")} unreachable` : short > 0 && `${plural(short, "tile")} short of replicas`,
+  ].filter(Boolean);
+  if (faults.length > 0) showHealth(lost > 0 ? "bad" : "", faults.join(" · "));
+  else if (tiles.length === 0) showHealth("good", `${plural(workers.length, "worker")} up`);
+  else showHealth("good", `${plural(workers.length, "worker")} · ${plural(tiles.length, "tile")} · all replicas healthy`);
   byId("summary").replaceChildren(...figures({
-    "workers up": `${count(up)} of ${count(workers.length)}`,
-    tiles: count(tiles.length),
-    "short of replicas": count(short),
-    stored: bytes(workers.reduce((sum, worker) => sum + worker.bytes, 0)),
+    "workers up": `${count(workers.length - down)} of ${count(workers.length)}`,
+    ...(tiles.length > 0 && {
+      tiles: count(tiles.length),
+      "short of replicas": count(short),
+      stored: bytes(workers.reduce((sum, worker) => sum + worker.bytes, 0)),
+    }),
   }));
+}
+
+/** That a user may not see the cluster is no fault of the cluster. */
+function showFailure({ code, message }) {
+  if (code !== api.DENIED) return showHealth("bad", message);
+  showHealth("", "");
+  quilt.update([]);
+  ["summary", "coordinators", "queries", "loads"].forEach((id) => byId(id).replaceChildren());
+  update("workers", empty(message));
 }
 
 function showWorkers(workers, coordinators) {
@@ -67,8 +83,9 @@ function matches(query, words) {
   return words.every((word) => text.includes(word));
 }
 
+export const remark = (text) => (byId("query-remark").textContent = text);
+
 function stopButton(query) {
-  const remark = (text) => (byId("query-remark").textContent = text);
   const onclick = (event) => {
     event.stopPropagation();
     api.stop(query.id)
@@ -94,7 +111,7 @@ function showQueries(queries, inspect) {
       state(query.state),
       cell("", query.user_name),
       number(query.elapsed_ms, duration),
-      number(query.cpu_ms + query.gateway_cpu_ms, duration),
+      number(query.cpu_ms === null ? null : query.cpu_ms + query.gateway_cpu_ms, duration),
       number(query.peak_memory_bytes, bytes),
       number(query.exchanged_bytes, bytes),
       cell("", ...(ENDED.includes(query.state) ? [] : [stopButton(query)])),
@@ -134,9 +151,11 @@ export async function watch(inspect) {
   for (;;) {
     const started = performance.now();
     const woken = new Promise((resolve) => (wake = resolve));
-    if (!document.hidden) await survey(inspect).catch((error) => showHealth("bad", error.message));
+    const error = document.hidden ? null : await survey(inspect).then(() => null, (thrown) => thrown);
+    if (error) showFailure(error);
     const usual = quilt.isShown() || !byId("cluster").hidden ? WATCHED_MILLIS : UNWATCHED_MILLIS;
-    const rest = Math.max(usual, REST_FACTOR * (performance.now() - started));
+    // The time that a failure took says nothing of the cluster's size.
+    const rest = error && error.code !== api.DENIED ? WATCHED_MILLIS : Math.max(usual, REST_FACTOR * (performance.now() - started));
     await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, rest))]);
   }
 }

@@ -15,7 +15,12 @@ import * as tableLayers from "./table-layers.js";
 /** Over more rows than this, an example is real work and waits for Run. */
 const SMALL_DATABASE_ROWS = 20_000_000;
 
+/** So often it asks whether a table on the map has changed. */
+const REDRAW_MILLIS = 10_000;
+
 let listed = null;
+let asking = 0;
+const unfolded = new Set();
 
 const chooseView = choice(byId("views"), (view) => {
   byId("query").hidden = view !== "query";
@@ -30,6 +35,7 @@ const openExample = choice(byId("examples"), (index) => {
   if (byId("query").hidden) chooseView("query");
   editor.replace(examples[index].sql);
   if (tables.reduce((sum, table) => sum + (table.rows < 0 ? Infinity : table.rows), 0) <= SMALL_DATABASE_ROWS) query.run(examples[index].sql);
+  else query.clear();
 });
 
 function tableEntry(table, index) {
@@ -46,22 +52,18 @@ function tableEntry(table, index) {
       if (!inView(table.place.extent)) show(table.place.extent);
     },
   });
-  // A negative count means that a policy hides some of the rows.
-  const size = table.rows < 0 ? element("small", {}) : element("small", { title: plural(table.rows, "row") }, compact(table.rows));
+  // A view has no count, and a negative one means that a policy hides some of the rows.
+  const counted = table.rows !== null && table.rows >= 0;
+  const size = counted ? element("small", { title: plural(table.rows, "row") }, compact(table.rows)) : element("small", {});
+  const ontoggle = ({ target }) => void (target.open ? unfolded.add(table.name) : unfolded.delete(table.name));
   const columns = table.columns.map(({ name, type }) => element("li", {}, name, element("small", {}, type)));
   return element("li", {}, tick,
-    element("details", {}, element("summary", {}, table.name, size), element("ul", {}, ...columns)));
+    element("details", { open: unfolded.has(table.name), ontoggle }, element("summary", {}, table.name, size), element("ul", {}, ...columns)));
 }
 
-/** After any change, the tables on the map are drawn afresh. */
 function list(latest) {
-  const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
-  if (same(latest, listed)) return;
-  for (const old of listed?.tables.filter(({ name }) => tableLayers.isDrawn(name)) ?? []) {
-    const now = latest.tables.findIndex(({ name }) => name === old.name);
-    tableLayers.remove(old.name);
-    if (latest.tables[now]?.place) tableLayers.add(latest.tables[now], tableColour(now));
-  }
+  tableLayers.update(latest.tables, tableColour);
+  if (JSON.stringify(latest) === JSON.stringify(listed)) return;
   listed = latest;
   const { tables, examples } = latest;
   byId("tables").replaceChildren(...tables.map(tableEntry));
@@ -74,7 +76,10 @@ function list(latest) {
 const tableColour = (index) => distinct(index + 1);
 
 /** A gateway that does not answer is reported in the header, so here the old list just stays. */
-const listTables = () => api.tables().then(list, () => {});
+async function listTables() {
+  asking++;
+  await api.tables().then(list, () => {}).finally(() => asking--);
+}
 
 async function run(sql) {
   await query.run(sql);
@@ -82,6 +87,7 @@ async function run(sql) {
 }
 
 function inspect(recorded) {
+  if (query.isBusy()) return cluster.remark("Wait for this page's own query, or cancel it.");
   chooseView("query");
   editor.replace(recorded.sql);
   query.inspect(recorded);
@@ -90,6 +96,7 @@ function inspect(recorded) {
 whenAsked(run);
 byId("quilt").addEventListener("click", cluster.refresh);
 window.addEventListener("focus", listTables);
+setInterval(() => !document.hidden && asking === 0 && tableLayers.isAtRest() && listTables(), REDRAW_MILLIS);
 cluster.watch(inspect);
 
 await listTables();

@@ -44,6 +44,7 @@ async function open() {
 
 /** By source: from a feature to pairs of names and values. */
 const describers = new Map();
+let describedSource = null;
 
 /** Adds a source with its layers, and returns a function that removes them. */
 export function addSource(id, source, depth, layers, pairs) {
@@ -55,6 +56,7 @@ export function addSource(id, source, depth, layers, pairs) {
     all.forEach((layer) => map?.removeLayer(layer.id));
     map?.removeSource(id);
     describers.delete(id);
+    if (describedSource === id) describe([]);
   };
 }
 
@@ -105,8 +107,9 @@ export const rampKey = (ramp, low, high) => [
   element("div", { className: "ends" }, element("small", {}, low), element("small", {}, high)),
 ];
 
-/** Shows pairs of names and values; with none, hides the box. */
-export function describe(pairs) {
+/** Shows pairs of names and values; with none, hides the box. They leave the map with their source. */
+export function describe(pairs, source = null) {
+  describedSource = source;
   byId("details").hidden = pairs.length === 0;
   byId("details").replaceChildren(
     ...pairs.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value ?? "null")]));
@@ -126,7 +129,7 @@ map?.on("moveend", () => showGraticule(graticule(map.getBounds().toArray().flat(
 map?.on("click", ({ point: { x, y } }) => {
   const near = map.queryRenderedFeatures([[x - CLICK_PIXELS, y - CLICK_PIXELS], [x + CLICK_PIXELS, y + CLICK_PIXELS]]);
   const top = near.find(({ source }) => describers.get(source));
-  describe(top ? describers.get(top.source)(top) : []);
+  describe(top ? describers.get(top.source)(top) : [], top?.source);
 });
 map?.on("dataloading", () => (byId("map").ariaBusy = true));
 map?.on("idle", () => (byId("map").ariaBusy = false));

@@ -11,7 +11,8 @@ const NANOS_PER_MILLI = 1e6;
 
 function value(content, { kind }) {
   if (content === null) return cell(`${kind} null`, "null");
-  const text = (content.label ?? content).slice(0, MAX_SHOWN_CHARACTERS);
+  const whole = content.label ?? content;
+  const text = whole.length > MAX_SHOWN_CHARACTERS ? `${whole.slice(0, MAX_SHOWN_CHARACTERS)}… (cut short)` : whole;
   return element("td", { className: kind, title: text }, text);
 }
 
@@ -50,6 +51,8 @@ function showFigures(captioned, ...more) {
   byId("work").replaceChildren(element("div", { className: "figures" }, ...figures(captioned)), ...more);
 }
 
+export const clearWork = () => byId("work").replaceChildren();
+
 /** Of the page's own run, from its latest Work event. A user from whom rows are hidden gets none. */
 export function showWork(millis, work) {
   if (!work) return showFigures({ waited: duration(millis) });
@@ -67,6 +70,7 @@ export function showWork(millis, work) {
 
 /** Of a row of system.queries, which keeps only totals. */
 export function showRecordedWork(query) {
+  if (query.cpu_ms === null) return showFigures({}, empty("The work is not shown, since a policy hides rows from you."));
   showFigures({
     waited: duration(query.elapsed_ms),
     [`CPU on ${count(query.workers)} workers`]: duration(query.cpu_ms),

@@ -34,6 +34,7 @@ function setActive(id) {
   byId("query").ariaBusy = id !== null;
   Object.assign(byId("progress"), { hidden: id === null, value: 0 });
   byId("run").disabled = id !== null;
+  byId("example-choice").disabled = id !== null;
   byId("cancel").hidden = id === null;
   byId("downloads").hidden = id !== null || downloadable === null;
 }
@@ -57,6 +58,17 @@ function forgetResult() {
   resultLayer.clear();
   output.showRows(null);
   output.showPlan([]);
+  output.clearWork();
+}
+
+export const isBusy = () => activeId !== null;
+
+/** Takes away all that belongs to the last run, when other SQL is shown without being run. */
+export function clear() {
+  forgetResult();
+  setActive(null);
+  say("", []);
+  report("");
 }
 
 function progress(result, work, millis) {
@@ -69,13 +81,13 @@ function progress(result, work, millis) {
 }
 
 /** Rows are shown only once all have come, so that part of an answer is never taken for it. */
-function present(result, { truncated, notices }) {
+function present(result, { truncated, downloadable: whole, notices }) {
   const undrawn = result ? resultLayer.draw(result) : 0;
   output.showRows(result);
   say("", [
     ...notices,
-    truncated && `Only the first ${plural(result.rows.length, "row")} are shown. A download has them all.`,
-    undrawn > 0 && `Not on the map, being empty or in an unknown reference system: ${plural(undrawn, "row")}.`,
+    truncated && `Only the first ${plural(result.rows.length, "row")} are shown.${whole ? " A download has them all." : ""}`,
+    undrawn > 0 && `Not on the map, being empty, beyond longitude and latitude, or in an unknown reference system: ${plural(undrawn, "row")}.`,
   ].filter(Boolean));
 }
 
@@ -89,7 +101,7 @@ export const run = (sql) =>
     for await (const event of api.run(id, sql)) {
       const millis = performance.now() - started;
       if (event.event === "Start") {
-        result = { columns: event.columns, rows: [], planned: event.plan.length > 0 };
+        result = { columns: event.columns, rows: [] };
         output.showPlan(event.plan);
       } else if (event.event === "Planned") {
         output.showPlan(event.plan);
@@ -97,7 +109,7 @@ export const run = (sql) =>
         result.rows.push(...event.rows);
       } else if (event.event === "Done") {
         present(result, event);
-        downloadable = result?.planned ? sql : null;
+        downloadable = event.downloadable ? sql : null;
         output.showWork(millis, work);
         report([!(result && QUERY_TAG.test(event.tag)) && event.tag, progress(result, work, millis)].filter(Boolean).join(" · "));
       } else {

@@ -15,7 +15,7 @@ const pairs = (columns, row) => columns.map(({ name }, at) => [name, row[at]?.la
 
 const showResult = addShapes("result", "result", [
   { type: "fill", filter: IS_AREA, paint: { "fill-color": COLOUR, "fill-opacity": 0.72 } },
-  { type: "line", paint: { "line-color": COLOUR, "line-width": ["case", IS_AREA, 1, 1.75] } },
+  { type: "line", filter: ["!", IS_POINT], paint: { "line-color": COLOUR, "line-width": ["case", IS_AREA, 1, 1.75] } },
   {
     type: "circle",
     filter: IS_POINT,
@@ -24,7 +24,7 @@ const showResult = addShapes("result", "result", [
 ], ({ properties }) => (drawn.rows[properties.at] ? pairs(drawn.columns, drawn.rows[properties.at]) : []));
 
 const showMark = addShapes("mark", "mark", [
-  { type: "line", paint: { "line-color": "#fff", "line-width": 2.5 } },
+  { type: "line", filter: ["!", IS_POINT], paint: { "line-color": "#fff", "line-width": 2.5 } },
   {
     type: "circle",
     filter: IS_POINT,

@@ -12,7 +12,7 @@ const MAX_LOADING = 3;
 /** The density ramp leaves out this part of the cells in view at its dark end. */
 const SPARSEST_SHARE = 0.2;
 
-/** By table: the id of its source, and a function that takes it off the map. */
+/** By table: the id of its source, what was drawn, whether a tile failed, and a function that erases it. */
 const drawn = new Map();
 const waiting = [];
 let loading = 0;
@@ -38,6 +38,8 @@ async function loadTile(name, place, signal) {
     return signal.aborted ? null : await api.tile(id, name, place, signal);
   } catch (error) {
     if (!signal.aborted) {
+      // A query that ran out of time would only do so again.
+      if (drawn.has(name) && error.code !== api.CANCELLED) drawn.get(name).incomplete = true;
       legend(`failure of ${name}`, element("span", { className: "badge bad" }, `${name}: ${error.message}`));
     }
     return null;
@@ -86,11 +88,28 @@ map?.on("idle", () => drawn.forEach(({ id }, name) => fitRamp(name, id)));
 
 export const isDrawn = (name) => drawn.has(name);
 
-export function add({ name, place }, colour) {
+/** Whether a table is on the map, and none is still being drawn. */
+export const isAtRest = () => drawn.size > 0 && loading === 0;
+
+/** Draws afresh each table on the map that has changed or lacks a tile, and removes those that are gone. */
+export function update(tables, colourAt) {
+  for (const [name, { picture, incomplete }] of [...drawn]) {
+    const at = tables.findIndex((table) => table.name === name);
+    if (!incomplete && picture === pictureOf(tables[at], colourAt(at))) continue;
+    remove(name);
+    if (tables[at]?.place) add(tables[at], colourAt(at));
+  }
+}
+
+const pictureOf = (table, colour) => JSON.stringify([table, colour]);
+
+export function add(table, colour) {
+  const { name, place } = table;
   const id = `table ${sources++}`;
   const source = { type: "vector", tiles: [`table://${encodeURIComponent(name)}/{z}/{x}/{y}`] };
   const depth = place.points ? "points" : "shapes";
-  drawn.set(name, { id, erase: addSource(id, source, depth, layers(colour), (each) => pairs(name, each)) });
+  const erase = addSource(id, source, depth, layers(colour), (each) => pairs(name, each));
+  drawn.set(name, { id, picture: pictureOf(table, colour), incomplete: false, erase });
 }
 
 export function remove(name) {
