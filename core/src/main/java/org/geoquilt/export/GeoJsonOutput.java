@@ -9,15 +9,15 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.GeometryConversions;
-import org.geoquilt.geometry.StraightEdges;
-import java.util.stream.Stream;
 import org.geoquilt.geometry.Irregularities;
+import org.geoquilt.geometry.StraightEdges;
 import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection. The first spatial column is the geometry, in longitude and latitude. */

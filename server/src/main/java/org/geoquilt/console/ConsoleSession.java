@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
@@ -21,7 +22,6 @@ import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
-import java.util.function.Supplier;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -70,7 +70,9 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     return session.execute(command, List.of());
   }
 
-  /** Returns the rows of a script that {@link SubmittedSql#isDownloadable}. The caller closes them. */
+  /**
+   * Returns the rows of a script that {@link SubmittedSql#isDownloadable}. The caller closes them.
+   */
   StatementResult.Rows query(String sql) {
     List<Command> commands = parse(sql);
     if (!new SubmittedSql(commands).isDownloadable()) {

@@ -2,12 +2,12 @@ package org.geoquilt.console;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.export.GeoJsonOutput;
 import org.geoquilt.export.RowWriter;
-import java.io.UncheckedIOException;
 import org.geoquilt.session.statement.StatementResult;
 
 /** All the rows of one query, as a file. */
@@ -34,8 +34,8 @@ final class Download {
       }
       file.finish();
     } catch (UncheckedIOException broken) {
- throw broken.getCause();
- }
+      throw broken.getCause();
+    }
   }
 
   /** Returns the number of rows. */

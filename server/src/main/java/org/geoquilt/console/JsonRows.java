@@ -4,19 +4,17 @@ import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.GeometryConversions;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.export.GeoJsonOutput;
+import org.geoquilt.expression.GeometryConversions;
+import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
 /** Rows for the page. Values are PostgreSQL's text, since JavaScript would round a bigint. */
@@ -88,7 +86,9 @@ final class JsonRows {
 
   private String drawable(Geometry geometry) {
     try {
-      return !geometry.isEmpty() && GeoJsonOutput.hasFiniteOrdinates(geometry) && isOnEarth(geometry)
+      return !geometry.isEmpty()
+              && GeoJsonOutput.hasFiniteOrdinates(geometry)
+              && isOnEarth(geometry)
           ? shapes.asGeoJson(geometry)
           : null;
     } catch (SqlException _) {

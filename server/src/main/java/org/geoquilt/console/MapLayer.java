@@ -4,6 +4,7 @@ import java.util.List;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
@@ -11,7 +12,6 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.GeometrySummary;
 
 /**
@@ -22,7 +22,8 @@ import org.geoquilt.geometry.GeometrySummary;
  * @param revision changes whenever the rows that its viewer sees may have
  * @param place null if the table cannot be drawn
  */
-record MapLayer(String name, Long rows, String revision, List<RunEvent.Heading> columns, Place place) {
+record MapLayer(
+    String name, Long rows, String revision, List<RunEvent.Heading> columns, Place place) {
   /**
    * The column that a table is drawn by.
    *
@@ -44,7 +45,7 @@ record MapLayer(String name, Long rows, String revision, List<RunEvent.Heading> 
 
   /** Fails with 42P01 unless a lasting table or view has this {@link ListedName}. */
   static MapLayer named(String text, Snapshot snapshot, Authority viewer) {
- Namespace namespace = snapshot.namespace();
+    Namespace namespace = snapshot.namespace();
     ListedName name = ListedName.parse(text);
     return namespace
         .schema(name.schemaOrPublic())
@@ -67,7 +68,7 @@ record MapLayer(String name, Long rows, String revision, List<RunEvent.Heading> 
 
   /** Fails with 42501 unless the table {@link #isShown}. */
   static MapLayer of(Table table, Snapshot snapshot, Authority viewer) {
- Namespace namespace = snapshot.namespace();
+    Namespace namespace = snapshot.namespace();
     if (!isShown(table, namespace, viewer)) {
       throw Authority.denied(table);
     }

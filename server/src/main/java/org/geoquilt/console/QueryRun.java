@@ -89,7 +89,8 @@ final class QueryRun {
     for (int at = 0; at < commands.size(); at++) {
       tag = run(commands.get(at), at == stoppable);
     }
-    return new RunEvent.Done(session.inBlock() ? "ROLLBACK" : tag, truncated, script.isDownloadable(), session.finish());
+    return new RunEvent.Done(
+        session.inBlock() ? "ROLLBACK" : tag, truncated, script.isDownloadable(), session.finish());
   }
 
   /** Returns the command's tag. */
@@ -158,7 +159,7 @@ final class QueryRun {
         for (int from = 0; from < batch.size() && sent < MAX_ROWS && bytes <= MAX_BYTES; ) {
           int count = Math.min(ROWS_PER_EVENT, Math.min(batch.size() - from, MAX_ROWS - sent));
           Batch part = batch.slice(from, from + count);
- bytes += send(new RunEvent.Rows(session.withSettings(() -> cells.of(part))));
+          bytes += send(new RunEvent.Rows(session.withSettings(() -> cells.of(part))));
           from += count;
           sent += count;
         }
@@ -166,8 +167,8 @@ final class QueryRun {
         truncated = computed > sent;
         if (truncated && canStopEarly) {
           if (rows.source() instanceof Query query) {
- query.finishEarly();
- }
+            query.finishEarly();
+          }
           return "";
         }
       }

@@ -33,7 +33,8 @@ sealed interface RunEvent {
    * @param truncated whether the last result has more rows than were sent
    * @param downloadable whether a download would take the same SQL
    */
-  record Done(String tag, boolean truncated, boolean downloadable, List<String> notices) implements RunEvent {}
+  record Done(String tag, boolean truncated, boolean downloadable, List<String> notices)
+      implements RunEvent {}
 
   record Failure(String code, String message, String hint) implements RunEvent {
     static Failure of(SqlException error) {

@@ -27,7 +27,8 @@ class PageHeaderTest extends PageFixture {
       browser.click("[value=cluster]");
       browser.awaitText("#workers", "down");
       assertThat(textOf("#health")).isEqualTo("1 of 4 workers down");
-      assertThat(browser.evaluate("!!document.querySelector('#health.good')").asBoolean()).isFalse();
+      assertThat(browser.evaluate("!!document.querySelector('#health.good')").asBoolean())
+          .isFalse();
     }
   }
 

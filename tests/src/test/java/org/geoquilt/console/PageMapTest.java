@@ -22,7 +22,8 @@ class PageMapTest extends PageFixture {
   }
 
   private static void awaitOnlySpecies(String species) {
-    browser.await(OF_MAP.formatted("[...new Set(" + SPECIES + ")].join() === arguments[0]"), species);
+    browser.await(
+        OF_MAP.formatted("[...new Set(" + SPECIES + ")].join() === arguments[0]"), species);
   }
 
   @ParameterizedTest
@@ -35,7 +36,8 @@ class PageMapTest extends PageFixture {
       String kinds =
           "map.queryRenderedFeatures().filter(({ source }) => source === arguments[0])"
               + ".map(({ layer }) => layer.type).join()";
-      browser.await(OF_MAP.formatted("!map.isMoving() && " + kinds + ".includes('circle')"), source);
+      browser.await(
+          OF_MAP.formatted("!map.isMoving() && " + kinds + ".includes('circle')"), source);
       assertThat(browser.evaluate(OF_MAP.formatted(kinds), source).asText()).doesNotContain("line");
     }
   }

@@ -41,7 +41,8 @@ class PageResultsTest extends PageFixture {
     runToEnd("SELECT id, repeat(md5(id::text), 400) FROM trees -- cut");
     assertThat(textOf("#message")).contains("Only the first");
     assertThat(
-            execute("SELECT state, exchanged_bytes > 0 FROM system.queries WHERE sql LIKE '%-- cut'"))
+            execute(
+                "SELECT state, exchanged_bytes > 0 FROM system.queries WHERE sql LIKE '%-- cut'"))
         .containsExactly("finished|t");
   }
 
@@ -107,7 +108,8 @@ class PageResultsTest extends PageFixture {
   void testNoDownloadIsPromisedAfterAWrite(String sql) {
     runToEnd(sql);
     assertThat(textOf("#message")).contains("Only the first").doesNotContain("download");
-    assertThat(browser.evaluate("document.querySelector('#downloads').hidden").asBoolean()).isTrue();
+    assertThat(browser.evaluate("document.querySelector('#downloads').hidden").asBoolean())
+        .isTrue();
   }
 
   @Test
