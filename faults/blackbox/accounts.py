@@ -136,7 +136,7 @@ def _conflict_violations(transfers: dict[int, Event], stored: dict[int, float]) 
 def _miss_violations(transfers: dict[int, Event], stored: dict[int, float]) -> Violations:
     """Each miss needs a transfer of its own that has deleted that row meanwhile."""
     for waiter in transfers.values():
-        for account, misses in collections.Counter(waiter.get("missed", [])).items():
+        for account, misses in collections.Counter[int](waiter.get("missed", [])).items():
             deleters = [
                 rival
                 for rival in _stored_during(waiter, transfers, stored)
