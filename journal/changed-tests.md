@@ -316,3 +316,48 @@ The same checker read these changes.
 | Peak's judge, `AppliedWrites` | The old one [was wrong](peak.md#a-wrong-guess-about-a-missing-row). The new one is as strict: every load with rows that was acknowledged or found is still expected |
 | `AlgebraCacheTest` | As strict. It proves its hits on one thread, and no longer among many |
 | `TestCluster.delete` | As strict; it only cleans up |
+
+## Since 7e613a31
+
+The verdicts are those of a model that wrote none of the changes. It reached them by reading, and ran no test. The last commit that it read is c17f5838.
+All 46 planted patches pass `git apply --check` there.
+
+| commit | test | what changed | verdict |
+|---|---|---|---|
+| 3091c4ba, fbd217f5 | `faults/blackbox/accounts.py`, conflicts | A `REPEATABLE READ` transfer that begins with an undone update of all rows may get 40001 from a rival on any row. | Rightly changed. At first the excuse also covered the commit. Since fbd217f5 it covers only that update's statement, as in PostgreSQL. |
+| 3091c4ba, fbd217f5 | `faults/blackbox/accounts.py`, `verdict.py`, `spoil.py` and `wire.py`, deadlocks | A transfer may get 40P01 if the transfers of its time form a cycle. | Rightly changed. At first every member of a cycle could fail. Since fbd217f5 a rival must be spared. |
+| 4a4b4273 | `faults/blackbox/accounts.py`, `spoil.py` and `wire.py`, missed rows | After a failed run, the client repeats an update that answers `UPDATE 0`. | Rightly changed. The old client relied on a waiting statement's running again as a whole, which was a bug. Each miss needs `READ COMMITTED` and a stored deleter of its own, and balances must still be exact. Seeds, timing and limits are the same. |
+| 527c74f0, b5094e3f | `faults/densefeed/clients.py` and `episodes.py` | Clients reconnect after an episode that did not spare their gateway. | Rightly changed. The check had blamed a later episode for a dead connection. Since b5094e3f connections are kept through faults of workers again. |
+| 755729d0 | `faults/densefeed/editors.py` | A long wait no longer excuses 40001. | Stricter. |
+| 70700cb2 | `acknowledge-retry.patch`, `truncate-later-rows.patch` | The context lines follow the code. | As strict. They plant the same bugs. |
+| 755729d0 | `IsolationLevelsTest`, `RowConflictsTest`, `SavepointsTest`, `TransactionsTest`, `UniqueKeysTest` | `ForgetfulKeeper`, which grants every lock, replaces the takeover of locks for the whole class. | **Weaker.** The assertions are the same, but none of these tests meets the real keeper any more. |
+| 755729d0, 8a11a661 | `LoadLabelsTest`, `SequencesTest`, `GroupCommitTest` | Four tests that relied on an insert's not waiting use that keeper. | As strict. The assertions are the same, and since 8a11a661 `LockWaitsTest` stages the retry, the redrawn number and the large load under real locks. |
+| 755729d0 | `CommitAnswersTest`, `CursorsTest`, `GivenSerialsTest`, `MessageOrderTest`, `SqlClient` | That keeper replaces the deleted takeover in single tests. | As strict. The lock is lost in another way, and the assertions are the same. |
+| 755729d0, 1ddd30f8 | `ConcurrentChangesTest` | Two tests use that keeper, a deadlock gives 40P01, and two cases are new. | Rightly changed. Exactly one transaction must still fail. |
+| 755729d0 | `ToolsTest`, `qgis_saving.py` | The lost races use that keeper. `same_row` and a new edit of one minute use real locks. | Stricter. Every expected line remains. |
+| 755729d0 | `LockTableTest`, `TransactionLocksTest` | They are rewritten for the new locks. | Rightly changed. The takeover, the offer and the granted cycle pinned the loss of locks, and each has an exact replacement. A dead gateway's locks now end after a short lease, and no longer at once. |
+| ab4e6c4a, 3f02a325 | `SequencesTest.testRepeatedNumberViolatesTheKey` | Three inputs end with `setval`, since stored values now move those sequences. | Rightly changed. Since 3f02a325 the original inputs must give an exact next id. |
+| 70700cb2 | `IsolationLevelsTest.emptyingLeavesNoEarlierLoadBehind` | `TRUNCATE` runs one round instead of two. | Rightly changed. The second round pinned the removal of a concurrent load. `ReloadsTest` asserts 40001 and the kept row. |
+| 70700cb2 | `LoadLabelsTest.testErrorNamesVersionRowsAndUser` | The label's owner makes the retry. | Rightly changed. The message is the same, and `LabelOwnersTest` asserts 42710 for others. |
+| d01d28cb | `PastRightsTest` | A partial past and a replaced function give 42501. One grant comes before the version that is read. | Rightly changed. The partial answers, today's function and the reach of a later grant were the bugs. Exact rows are still asserted where the past is whole. |
+| 87ae3af9 | `AsOfTest` | The appended table has the name of a loader's staging table. | Rightly changed. It pinned the loss of a user's history, and `HistoryRetentionTest` asserts that this is kept. |
+| ec7c3807 | `BackupTest` | The views break through `'gone'::text::regclass`. | As strict. A constant now prevents the drop, and the assertions are the same. |
+| 71edfa3b | `PartialSalvageTest` | The old assertion follows the loss of whole blocks. The old damage must give back all tiles but the first. | Stricter. |
+| 71edfa3b | `SalvageTest` | The damage is again where it was before ed50ce7a. | Strict again. |
+| 7fcda86b | `ManyWritersTest` | Two fake sources commit, since their connection no longer does so by itself. | As strict. The connection still breaks after the commit. |
+| 4c668b9f | `SegmentTarget` | It reads a merged segment's versions through `versions()`. | As strict. They can no longer be read as a column. |
+| 4fa09d39, f20d25a7, 9a96cb58 | `PageTest`, `Browser` | The steps moved to `PageFixture`, and two methods are new. | As strict. |
+| 70700cb2, 508452e5, 87ae3af9 | `LoadTest`, `CsvBlocksTest`, `HistoryExpiryTest`, `TestCluster` | The calls follow new interfaces. | As strict. No assertion changed. |
+| 590bcd90, 71edfa3b, 48ef53a1, 8ce71d3d, 895f7bb2, 3ecb7a61, e4c5ffcf, ab4e6c4a, 508452e5 | `FaultyDisk`, `DamagedReplicas`, `UpgradeTest`, `SegmentFetchTest`, `PeerMonitorTest`, `AuditLogTest`, `LoadRecordsTest`, `SequenceCountersTest`, the `README.md` of the client's test files | They were only added to. | As strict. |
+| 1d17efb9 | `RandomChangesTest` | The whole run uses `ForgetfulKeeper`, since one thread plays both sides of a race. | **Weaker.** Seeds and assertions are the same, but the statements outside the races no longer meet the real keeper either. |
+| d9711d0b, 88f3d37d | `faults/blackbox/past.py` and `spoil.py` | A visitor must see the whole past, or get 42501 exactly if a visible row has changed. | Rightly changed. The partial past was the bug. At first nearly every read was a refusal, so 88f3d37d added a table whose past must always be shown. |
+| 96bc4089 | The simulation's `Client`, `Referee`, `Run`, `SimulatedHistory`, `SimulatedWorker`, `SimulationTest` and `World` | Every fourth seed has a further run with reloads, and two replicas must have all of a load. | Stricter. The existing runs make no new draws. |
+| 508be9a9 | `SavepointsTest`, a cursor and a timeout | An older cursor must outlive another statement's timeout. | Rightly changed. It pinned the bug. It now asserts the exact rows, and that a cursor's own timeout ends it. |
+| 84f782fb, 90770696 | `DiskCheckerTest`, `.ci/run` | They were only added to. | As strict. |
+| 38a5e0c5 | `FaithfulValuesTest`, new since 7e613a31 | The refusal of a file with the header `Area, ha` and rows such as `12,5` is no longer asserted. A file of that form with the header `id, count` must load as two columns. | **Weaker** than its first version. Such a lone column is refused only if its lines end with another separator. |
+| 38a5e0c5 | `DeclaredPlacesTest` and `CrsIdentifierTest`, new since 7e613a31 | `lon` and `lat` beside a projected code load as degrees instead of being refused. A test that a system's vertical part is left out became two loads. | Changed by decision. Each replacement asserts an exact place. |
+
+The other tests that are new since 7e613a31 were afterwards added to, reformatted or adapted to an interface. `LostLocksTest` moved to `ForgetfulKeeper`, and `LoneRestoreTableTest` was deleted as a duplicate of a test in `LoneStatementsTest`.
+
+A second model read two more changes, and found both as strict as before. `faults/cases/batches-take-away-row-locks` replaces the saved case of that name, which sets the deleted `geoquilt.lock_takeover_timeout`.
+`SavepointsTest.aCursorThatWasCancelledDoesNotSeemToHaveEnded` had asserted the bug `timeout-ends-an-older-cursor`. The lone column that `FaithfulValuesTest` lost is now a test that is expected to fail.

@@ -4,7 +4,7 @@ The README names the worst of these. A case is a program in [faults/cases](../fa
 
 ## With a test that CI expects to fail
 
-- In the suite, marked `@KnownBug`: `null-row-is-skipped-in-csv`, `two-coordinators-after-power-loss`, `forced-recovery-keeps-space`, `zones-chosen-by-a-subquery`, `some-questions-do-not-scale`,
+- In the suite, marked `@KnownBug`: `null-row-is-skipped-in-csv`, `lone-column-is-cut-at-its-comma`, `two-coordinators-after-power-loss`, `forced-recovery-keeps-space`, `zones-chosen-by-a-subquery`, `some-questions-do-not-scale`,
   `grouping-by-a-function`, `refresh-over-a-table-function` and `repair-copies-too-much`.
 - The cases that `faults/cases/expected-failures` lists.
 
@@ -38,7 +38,7 @@ They depend on timing, or need an earlier release: `upgraded-past-shows-deleted-
 
 - `FETCH` goes on after its view gets `security_invoker`. `REFRESH` stores the caller's `current_setting` for another's view.
 - Roles have no ids, so a drop and a creation between a commit's check and its write pass. A policy's own columns are still stored as names.
-- `system.loads` and some errors tell of hidden rows. The audit can lose the reads of a gateway's last 3 s. Four users can fill a gateway's heap, and a flood keeps logins out.
+- `system.loads`, some errors, and the console's list of tables (`MapLayer.anywhere`) tell of hidden rows. The audit can lose the reads of a gateway's last 3 s. Four users can fill a gateway's heap, and a flood keeps logins out.
 
 **Broken promises**
 
@@ -48,6 +48,12 @@ They depend on timing, or need an earlier release: `upgraded-past-shows-deleted-
 - A gateway without file descriptors gives undocumented errors (`gateway-without-descriptors-gives-other-errors`).
 - A query that has queued for 80 s is refused. A lost zone is rebuilt only by hand. After 32 MiB under savepoints, `ROLLBACK TO` ends the connection.
 - `faults/short` has gone silent beside a hung disk on a starved machine, and the cause is not proved.
+
+## Debts
+
+- Six test classes run wholly under `ForgetfulKeeper`, and so never meet the real locks; see [changed tests](changed-tests.md#since-7e613a31).
+- `Session`, `Transaction`, `Catalog`, `StatementBindings` and `LayerStore` have over 500 lines each.
+- The fixes' cost has not been timed by turns. In one run, numbering rows by their source's order made a copy of 1.5 million points take 5.2 s instead of 1.8 s.
 
 ## Leads
 

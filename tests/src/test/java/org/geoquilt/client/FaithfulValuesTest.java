@@ -154,6 +154,12 @@ class FaithfulValuesTest extends FileCases {
     assertThat(loaded(null, NO_HINTS, "count(*)", file)).containsExactly("2");
   }
 
+  @Test
+  @KnownBug(name = "lone-column-is-cut-at-its-comma", failsWith = "Expecting code to raise")
+  void testLoneColumnWithoutATabIsNotCutAtItsDecimalCommas() throws Exception {
+    assertRefused(null, "Area, ha\n12,5\n3,25\n", "sep=");
+  }
+
   private Path resource(String name) throws Exception {
     return Path.of(Resources.getResource(getClass(), name).toURI());
   }
