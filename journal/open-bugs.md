@@ -4,7 +4,7 @@ The README names the worst of these. A case is a program in [faults/cases](../fa
 
 ## With a test that CI expects to fail
 
-- In the suite, marked `@KnownBug`: `null-row-is-skipped-in-csv`, `lone-column-is-cut-at-its-comma`, `two-coordinators-after-power-loss`, `forced-recovery-keeps-space`, `zones-chosen-by-a-subquery`, `some-questions-do-not-scale`,
+- In the suite, marked `@KnownBug`: `load-order-reveals-hidden-places`, `order-of-a-view-reveals-places`, `null-row-is-skipped-in-csv`, `lone-column-is-cut-at-its-comma`, `two-coordinators-after-power-loss`, `forced-recovery-keeps-space`, `zones-chosen-by-a-subquery`, `some-questions-do-not-scale`,
   `grouping-by-a-function`, `refresh-over-a-table-function` and `repair-copies-too-much`.
 - The cases that `faults/cases/expected-failures` lists.
 
@@ -53,7 +53,7 @@ They depend on timing, or need an earlier release: `upgraded-past-shows-deleted-
 
 - Six test classes run wholly under `ForgetfulKeeper`, and so never meet the real locks; see [changed tests](changed-tests.md#since-7e613a31).
 - `Session`, `Transaction`, `Catalog`, `StatementBindings` and `LayerStore` have over 500 lines each.
-- The fixes' cost has not been timed by turns. In one run, numbering rows by their source's order made a copy of 1.5 million points take 5.2 s instead of 1.8 s.
+- The fixes' cost has not been timed by turns.
 
 ## Leads
 

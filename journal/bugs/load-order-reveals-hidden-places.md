@@ -6,7 +6,10 @@
 
 **Cause.** A scan gives rows along the curve of their places, and a write numbered them as they came.
 
-**Fix.** `INSERT ... SELECT`, `CREATE TABLE AS` and a refresh sort by the query's logical order whenever they read a table with places, and call `nextval` after that sort. Sparing copies that keep the true places lost: such a copy may be blurred later, and its numbers stay.
+**Still open.** The fix below is 4e924d75, and was taken back. With it, `save_a_join` in `ScalingLawTest` ran 32 workers out of their shared 4 GiB in three runs of three, so saving the main join failed.
+A second attempt must number the rows without a sort that holds them all. Until then `HiddenOrderTest` is expected to fail.
+
+**Fix that was tried.** `INSERT ... SELECT`, `CREATE TABLE AS` and a refresh sort by the query's logical order whenever they read a table with places, and call `nextval` after that sort. Sparing copies that keep the true places lost: such a copy may be blurred later, and its numbers stay.
 
 **Test.** The last seven rows of `HiddenOrderTest` failed without the fix.
 

@@ -32,7 +32,6 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.lexer.Tokens;
@@ -84,7 +83,6 @@ final class StatementBindings implements Bindings {
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
-  private boolean storesRows;
   private boolean hasAliasOfOid;
   private boolean aliasesAsText;
 
@@ -256,26 +254,6 @@ final class StatementBindings implements Bindings {
   @Override
   public boolean iterates() {
     return iterates;
-  }
-
-  /** Plans a query whose rows become those of a table. */
-  <T> T storing(Supplier<T> planning) {
-    storesRows = !access.rights().isRewriting();
-    try {
-      return planning.get();
-    } finally {
-      storesRows = false;
-    }
-  }
-
-  /** In a view, a whole query is either a step of a recursion or that of a refresh. */
-  @Override
-  public boolean mustHideOrderOf(Plan rows) {
-    return withRows
-        && (storesRows || viewDepth > 0)
-        && ReferencedTables.of(rows).stream()
-            .flatMap(id -> environment.snapshot().table(id).stream())
-            .anyMatch(table -> Column.tiledAmong(table.columns()) >= 0);
   }
 
   /** False if the statement is only being described. */

@@ -55,8 +55,7 @@ public record ViewQuery(
       case NONE -> rows;
       case ROWS -> rows.with(Fence.securityBarrier(rows.plan(), List.of()));
       case ROWS_AND_ORDER -> {
-        // A LIMIT in the view must not take the rows that come first by place either.
-        OrderedPlan keyed = rows(user.repeatableIf(true), true);
+        OrderedPlan keyed = ordered ? rows : rows(user, true);
         yield OrderedPlan.project(
             Fence.securityBarrier(keyed.plan(), keyed.order()),
             keyed.columns(),
