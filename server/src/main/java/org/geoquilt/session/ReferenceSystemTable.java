@@ -23,7 +23,8 @@ import org.geoquilt.sql.tree.TableName;
  * built-in systems are first stored in an ordinary table of the same name, which hides the view
  * from then on. So rights, keys, snapshots and backups need no rule for it.
  */
-record ReferenceSystemTable(Session session, Transaction transaction, StatementRestart restart) {
+record ReferenceSystemTable(
+    StatementRunner runner, Transaction transaction, StatementRestart restart) {
   private static final String CREATION =
       """
       CREATE TABLE public.spatial_ref_sys (
@@ -88,12 +89,12 @@ record ReferenceSystemTable(Session session, Transaction transaction, StatementR
     List<Command> steps = Command.parse(CREATION);
     transaction.requireWritable("a change of " + AddedSystems.TABLE.name());
     if (transaction.isRepeatable()) {
-      AddedSystems.withoutView(() -> steps.forEach(step -> session.execute(step, List.of())));
+      AddedSystems.withoutView(() -> steps.forEach(step -> runner.execute(step, List.of())));
       restart.noteImplicitCreation();
       return;
     }
     try {
-      AddedSystems.withoutView(() -> session.commitAutonomously(steps));
+      AddedSystems.withoutView(() -> runner.commitAutonomously(steps));
     } catch (SqlException failure) {
       if (failure.state() != SqlState.DUPLICATE_TABLE) {
         throw failure;

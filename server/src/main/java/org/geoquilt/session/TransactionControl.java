@@ -72,6 +72,10 @@ final class TransactionControl {
     return !savepoints.isEmpty();
   }
 
+  CommitQueries commitQueries() {
+    return queries.get();
+  }
+
   LostWrites lostWrites() {
     return lostWrites;
   }

@@ -105,7 +105,7 @@ record DropStatements(StatementContext context, RelationNames names) {
         continue;
       }
       switch (relation) {
-        case Table table -> context.transaction().drop(command, table.id());
+        case Table table -> context.transaction().guards().drop(command, table.id());
         case Index index -> new IndexStatements(context, names).drop(load, index);
         case Sequence sequence -> load.ddl().drop(sequence);
         case UserFunction function -> load.ddl().drop(function);

@@ -31,7 +31,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
       Table indexed = table.withRules(PlanBuilder.concat(table.rules(), List.of(index)));
       if (index instanceof TableRule.Key) {
 
-        context.transaction().noteAlterationOf(table.id());
+        context.transaction().guards().noteAlterationOf(table.id());
       }
       store(load, index, names.withIndexesNamed(load, indexed, false));
     }

@@ -86,6 +86,6 @@ record RenameStatements(StatementContext context, RelationNames names) {
 
   private void redefine(Load load, Table table) {
     load.ddl().redefine(table);
-    context.transaction().noteAlterationOf(table.id());
+    context.transaction().guards().noteAlterationOf(table.id());
   }
 }

@@ -37,7 +37,7 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
       DependentViews dependents = new DependentViews(context);
       dependents.requireUnaffected(table, builder.table());
       if (builder.retypes()) {
-        context.transaction().checkCanUpdate(table);
+        context.transaction().guards().checkCanUpdate(table);
         context.noteRowsOf(table);
       }
       dependents.keepRestorable(
@@ -107,7 +107,7 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
     }
     RowRules.requireValid(altered, context);
     load.ddl().redefine(holder.definedAs(inPlace.orElse(altered)));
-    context.transaction().noteAlterationOf(table.id());
+    context.transaction().guards().noteAlterationOf(table.id());
   }
 
   /**

@@ -233,7 +233,7 @@ public final class TableRestore {
           null);
     }
     context.noteRowsOf(target);
-    context.transaction().checkCanEmpty(target.id());
+    context.transaction().guards().checkCanEmpty(target.id());
     Table wanted =
         PolicyText.following(
             target,
@@ -259,7 +259,7 @@ public final class TableRestore {
     load.truncate(target.id());
     if (!restored.equals(target)) {
       load.ddl().redefine(restored);
-      context.transaction().noteAlterationOf(target.id());
+      context.transaction().guards().noteAlterationOf(target.id());
     }
     copy(source, restored);
   }
@@ -271,7 +271,7 @@ public final class TableRestore {
     copy(source, holder);
     load.ddl().dropCopied(target.id(), holder.id());
     load.ddl().redefine(holder);
-    context.transaction().noteAlterationOf(target.id());
+    context.transaction().guards().noteAlterationOf(target.id());
   }
 
   /** Whether any row that others append to the target meanwhile is valid in the restored table. */

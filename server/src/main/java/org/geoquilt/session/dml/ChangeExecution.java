@@ -144,10 +144,10 @@ public final class ChangeExecution {
     RowChanges.Kind kind = RowChanges.Kind.INSERT;
     if (change instanceof Statement.Update) {
       kind = RowChanges.Kind.UPDATE;
-      context.transaction().checkCanUpdate(table);
+      context.transaction().guards().checkCanUpdate(table);
     } else if (change instanceof Statement.Delete) {
       kind = RowChanges.Kind.DELETE;
-      context.transaction().noteDeletionFrom(table);
+      context.transaction().guards().noteDeletionFrom(table);
     }
     return RowChanges.of(table, kind, context.plan(change).plan())
         .assigning(change instanceof Statement.Update update ? update.columns() : List.of());
@@ -170,7 +170,7 @@ public final class ChangeExecution {
   }
 
   private Supplier<Long> prepareUpsert(Statement.Upsert upsert, Optional<Returning> returning) {
-    context.transaction().checkCanUpdate(table);
+    context.transaction().guards().checkCanUpdate(table);
     UpsertExecution execution =
         new UpsertExecution(
             context,
@@ -188,7 +188,7 @@ public final class ChangeExecution {
 
   /** All the actions are prepared before the first runs, so that none sees another's changes. */
   private Supplier<Long> prepareMerge(Statement.Merge merge) {
-    context.transaction().checkCanUpdate(table);
+    context.transaction().guards().checkCanUpdate(table);
     PlannedQuery _ = context.plan(merge);
     List<Supplier<Long>> actions =
         merge.actions().stream().map(action -> prepare(action, Optional.empty())).toList();

@@ -45,6 +45,7 @@ public final class DmlStatements {
   public StatementResult truncate(Statement.Truncate truncate) {
     context
         .transaction()
+        .guards()
         .truncate(
             truncate.tables(),
             name -> truncated(name).id(),

@@ -6,19 +6,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
-import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadQueries;
-import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.access.AccessControl;
@@ -55,7 +49,8 @@ public final class Transaction implements AutoCloseable {
 
   private final TransactionSnapshots snapshots;
 
-  private final CopiedTables copied = new CopiedTables();
+  private final TableGuards guards;
+  private final TransactionCommit commit;
 
   private final TransactionRights rights = new TransactionRights();
   private int statements;
@@ -89,6 +84,8 @@ public final class Transaction implements AutoCloseable {
     locks = services.locks().begin();
     label = new TransactionLabel(services.catalog(), settings, access.name());
     snapshots = new TransactionSnapshots(access::pin, this::readFrom);
+    guards = new TableGuards(this, snapshots);
+    commit = new TransactionCommit(services, access, rights, label, audit);
     settings.beginTransaction();
   }
 
@@ -187,9 +184,7 @@ public final class Transaction implements AutoCloseable {
     return snapshots.pinned();
   }
 
-  /**
-   * A name by which other transactions, at any gateway, can share its snapshot while it is open.
-   */
+  /** Returns a name by which others, at any gateway, can share its snapshot while it is open. */
   public String exportSnapshot() {
     return new SnapshotName(snapshots.export(), started)
         .text(services.catalog().users().known().secret());
@@ -356,66 +351,8 @@ public final class Transaction implements AutoCloseable {
     return load != null;
   }
 
-  /** Says that the statement at hand stores what it reads of this table in another. */
-  public void noteCopyOf(long table) {
-    snapshots.current().table(table).ifPresent(copied::note);
-  }
-
-  public void noteReadOf(long table) {
-    snapshots.current().table(table).ifPresent(copied::noteRead);
-  }
-
-  public void noteAlterationOf(long table) {
-    snapshots.current().table(table).ifPresent(copied::noteAltered);
-  }
-
-  public void noteDeletionFrom(Table table) {
-    snapshots.current().table(table.id()).ifPresent(copied::checkCanRemoveAtCommit);
-    copied.noteDeletion(table);
-  }
-
-  /** Fails with 40001 if the table has rows that PostgreSQL's lock would have kept out of it. */
-  public void checkCanUpdate(Table table) {
-    copied.checkCanUpdate(table.id(), load);
-  }
-
-  public void drop(String command, long table) {
-    Load begun = load(command);
-    checkCanEmpty(table);
-    begun.ddl().drop(table);
-  }
-
-  /**
-   * Removes every row that was committed before now. If the snapshot lacks some, it is exchanged
-   * for a later one, unless REPEATABLE READ has already shown it to the client.
-   */
-  public void truncate(
-      List<TableName> tables, ToLongFunction<TableName> ids, Consumer<Load> lockTables) {
-    boolean mayExchange = !isRepeatable() || pin().isEmpty();
-    Load begun = load("TRUNCATE TABLE");
-    lockTables.accept(begun);
-    for (TableName table : tables) {
-      if (begun.prepareTruncation(ids.applyAsLong(table)).isPresent() && mayExchange) {
-        snapshots.outdate();
-      }
-    }
-    for (long table : tables.stream().mapToLong(ids).toArray()) {
-      Optional<SqlException> conflict = begun.prepareTruncation(table);
-      if (conflict.isPresent()) {
-        throw conflict.get();
-      }
-      checkCanEmpty(table);
-      begun.truncate(table);
-      snapshots.current().table(table).ifPresent(copied::noteTruncated);
-    }
-  }
-
-  /** Fails with 40001 if removing all rows of the table would lose some that others have added. */
-  public void checkCanEmpty(long table) {
-    snapshots.current().table(table).ifPresent(stored -> copied.checkCanRemove(stored, load));
-    if (!copied.isEmpty()) {
-      copied.requireComplete(definitions().table(table), snapshots.current().table(table), load);
-    }
+  public TableGuards guards() {
+    return guards;
   }
 
   /** Says whether the client can go back to a savepoint after an error. */
@@ -439,7 +376,7 @@ public final class Transaction implements AutoCloseable {
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = label.savepoint();
     Runnable ofAudit = audit.savepoint();
-    Runnable ofCopied = copied.savepoint();
+    Runnable ofGuards = guards.savepoint();
     return () -> {
       if (Objects.equals(load, loadThen)) {
         ofLoad.run();
@@ -452,7 +389,7 @@ public final class Transaction implements AutoCloseable {
       ofUsers.run();
       ofLabel.run();
       ofAudit.run();
-      ofCopied.run();
+      ofGuards.run();
     };
   }
 
@@ -484,49 +421,18 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** Every kind of commit passes this one last check of the login and its rights. */
   private void commitChanges() {
-    rights.checkAgain(access.latest());
-    LoadRequest request = label.request(this::oidOf).withAudit(audit.events());
     if (userChanges != null) {
-      services.catalog().checkNotCommitted(request);
-      userChanges.commit();
+      commit.ofUsers(userChanges);
     } else if (soleCommit != null) {
-      soleCommit.accept(request);
+      commit.ofCommand(soleCommit);
     } else {
-      commitLoad(request);
-    }
-  }
-
-  private void commitLoad(LoadRequest request) {
-    // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
-    // one.
-    if (statements > 1) {
-      load.ddl().guardDrops();
-      copied.guard(load);
-    }
-
-    String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
-    try {
-      LoadRecord stored = load.commit(request, queries);
-      locks.noteCommit(stored.version(), load.successors());
-      LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
-      services.activity().loaded(stored.rows());
-    } catch (SqlException e) {
-      if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-        locks.noteDoubt();
+      // A lone DROP takes effect at its commit, so any load before that is simply an earlier one.
+      if (statements > 1) {
+        guards.guardCommit(load);
       }
-      LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
-      throw e;
+      commit.ofLoad(load, queries, locks);
     }
-  }
-
-  private Optional<Long> oidOf(TableName fullName) {
-    Namespace namespace = load.definitions().namespace();
-    return namespace
-        .schema(fullName.schema())
-        .flatMap(schema -> namespace.relation(schema.oid(), fullName.name()))
-        .map(Relation::oid);
   }
 
   /** Aborts whatever has not been committed. After a commit it does not fail. */

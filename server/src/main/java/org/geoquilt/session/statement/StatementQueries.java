@@ -124,9 +124,9 @@ public final class StatementQueries {
     if (plan instanceof Scan scan
         && copying
         && (updated == null || scan.table() != context.table(updated).id())) {
-      transaction.noteCopyOf(scan.table());
+      transaction.guards().noteCopyOf(scan.table());
     } else if (plan instanceof Scan scan) {
-      transaction.noteReadOf(scan.table());
+      transaction.guards().noteReadOf(scan.table());
     }
     plan.inputs().forEach(this::noteCopies);
   }

@@ -1,0 +1,102 @@
+package org.geoquilt.session.state;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * Optimistic table locks. Where PostgreSQL would have locked a table, a transaction notes what it
+ * saw of it, and fails with 40001 rather than remove rows that it has not seen.
+ */
+public final class TableGuards {
+  private final Transaction transaction;
+  private final TransactionSnapshots snapshots;
+  private final CopiedTables copied = new CopiedTables();
+
+  TableGuards(Transaction transaction, TransactionSnapshots snapshots) {
+    this.transaction = transaction;
+    this.snapshots = snapshots;
+  }
+
+  /** Says that the statement at hand stores what it reads of this table in another. */
+  public void noteCopyOf(long table) {
+    snapshots.current().table(table).ifPresent(copied::note);
+  }
+
+  public void noteReadOf(long table) {
+    snapshots.current().table(table).ifPresent(copied::noteRead);
+  }
+
+  public void noteAlterationOf(long table) {
+    snapshots.current().table(table).ifPresent(copied::noteAltered);
+  }
+
+  public void noteDeletionFrom(Table table) {
+    snapshots.current().table(table.id()).ifPresent(copied::checkCanRemoveAtCommit);
+    copied.noteDeletion(table);
+  }
+
+  /** Fails with 40001 if the table has rows that PostgreSQL's lock would have kept out of it. */
+  public void checkCanUpdate(Table table) {
+    copied.checkCanUpdate(table.id(), load());
+  }
+
+  public void drop(String command, long table) {
+    Load begun = transaction.load(command);
+    checkCanEmpty(table);
+    begun.ddl().drop(table);
+  }
+
+  /**
+   * Removes every row that was committed before now. If the snapshot lacks some, it is exchanged
+   * for a later one, unless REPEATABLE READ has already shown it to the client.
+   */
+  public void truncate(
+      List<TableName> tables, ToLongFunction<TableName> ids, Consumer<Load> lockTables) {
+    boolean mayExchange = !transaction.isRepeatable() || snapshots.pinned().isEmpty();
+    Load begun = transaction.load("TRUNCATE TABLE");
+    lockTables.accept(begun);
+    for (TableName table : tables) {
+      if (begun.prepareTruncation(ids.applyAsLong(table)).isPresent() && mayExchange) {
+        snapshots.outdate();
+      }
+    }
+    for (long table : tables.stream().mapToLong(ids).toArray()) {
+      Optional<SqlException> conflict = begun.prepareTruncation(table);
+      if (conflict.isPresent()) {
+        throw conflict.get();
+      }
+      checkCanEmpty(table);
+      begun.truncate(table);
+      snapshots.current().table(table).ifPresent(copied::noteTruncated);
+    }
+  }
+
+  /** Fails with 40001 if removing all rows of the table would lose some that others have added. */
+  public void checkCanEmpty(long table) {
+    snapshots.current().table(table).ifPresent(stored -> copied.checkCanRemove(stored, load()));
+    if (!copied.isEmpty()) {
+      copied.requireComplete(
+          transaction.definitions().table(table), snapshots.current().table(table), load());
+    }
+  }
+
+  /** Makes the commit fail if others have written to a table that must not have changed. */
+  void guardCommit(Load load) {
+    load.ddl().guardDrops();
+    copied.guard(load);
+  }
+
+  Runnable savepoint() {
+    return copied.savepoint();
+  }
+
+  private Load load() {
+    return transaction.begunLoad().orElse(null);
+  }
+}

@@ -1,0 +1,69 @@
+package org.geoquilt.session.state;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.cluster.lock.TransactionLocks;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.LoadQueries;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.UserChanges;
+import org.geoquilt.sql.tree.TableName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The kinds of commit. Each needs a request, which only the last check of rights hands out. */
+record TransactionCommit(
+    GatewayServices services,
+    AccessControl access,
+    TransactionRights rights,
+    TransactionLabel label,
+    TransactionAudit audit) {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
+  void ofUsers(UserChanges changes) {
+    services.catalog().checkNotCommitted(authorize(_ -> Optional.empty()));
+    changes.commit();
+  }
+
+  void ofCommand(Consumer<LoadRequest> command) {
+    command.accept(authorize(_ -> Optional.empty()));
+  }
+
+  void ofLoad(Load load, LoadQueries queries, TransactionLocks locks) {
+    LoadRequest request = authorize(name -> oidOf(name, load));
+    String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
+    try {
+      LoadRecord stored = load.commit(request, queries);
+      locks.noteCommit(stored.version(), load.successors());
+      LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
+      services.activity().loaded(stored.rows());
+    } catch (SqlException e) {
+      if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        locks.noteDoubt();
+      }
+      LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
+      throw e;
+    }
+  }
+
+  private LoadRequest authorize(Function<TableName, Optional<Long>> oids) {
+    rights.checkAgain(access.latest());
+    return label.request(oids).withAudit(audit.events());
+  }
+
+  private static Optional<Long> oidOf(TableName fullName, Load load) {
+    Namespace namespace = load.definitions().namespace();
+    return namespace
+        .schema(fullName.schema())
+        .flatMap(schema -> namespace.relation(schema.oid(), fullName.name()))
+        .map(Relation::oid);
+  }
+}
