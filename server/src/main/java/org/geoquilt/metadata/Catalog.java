@@ -9,13 +9,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.catalog.Part;
-import org.geoquilt.catalog.ReferentialIntegrity;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
-import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.storage.layer.CatalogView;
 import org.geoquilt.tiling.Layout;
 
@@ -48,8 +45,8 @@ public final class Catalog implements AutoCloseable {
   private final AuditLog audit;
   private final CommitTimes times;
   private final CatalogMigration migration;
+  private final CatalogCommitter committer;
   private volatile UUID cluster;
-  private final DefinitionQuota definitions = new DefinitionQuota();
 
   public Catalog(MetadataStore store) {
     entries = new CatalogEntries(store);
@@ -67,6 +64,9 @@ public final class Catalog implements AutoCloseable {
     audit = new AuditLog(entries);
     times = new CommitTimes(entries);
     migration = new CatalogMigration(entries);
+    committer =
+        new CatalogCommitter(
+            entries, versions, loads, space, new DefinitionQuota(), users, members);
   }
 
   /** The members that still run an earlier release, and keep its catalog from being migrated. */
@@ -81,51 +81,12 @@ public final class Catalog implements AutoCloseable {
 
   /** Creates an empty catalog if there is none, and migrates one of an earlier release. */
   public void create() {
-    migration.run(this::upgradeNamespace);
-    CatalogEntries.retryUntil(() -> lineage().isPresent() || entries.apply(firstEntries()));
-  }
-
-  /** It makes a version, so it first notes a start, as {@link Lineage.Start} requires. */
-  private void upgradeNamespace() {
-    if (NamespaceUpgrade.isNeededFor(latest())) {
-      UpgradedParts.write(entries, latest());
-      CatalogEntries.retryUntil(
-          () -> CoordinatorStarts.tryToAdd(entries, versions.readHead(), List.of()));
-      try (Lease lease = openWrite()) {
-        update(
-            lease,
-            base ->
-                new CatalogChange(
-                    NamespaceUpgrade.isNeededFor(base)
-                        ? NamespaceUpgrade.apply(base, new SerialUpgrade(entries, this::newId))
-                        : base,
-                    List.of(),
-                    true));
-      }
-    }
+    new CatalogCreation(this, entries, versions).run();
   }
 
   /** The parts that release 0.1 wrote, as it described them. */
   public List<Part> upgradedParts() {
     return UpgradedParts.read(entries);
-  }
-
-  private static List<StoreOperation> firstEntries() {
-    List<StoreOperation> operations = new ArrayList<>();
-    CatalogProto.Identity identity =
-        CatalogProto.Identity.newBuilder().setCluster(UUID.randomUUID().toString()).build();
-    operations.add(
-        new StoreOperation.Create(CatalogEntries.TOP, CatalogEntries.encode(identity), false));
-    CatalogEntries.DIRECTORIES.forEach(
-        path -> operations.add(new StoreOperation.Create(path, CatalogEntries.NO_DATA, false)));
-    operations.add(
-        new StoreOperation.Create(
-            CatalogEntries.IDS, CatalogEntries.encode(CatalogEntries.scalar(1)), false));
-    VersionWriter first = new VersionWriter();
-    operations.add(
-        new StoreOperation.Create(CatalogEntries.HEAD, CatalogEntries.encode(first.root()), false));
-    operations.addAll(first.operations());
-    return operations;
   }
 
   /**
@@ -329,19 +290,7 @@ public final class Catalog implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
    */
   public Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
-    return CatalogEntries.retry(
-        () -> {
-          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          Snapshot base = versions.load(head.value()).snapshot();
-          CatalogChange change = decide.apply(base);
-          // An earlier format needs a commit even so, which gives its tables their change logs.
-          if (change.next().equals(base) && !NamespaceUpgrade.isNeededFor(base)) {
-            return Optional.of(base);
-          }
-          return new CommitAttempt(entries, versions, head, change)
-              .send(lease, List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
-              .or(() -> refused(lease, change));
-        });
+    return committer.update(lease, decide);
   }
 
   /** What workers need to know of the catalog's past. */
@@ -357,23 +306,7 @@ public final class Catalog implements AutoCloseable {
    */
   public LoadRecord commit(
       Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
-    long deadline = CatalogSpace.deadline();
-    return CatalogEntries.retry(
-        () -> {
-          // In this order, so that nothing is decided on a head that already has the label's load.
-          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          Optional<LoadRecord> earlier = loads.labelled(request.label());
-          if (earlier.isPresent() && earlier.get().id() != load.id()) {
-            throw earlier.get().refusalFor(request.user());
-          }
-          return earlier.or(
-              () -> {
-                Snapshot base = versions.load(head.value()).snapshot();
-                return space
-                    .admit(base, decide.apply(base), deadline)
-                    .flatMap(change -> tryCommit(head, load, request, change));
-              });
-        });
+    return committer.commit(load, request, decide);
   }
 
   /**
@@ -384,75 +317,7 @@ public final class Catalog implements AutoCloseable {
    */
   public long commitEpoch(
       Lease lease, Map<Long, LoadRequest> requests, Function<Snapshot, CatalogChange> decide) {
-    long deadline = CatalogSpace.deadline();
-    return CatalogEntries.retry(
-            () -> {
-              CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-              Snapshot base = versions.load(head.value()).snapshot();
-              return space
-                  .admit(base, decide.apply(base), deadline)
-                  .flatMap(
-                      change -> {
-                        CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
-                        List<StoreOperation> alongside =
-                            new ArrayList<>(loads.storeEpoch(commit.version(), requests));
-                        alongside.addAll(
-                            AuditLog.store(
-                                requests.values().stream()
-                                    .flatMap(each -> each.audit().stream())
-                                    .toList()));
-                        return sendAndEnd(commit, lease, change, alongside);
-                      });
-            })
-        .version();
-  }
-
-  private Optional<LoadRecord> tryCommit(
-      CatalogEntries.Read<CatalogProto.Root> head,
-      Lease lease,
-      LoadRequest request,
-      CatalogChange change) {
-    Snapshot base = versions.load(head.value()).snapshot();
-    ReferentialIntegrity.check(base.namespace(), change.next().namespace());
-    boolean byLoader =
-        request.user() == null || users.roles().authorityOf(request.user()).holds(Role.LOADER);
-    definitions.charge(base, change.next(), byLoader, System.nanoTime());
-    if (!byLoader) {
-      AuditLog.checkCanName(request.audit());
-    }
-    CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
-    LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
-    if (load.label() != null) {
-      loads.lookUp(List.of(load.label())).checkCanRecord(load.label(), load.user());
-    }
-    List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
-    alongside.addAll(AuditLog.store(request.audit()));
-    if (change.restores()) {
-      alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
-    }
-    return sendAndEnd(commit, lease, change, alongside).map(_ -> load);
-  }
-
-  private Optional<Snapshot> sendAndEnd(
-      CommitAttempt commit, Lease lease, CatalogChange change, List<StoreOperation> records) {
-    List<StoreOperation> alongside = new ArrayList<>(records);
-    alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
-    Optional<Snapshot> committed = commit.send(lease, alongside);
-    committed.ifPresent(_ -> lease.markEnded());
-    return committed.or(() -> refused(lease, change));
-  }
-
-  /** Prepares for another attempt, or throws if none can succeed. */
-  private <T> Optional<T> refused(Lease lease, CatalogChange change) {
-    requireHeld(lease);
-    change.reliedOn().forEach(members::invalidate);
-    return Optional.empty();
-  }
-
-  private static void requireHeld(Lease lease) {
-    if (!lease.isHeld()) {
-      throw Leases.lost();
-    }
+    return committer.commitEpoch(lease, requests, decide);
   }
 
   /** The committed load with this label, as of this node's last pin or write. */

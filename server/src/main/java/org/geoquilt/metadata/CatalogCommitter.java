@@ -1,0 +1,134 @@
+package org.geoquilt.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.geoquilt.catalog.ReferentialIntegrity;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * Optimistic concurrency control: adds a version after the head, and decides again whenever another
+ * writer came first. The methods of the same names in {@link Catalog} give the contracts.
+ */
+record CatalogCommitter(
+    CatalogEntries entries,
+    VersionReader versions,
+    LoadRecords loads,
+    CatalogSpace space,
+    DefinitionQuota definitions,
+    UserStore users,
+    Members members) {
+  Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
+    return CatalogEntries.retry(
+        () -> {
+          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
+          Snapshot base = versions.load(head.value()).snapshot();
+          CatalogChange change = decide.apply(base);
+          // An earlier format needs a commit even so, which gives its tables their change logs.
+          if (change.next().equals(base) && !NamespaceUpgrade.isNeededFor(base)) {
+            return Optional.of(base);
+          }
+          return new CommitAttempt(entries, versions, head, change)
+              .send(lease, List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
+              .or(() -> refused(lease, change));
+        });
+  }
+
+  LoadRecord commit(Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
+    long deadline = CatalogSpace.deadline();
+    return CatalogEntries.retry(
+        () -> {
+          // In this order, so that nothing is decided on a head that already has the label's load.
+          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
+          Optional<LoadRecord> earlier = loads.labelled(request.label());
+          if (earlier.isPresent() && earlier.get().id() != load.id()) {
+            throw earlier.get().refusalFor(request.user());
+          }
+          return earlier.or(
+              () -> {
+                Snapshot base = versions.load(head.value()).snapshot();
+                return space
+                    .admit(base, decide.apply(base), deadline)
+                    .flatMap(change -> tryCommit(head, load, request, change));
+              });
+        });
+  }
+
+  long commitEpoch(
+      Lease lease, Map<Long, LoadRequest> requests, Function<Snapshot, CatalogChange> decide) {
+    long deadline = CatalogSpace.deadline();
+    return CatalogEntries.retry(
+            () -> {
+              CatalogEntries.Read<CatalogProto.Root> head = versions.head();
+              Snapshot base = versions.load(head.value()).snapshot();
+              return space
+                  .admit(base, decide.apply(base), deadline)
+                  .flatMap(
+                      change -> {
+                        CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
+                        List<StoreOperation> alongside =
+                            new ArrayList<>(loads.storeEpoch(commit.version(), requests));
+                        alongside.addAll(
+                            AuditLog.store(
+                                requests.values().stream()
+                                    .flatMap(each -> each.audit().stream())
+                                    .toList()));
+                        return sendAndEnd(commit, lease, change, alongside);
+                      });
+            })
+        .version();
+  }
+
+  private Optional<LoadRecord> tryCommit(
+      CatalogEntries.Read<CatalogProto.Root> head,
+      Lease lease,
+      LoadRequest request,
+      CatalogChange change) {
+    Snapshot base = versions.load(head.value()).snapshot();
+    ReferentialIntegrity.check(base.namespace(), change.next().namespace());
+    boolean byLoader =
+        request.user() == null || users.roles().authorityOf(request.user()).holds(Role.LOADER);
+    definitions.charge(base, change.next(), byLoader, System.nanoTime());
+    if (!byLoader) {
+      AuditLog.checkCanName(request.audit());
+    }
+    CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
+    LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
+    if (load.label() != null) {
+      loads.lookUp(List.of(load.label())).checkCanRecord(load.label(), load.user());
+    }
+    List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
+    alongside.addAll(AuditLog.store(request.audit()));
+    if (change.restores()) {
+      alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
+    }
+    return sendAndEnd(commit, lease, change, alongside).map(_ -> load);
+  }
+
+  private Optional<Snapshot> sendAndEnd(
+      CommitAttempt commit, Lease lease, CatalogChange change, List<StoreOperation> records) {
+    List<StoreOperation> alongside = new ArrayList<>(records);
+    alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
+    Optional<Snapshot> committed = commit.send(lease, alongside);
+    committed.ifPresent(_ -> lease.markEnded());
+    return committed.or(() -> refused(lease, change));
+  }
+
+  /** Prepares for another attempt, or throws if none can succeed. */
+  private <T> Optional<T> refused(Lease lease, CatalogChange change) {
+    requireHeld(lease);
+    change.reliedOn().forEach(members::invalidate);
+    return Optional.empty();
+  }
+
+  private static void requireHeld(Lease lease) {
+    if (!lease.isHeld()) {
+      throw Leases.lost();
+    }
+  }
+}
