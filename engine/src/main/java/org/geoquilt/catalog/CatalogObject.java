@@ -1,6 +1,9 @@
 package org.geoquilt.catalog;
 
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Anything that has a name and an owner in the catalog. */
 public sealed interface CatalogObject permits Schema, Relation {
@@ -18,6 +21,11 @@ public sealed interface CatalogObject permits Schema, Relation {
   }
 
   Protection protection();
+
+  /** Returns the roles that own it, or that its grants, policies and defaults name. */
+  default Set<String> namedRoles() {
+    return Stream.concat(Stream.of(owningRole()), protection().roles()).collect(Collectors.toSet());
+  }
 
   /** Returns it with another owner and protection. An index has those of its table. */
   default CatalogObject withRights(String owner, Protection protection) {

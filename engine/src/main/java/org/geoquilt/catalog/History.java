@@ -218,13 +218,13 @@ public record History(
             .toList());
   }
 
-  /** Takes a dropped role's rights out of the past, so that a new role of its name gets none. */
-  public History withoutRole(String role) {
+  /** Takes dropped roles' rights out of the past, so that new roles of their names get none. */
+  public History withoutRoles(Set<String> roles) {
     UnaryOperator<CatalogObject> disown =
         object ->
             object.withRights(
-                object.owner().equals(role) ? Role.ADMINISTRATOR.sqlName() : object.owner(),
-                object.protection().forRoles(other -> !other.equals(role)));
+                roles.contains(object.owner()) ? Role.ADMINISTRATOR.sqlName() : object.owner(),
+                object.protection().forRoles(other -> !roles.contains(other)));
     return withRevisions(
         revisions.stream()
             .map(

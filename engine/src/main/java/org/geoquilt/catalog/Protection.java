@@ -94,11 +94,14 @@ public record Protection(
 
   /** Whether a grant, a policy or a default names the role. */
   public boolean mentions(String role) {
-    return grants.stream()
-            .anyMatch(each -> each.grantee().equals(role) || each.grantor().equals(role))
-        || policies.stream().anyMatch(each -> each.roles().contains(role))
-        || defaults.stream()
-            .anyMatch(each -> each.creator().equals(role) || each.grant().grantee().equals(role));
+    return roles().anyMatch(role::equals);
+  }
+
+  Stream<String> roles() {
+    return Streams.concat(
+        grants.stream().flatMap(each -> Stream.of(each.grantee(), each.grantor())),
+        policies.stream().flatMap(each -> each.roles().stream()),
+        defaults.stream().flatMap(each -> Stream.of(each.creator(), each.grant().grantee())));
   }
 
   /** Leaves out the grants, and the roles of policies, that name any other role than these. */

@@ -55,6 +55,11 @@ final class CommitAttempt {
 
   /** The new snapshot, or nothing if it was refused; 08007 if there is no telling. */
   Optional<Snapshot> send(Lease lease, List<StoreOperation> alongside) {
+    return send(lease::noteLostCommit, alongside);
+  }
+
+  /** Does the same, and tells the listener if an answer was lost and the commit was not made. */
+  Optional<Snapshot> send(Runnable ifLost, List<StoreOperation> alongside) {
     operations.addAll(alongside);
     MetadataStore.Outcome outcome;
     try {
@@ -72,7 +77,7 @@ final class CommitAttempt {
         };
     if (!applied) {
       if (outcome == MetadataStore.Outcome.UNKNOWN) {
-        lease.noteLostCommit();
+        ifLost.run();
       }
       early.discard();
       return Optional.empty();

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -181,6 +182,12 @@ public final class UserStore {
     List<StoreOperation> steps =
         new ArrayList<>(operations(old.map(CatalogEntries.Read::revision), next));
     steps.addAll(AuditLog.store(audit.between(before, next)));
+    // Nothing may stop reset-password, which has no author, from putting the administrator back.
+    Set<String> roles =
+        audit.author().isEmpty() ? Set.of() : RoleReferences.createdOrDropped(before, next);
+    if (!roles.isEmpty()) {
+      return tryWithVersion(head -> RoleReferences.after(roles, before, next, head), steps);
+    }
     return switch (entries.store().apply(steps)) {
       case APPLIED -> true;
       case REFUSED -> false;
@@ -191,6 +198,18 @@ public final class UserStore {
               "See in pg_roles whether they were, or repeat the change.",
               null);
     };
+  }
+
+  /**
+   * Makes the steps part of a commit. Every commit replaces the head, so each other one either
+   * comes before the decision, or decides again and sees the new users.
+   */
+  private boolean tryWithVersion(UnaryOperator<Snapshot> decide, List<StoreOperation> steps) {
+    CatalogEntries.Read<CatalogProto.Root> head = versions.head();
+    Snapshot next = decide.apply(versions.load(head.value()).snapshot());
+    return new CommitAttempt(entries, versions, head, new CatalogChange(next))
+        .send(() -> {}, steps)
+        .isPresent();
   }
 
   private static List<StoreOperation> operations(Optional<Integer> revision, Accounts next) {

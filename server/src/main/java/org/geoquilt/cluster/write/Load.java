@@ -5,8 +5,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -384,6 +386,14 @@ public final class Load implements AutoCloseable {
   /** Sets who is told the version once the load has committed. It must not throw. */
   public void onCommit(LongConsumer listener) {
     onCommit = listener;
+  }
+
+  /**
+   * Sets a check of the definitions before and after the load, which may throw. It runs inside each
+   * attempt to commit, unless the load only changes rows in an epoch.
+   */
+  public void checkInCommit(BiConsumer<Namespace, Namespace> check) {
+    committer.checkInCommit(check);
   }
 
   /** That of its lease. */

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
@@ -79,6 +81,7 @@ final class LoadCommitter {
   private final GivenColumnValues givenValues;
   private final SequenceRestarts sequenceRestarts;
   private final long began;
+  private BiConsumer<Namespace, Namespace> definitionCheck = (_, _) -> {};
   private boolean mayBeVisible;
   private boolean restores;
   private boolean hasPriority;
@@ -123,6 +126,10 @@ final class LoadCommitter {
       ofRestarts.run();
       restores = restored;
     };
+  }
+
+  void checkInCommit(BiConsumer<Namespace, Namespace> check) {
+    definitionCheck = check;
   }
 
   void noteRestore() {
@@ -374,6 +381,7 @@ final class LoadCommitter {
               preparation.claimPriority();
             }
             Snapshot next = validate(head);
+            definitionCheck.accept(head.namespace(), next.namespace());
             // Sequences move last, since no rollback moves them back.
             sequenceRestarts.validate(next.namespace());
             givenValues.moveSequences(next.namespace());

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Principal;
@@ -13,8 +12,6 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.memory.Quota;
 import org.geoquilt.security.Accounts;
@@ -302,20 +299,5 @@ public final class AccessControl {
         "user \"" + name + "\" was dropped, locked out or given a new password",
         "Log in again.",
         null);
-  }
-
-  /**
-   * Keeps a new role from owning, or having rights on, the dropped tables of an earlier role of its
-   * name.
-   */
-  void forgetPastRightsOf(String role) {
-    History history = catalog.latest().history();
-    if (!history.withoutRole(role).equals(history)) {
-      try (Lease lease = catalog.openWrite()) {
-        catalog.update(
-            lease,
-            latest -> new CatalogChange(latest.withHistory(latest.history().withoutRole(role))));
-      }
-    }
   }
 }

@@ -8,12 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.metadata.RoleReferences;
 import org.geoquilt.metadata.UserStore;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Ceiling;
@@ -35,7 +33,6 @@ public final class UserChanges {
   private final UserStore users;
   private final AccessControl access;
   private final List<UnaryOperator<Accounts>> changes = new ArrayList<>();
-  private final List<String> created = new ArrayList<>();
   private boolean needsAdministrator;
 
   /** The roles in whose names the changes were made. Each may set its own password. */
@@ -54,12 +51,10 @@ public final class UserChanges {
   /** Returns what takes back all later changes. */
   public Runnable savepoint() {
     int count = changes.size();
-    int createdCount = created.size();
     Accounts earlier = pending;
     boolean needed = needsAdministrator;
     return () -> {
       changes.subList(count, changes.size()).clear();
-      created.subList(createdCount, created.size()).clear();
       pending = earlier;
       needsAdministrator = needed;
     };
@@ -83,13 +78,13 @@ public final class UserChanges {
           throw SqlException.unsupported(
               "dropping one of the three roles", "REVOKE it from each user who has it.");
         }
+        Accounts before = pending;
         drop.names()
             .forEach(
                 name ->
                     note(
                         all -> drop.ifExists() && all.find(name).isEmpty() ? all : all.drop(name)));
-        checkNothingNames(
-            drop.names(), "role \"%s\" cannot be dropped because some objects depend on it");
+        checkUnused(drop.names(), before);
         yield "DROP ROLE";
       }
       case Statement.Grant grant -> {
@@ -112,29 +107,9 @@ public final class UserChanges {
     return roles.stream().map(access::resolve).toList();
   }
 
-  /**
-   * Owners, grants and policies name their roles, and are committed apart from them. A GRANT that
-   * races a DROP ROLE may thus leave a name behind, which a new role must not take.
-   */
-  private void checkNothingNames(List<String> roles, String message) {
-    try (SnapshotPin pin = access.pin()) {
-      for (String role : roles) {
-        Optional<CatalogObject> object =
-            pin.snapshot()
-                .namespace()
-                .lastingObjects()
-                .filter(each -> each.owner().equals(role) || each.protection().mentions(role))
-                .findFirst();
-        if (object.isPresent()) {
-          throw new SqlException(
-              SqlState.DEPENDENT_OBJECTS,
-              message.formatted(role),
-              "It owns, or has rights on, %s. Use REASSIGN OWNED and then DROP OWNED."
-                  .formatted(Authority.describe(object.get())),
-              null);
-        }
-      }
-    }
+  /** The commit checks this again, since others may name the roles meanwhile. */
+  private void checkUnused(List<String> roles, Accounts before) {
+    RoleReferences.checkUnused(Set.copyOf(roles), before, access.latest().namespace());
   }
 
   private void warnOfKept(String member, List<String> revoked, Consumer<String> warnings) {
@@ -154,11 +129,9 @@ public final class UserChanges {
   private String define(Statement.DefineUser define) {
     String name = access.resolve(define.name());
     if (define.isNew()) {
+      Accounts before = pending;
       note(all -> all.create(name));
-      created.add(name);
-      checkNothingNames(
-          List.of(name),
-          "role \"%s\" cannot be created because some objects still name a dropped one");
+      checkUnused(List.of(name), before);
       define.roles().forEach(role -> note(all -> all.grant(role, name)));
     }
     if (define.inherit() != null || define.bypassRowSecurity() != null) {
@@ -244,7 +217,6 @@ public final class UserChanges {
 
   /** The author's right is checked on the very accounts that are replaced. */
   public void commit() {
-    created.forEach(access::forgetPastRightsOf);
     users.update(
         access.name(),
         access.role(),
@@ -271,14 +243,15 @@ public final class UserChanges {
    */
   private Accounts dated(Accounts next, RoleGraph before) {
     long version = access.latestVersion();
-    Set<String> fresh = Set.copyOf(created);
     List<User> dated =
         next.users().stream()
             .map(
                 user ->
                     user.gainingAt(
                         version,
-                        before.user(user.name()).filter(old -> !fresh.contains(old.name()))))
+                        before
+                            .user(user.name())
+                            .filter(old -> old.lastingId().equals(user.lastingId()))))
             .toList();
     return new Accounts(next.secret(), dated, next.settings());
   }

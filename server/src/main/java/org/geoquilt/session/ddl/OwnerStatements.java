@@ -44,7 +44,7 @@ record OwnerStatements(RightsEditor editor) {
   void run(RightsChange.ReassignOwned change) {
     Set<String> roles = ownRoles(change.roles());
     String owner = editor.role(change.owner());
-    editor.checkIsMemberOf(owner);
+    checkHasPrivilegesOf(owner);
     editor
         .namespace()
         .lastingObjects()
@@ -92,7 +92,7 @@ record OwnerStatements(RightsEditor editor) {
               .formatted(owner, Authority.describe(object)));
       return;
     }
-    editor.access().roles().checkExists(owner);
+    editor.role(owner);
     editor.checkOwns(object);
     if (owner.equals(object.owningRole())) {
       return;
@@ -142,12 +142,27 @@ record OwnerStatements(RightsEditor editor) {
           || editor
               .namespace()
               .lastingObjects()
-              .noneMatch(each -> each.owner().equals(role) || each.protection().mentions(role))) {
+              .noneMatch(each -> each.namedRoles().contains(role))) {
         editor.access().roles().checkExists(role);
       }
-      editor.checkIsMemberOf(role);
+      checkHasPrivilegesOf(role);
     }
     return roles;
+  }
+
+  /** As in PostgreSQL, a member without INHERIT must SET ROLE first. */
+  private void checkHasPrivilegesOf(String role) {
+    editor
+        .context()
+        .rights()
+        .require(
+            authority -> {
+              if (!authority.hasPrivilegesOf(role)) {
+                throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "must have the privileges of role \"" + role + "\"");
+              }
+            });
   }
 
   private static Protection without(Set<String> roles, Protection protection) {

@@ -1,7 +1,6 @@
 package org.geoquilt.session.ddl;
 
 import java.util.List;
-import java.util.Optional;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Grant;
@@ -15,7 +14,6 @@ import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
@@ -45,29 +43,11 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
         .orElseThrow(() -> Schema.missing(name));
   }
 
-  /** Returns the name of a role that exists. */
+  /** Returns the name of a role that exists. The commit must find the same role under it. */
   String role(String written) {
     String role = access().resolve(written);
-    access().roles().checkExists(role);
-    // Roles are committed apart from what names them, so the commit must find the same one.
-    Optional<String> stamp = stampOf(role);
-    context
-        .rights()
-        .require(
-            _ -> {
-              if (!stampOf(role).equals(stamp)) {
-                throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: another transaction dropped the role \""
-                        + role
-                        + "\"");
-              }
-            });
+    context.transaction().useLatestRoles().checkExists(role);
     return role;
-  }
-
-  private Optional<String> stampOf(String role) {
-    return access().roles().user(role).map(User::lastingId);
   }
 
   /** Returns the names of roles that exist, among which PUBLIC may be. */

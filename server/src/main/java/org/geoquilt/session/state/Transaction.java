@@ -15,6 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.UserChanges;
 import org.geoquilt.sql.statement.Statement;
@@ -67,6 +68,7 @@ public final class Transaction implements AutoCloseable {
   private Consumer<LoadRequest> soleCommit;
   private boolean committed;
   private Load load;
+  private RoleBindings roles;
   private UserChanges userChanges;
 
   public Transaction(
@@ -159,7 +161,7 @@ public final class Transaction implements AutoCloseable {
         }
         deferredConflict = failure;
         discardLoad();
-        load = services.loader().begin(snapshot, settings.loadLabel());
+        beginLoad(snapshot);
       }
     }
   }
@@ -230,9 +232,21 @@ public final class Transaction implements AutoCloseable {
     audit.begin(command);
     Snapshot base = snapshots.current();
     if (load == null) {
-      load = services.loader().begin(base, settings.loadLabel());
+      beginLoad(base);
     }
+    useLatestRoles();
     return load;
+  }
+
+  private void beginLoad(Snapshot base) {
+    roles = new RoleBindings(services.catalog().users());
+    load = services.loader().begin(base, settings.loadLabel());
+    load.checkInCommit(roles::check);
+  }
+
+  /** Returns the roles that are known now, which the load's names mean from now on. */
+  public RoleGraph useLatestRoles() {
+    return roles.advance(snapshots.current().namespace(), () -> load.definitions().namespace());
   }
 
   /** Counts something that it holds until its end against its user, or throws 53200. */
