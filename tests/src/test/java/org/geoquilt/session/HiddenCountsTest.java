@@ -1,0 +1,57 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** System tables and errors tell a bound reader nothing about hidden rows. */
+class HiddenCountsTest extends RightsFixture {
+  HiddenCountsTest() {
+    super(new TestCluster(1));
+  }
+
+  @Test
+  void testLoadsHideTheRowsOfOthersFromABoundReader() throws SQLException {
+    createNests("nests", "NOT rare");
+    createNests("ponds");
+    administrator.run("SET geoquilt.load_label = 'secret'");
+    administrator.run("INSERT INTO nests SELECT g, 'eagle', true FROM generate_series(1, 7) g");
+    administrator.run("INSERT INTO nests SELECT g, 'eagle', true FROM generate_series(1, 7) g");
+    administrator.run("SET geoquilt.load_label = 'open'");
+    administrator.run("INSERT INTO ponds SELECT generate_series(1, 5)");
+    leo.run("INSERT INTO nests SELECT g, 'crow', false FROM generate_series(1, 6) g");
+
+    String counts = "SELECT rows FROM system.loads WHERE rows BETWEEN 5 AND 7";
+    assertThat(leo.run(counts)).containsExactlyInAnyOrder("5", "6");
+    assertThat(administrator.run(counts)).containsExactlyInAnyOrder("5", "6", "7", "7");
+    assertThat(leo.run("SELECT state FROM system.loads WHERE label = 'secret'"))
+        .containsExactly("committed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          filtered | SELECT count(*) FROM $ WHERE ST_Intersects(geom, ST_Point(1, 1))
+          boxed    | SELECT count(*) FROM $ WHERE ST_DWithin(geom, ST_Point(1, 1), 100)
+          paired   | SELECT count(*) FROM $ a JOIN $ b ON ST_Intersects(a.geom, b.geom)
+          joined   | SELECT count(*) FROM $ a JOIN $_areas b ON ST_Intersects(a.geom, b.geom)
+          nearest  | SELECT n.id FROM $_areas a, LATERAL (SELECT id FROM $ ORDER BY geom <-> a.geom LIMIT 1) n
+          """)
+  void testHiddenRowsSystemCausesNoError(String table, String query) throws SQLException {
+    createNests(table, "NOT rare");
+    administrator.run(
+        """
+        INSERT INTO $ VALUES (3, 'owl', true, ST_Point(1, 1, 27700));
+        CREATE TABLE $_areas AS SELECT ST_MakeEnvelope(0, 0, 9, 9) AS geom
+        """
+            .replace("$", table));
+
+    assertThat(leo.run(query.replace("$", table))).containsExactly("1");
+  }
+}

@@ -1,0 +1,69 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cursor stops when a view or function that hides rows from its reader has changed. */
+class ResumedCursorTest extends RightsFixture {
+  ResumedCursorTest() {
+    super(new TestCluster(1));
+  }
+
+  private void declare(String table) throws SQLException {
+    createNests(table);
+    administrator.run("CREATE ROLE %s_keeper".formatted(table));
+    administrator.run(
+        """
+        CREATE FUNCTION $_shown(r boolean) RETURNS boolean RETURN true;
+        CREATE VIEW $_inner AS SELECT * FROM $ WHERE $_shown(rare);
+        CREATE VIEW $_view AS TABLE $_inner;
+        GRANT SELECT ON $_view TO ann
+        """
+            .replace("$", table));
+    for (SqlClient reader : List.of(ann, leo)) {
+      reader.run(
+          "BEGIN; DECLARE c CURSOR FOR SELECT id FROM %s_view ORDER BY id; FETCH c"
+              .formatted(table));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          invoked   | ALTER VIEW $_inner SET (security_invoker)
+          given     | ALTER VIEW $_inner OWNER TO $_keeper
+          replaced  | CREATE OR REPLACE VIEW $_inner AS SELECT * FROM $ WHERE NOT rare
+          redefined | CREATE OR REPLACE FUNCTION $_shown(r boolean) RETURNS boolean RETURN NOT r
+          """)
+  void testOnlyAReaderOfTheWholeTableGoesOn(String table, String change) throws SQLException {
+    declare(table);
+
+    administrator.run(change.replace("$", table));
+
+    assertDenied(ann, "FETCH c");
+    assertThat(leo.run("FETCH c")).containsExactly("2");
+  }
+
+  @Test
+  void testCursorOutlivesChangesThatHideNothing() throws SQLException {
+    declare("kept");
+
+    administrator.run(
+        """
+        GRANT SELECT ON kept_view TO kept_keeper;
+        CREATE OR REPLACE VIEW kept_view AS TABLE kept_inner;
+        ALTER VIEW kept_view RENAME TO still_kept;
+        ALTER TABLE kept ADD remark text
+        """);
+
+    assertThat(ann.run("FETCH c")).containsExactly("2");
+  }
+}

@@ -1,0 +1,90 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.geoquilt.metadata.AuditEvent;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Test;
+
+/** Rights that PostgreSQL checks too, and shares of what all users have in common. */
+class SmallRightsTest extends RightsFixture {
+  SmallRightsTest() {
+    super(new TestCluster(1));
+  }
+
+  @Test
+  void testLastvalNeedsARightOnItsSequence() throws SQLException {
+    administrator.run("CREATE SEQUENCE rings; GRANT USAGE ON rings TO ann");
+    ann.run("SELECT nextval('rings')");
+    assertThat(ann.run("SELECT lastval()")).containsExactly("1");
+
+    administrator.run("REVOKE ALL ON rings FROM ann");
+
+    assertDenied(ann, "SELECT currval('rings')");
+    assertDenied(ann, "SELECT lastval()");
+  }
+
+  @Test
+  void testMemberWithoutInheritanceTakesNothingOfItsGroup() throws SQLException {
+    administrator.run("CREATE ROLE club; CREATE USER nia PASSWORD 'secret' NOINHERIT IN ROLE club");
+    administrator.run("CREATE TABLE minutes (id int); ALTER TABLE minutes OWNER TO club");
+    SqlClient nia = logIn("nia", 1);
+
+    assertDenied(nia, "REASSIGN OWNED BY club TO nia");
+    assertDenied(nia, "DROP OWNED BY club");
+  }
+
+  @Test
+  void testDefaultPrivilegesOfOneUserDoNotFillAnothersSchema() throws SQLException {
+    List<String> roles = IntStream.range(0, 150).mapToObj(n -> "r".repeat(50) + n).toList();
+    administrator.run("CREATE ROLE " + String.join("; CREATE ROLE ", roles));
+    administrator.run("CREATE SCHEMA commons");
+    String grant = "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT ALL ON TABLES TO %s";
+    String many = String.join(", ", roles.subList(0, 140));
+
+    assertFails("54000", ann, grant.formatted("commons", many));
+
+    ann.run(grant.formatted("commons", roles.getFirst()));
+    ann.run(grant.formatted("ann", many));
+    administrator.run("GRANT USAGE ON SCHEMA commons TO " + String.join(", ", roles));
+  }
+
+  @Test
+  void testAppendRecordsItsReadOfAnAuditedTable() throws SQLException {
+    createNests("watched");
+    administrator.run("ALTER TABLE watched SET (audit_reads = true)");
+    leo.run("CREATE TABLE haul (LIKE watched)");
+
+    leo.run("CALL system.append('watched', 'haul')");
+
+    assertThat(
+            administrator.run(
+                "SELECT object FROM system.audit WHERE kind = 'read' AND user_name = 'leo'"))
+        .containsExactly("public.watched");
+  }
+
+  @Test
+  void testLoginAndReadAreStoredBeforeTheyAreAnswered() throws SQLException {
+    createNests("logged");
+    administrator.run("ALTER TABLE logged SET (audit_reads = true)");
+    administrator.run("CREATE USER rex PASSWORD 'secret' IN ROLE reader");
+
+    for (long times = 1; times <= 3; times++) {
+      logIn("rex", 1).run("TABLE logged");
+
+      // This connection to the catalog sees nothing that the gateway only has in its memory.
+      assertThat(
+              cluster.catalog().audit().all().stream()
+                  .filter(event -> event.user().equals("rex"))
+                  .collect(
+                      Collectors.groupingBy(
+                          AuditEvent::action, Collectors.summingLong(AuditEvent::times))))
+          .isEqualTo(Map.of("LOGIN", times, "SELECT", times));
+    }
+  }
+}
